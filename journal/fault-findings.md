@@ -104,6 +104,25 @@ Runs aimed at the cold-start quorum showed hosts that rightly announced no commi
 had. That is an answer from a machine that has not caught up. Hosts that have all just started and are no quorum now say where they work from on
 standard error only. The simulation test, which excused every `resumed` without a quorum, no longer excuses these.
 
+## `resumed` from a minority that never stopped
+
+That cure went by whether a plan was cold, which was the wrong question. In seed 452 a restarted host joined one that had been cut off, and both
+printed `resumed` far below the majority's commit. The question is whether a commit can have been announced without any member's knowing, and
+plans now answer it (`is_informed`). The options:
+
+- Only a quorum prints the line. Simplest, but the survivor of two hosts would lose a line that is true.
+- Chosen: a quorum, or so many hosts that have caught up that every majority has one of them, which adds exactly half. The others print neither
+  `resumed` nor `recomputing`. They do print `started`, which names processes and claims no time.
+
+Reading the code showed a second way: a commit did not wait for members to get the roster, so one whose letter was lost could print `resumed` after
+the epoch's first commit, and likewise after a recomputation. The leader now proposes no commit until every member has printed the line that is due.
+
+The simulation now holds every `resumed` line to all commits announced before its roll call, and to all announced so far in its epoch or an earlier one.
+It fails without the fix (seeds 108, 430, 629 and more), and passes seeds 0 to 199,999 with it. What no protocol can exclude is a host that is paused
+between deciding on a line and writing it, while the others go on without it; docs/cluster.md lists that.
+
+Test: `a_minority_that_a_restarted_host_joins_does_not_claim_to_resume`.
+
 ## Open: a partition test that races a lone host
 
 `a_leader_that_is_deaf_and_a_follower_that_is_mute_are_left_out` failed once, at `4babe45`, with a load average of 350 on 32 cores. A new etcd was so

@@ -150,6 +150,9 @@ impl Running {
         let Some(&time) = works[0].stored.keys().find(|&&time| Some(time) > self.settled_time()) else {
             return Step::None;
         };
+        if !works.iter().all(|work| self.has_spoken(work)) {
+            return Step::None;
+        }
         let mut totals = Totals::default();
         for work in works {
             let Some(&part) = work.stored.get(&time) else { return Step::None };
@@ -169,6 +172,14 @@ impl Running {
         let checkpoint = CheckpointId { time, round: self.plan.round };
         self.pending = Some(Commit { checkpoint, totals, run: self.plan.run });
         Step::Changed
+    }
+
+    /// Whether a member has printed the `resumed` line that is due by now, which no commit may overtake.
+    fn has_spoken(&self, work: &Work) -> bool {
+        let recomputed =
+            self.plan.lost().map(|lost| lost.time()).filter(|&time| Some(time) <= self.settled_time());
+        // It stops reporting a checkpoint as stored when it hears that it is settled.
+        work.has_roster && recomputed.is_none_or(|time| !work.stored.contains_key(&time))
     }
 
     /// Claims the epoch in etcd. Work does not wait for that; only announcements do.

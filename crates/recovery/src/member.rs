@@ -163,8 +163,7 @@ impl Member {
         }
         let plan = &shift.plan;
         out.announce(Announcement::Started { leader: plan.leader, roster });
-        if plan.is_cold {
-            // Hosts that have not caught up can't say what the last commit is.
+        if !plan.is_informed {
             out.notice(format!(
                 "working from {}, though hosts that are away may know of later commits",
                 plan.start()
@@ -190,7 +189,7 @@ impl Member {
         }
         if let Some(lost) =
             shift.plan.lost().filter(|lost| shift.settled < Some(lost.time()) && lost.time() <= time)
-            && !shift.plan.is_cold
+            && shift.plan.is_informed
         {
             out.announce(Announcement::Resumed(lost.time()));
         }

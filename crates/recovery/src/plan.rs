@@ -30,6 +30,9 @@ pub struct Plan {
     pub members: Vec<Share>,
     /// Whether the members are sure to know of every announced commit, which announcing more needs.
     pub quorate: bool,
+    /// Whether no commit can have been announced, or be now, without a member's knowing. A quorum is, and
+    /// so is half of the hosts, if they have caught up.
+    pub is_informed: bool,
     /// Whether every member has just started, or has only worked in such plans, with no quorum.
     pub is_cold: bool,
     /// The checkpoint to load; with none, work begins at zero.
@@ -159,6 +162,7 @@ mod tests {
             leader: HostId(0),
             members: (0..).zip(machines).map(share).collect(),
             quorate: true,
+            is_informed: true,
             is_cold: false,
             origin: None,
             latest: None,

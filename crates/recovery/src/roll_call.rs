@@ -114,6 +114,7 @@ impl RollCall {
             leader: config.me,
             members: here.reports.iter().map(share).collect(),
             quorate,
+            is_informed: quorate || caught_up + config.majority() > hosts,
             is_cold: is_cold && !quorate,
             recoveries: last.map_or(latest.is_some().into(), |last| last.recoveries + 1),
             origin,

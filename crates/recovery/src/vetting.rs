@@ -87,6 +87,7 @@ mod tests {
             leader,
             members: members.iter().map(share).collect(),
             quorate: true,
+            is_informed: true,
             is_cold: false,
             origin: None,
             latest: None,

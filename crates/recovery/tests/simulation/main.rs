@@ -93,6 +93,19 @@ fn a_wiped_host_does_not_make_a_stale_minority_a_quorum() {
 }
 
 #[test]
+fn a_minority_that_a_restarted_host_joins_does_not_claim_to_resume() {
+    let mut world = under_way(5);
+    world.isolate(&[HostId(3), HostId(4)]);
+    world.crash(HostId(3));
+    assert!(commits_within(&mut world, 4 * SECOND));
+    world.boot(HostId(3));
+    world.run_for(12 * SECOND);
+    let plan = world.promises.plans.last().unwrap();
+    assert!(plan.members.len() == 2 && plan.start() < world.promises.announced);
+    world.finish(100 * SECOND);
+}
+
+#[test]
 fn commits_go_on_after_the_etcd_majority_is_destroyed() {
     let mut world = under_way(7);
     world.crash(HostId(5));

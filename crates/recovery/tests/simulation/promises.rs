@@ -21,6 +21,8 @@ pub struct Promises {
     by_host: BTreeMap<HostId, Time>,
     /// What had been announced when each roll call began.
     floors: BTreeMap<Round, Time>,
+    /// The latest commit that was announced in each epoch.
+    by_epoch: BTreeMap<Round, Time>,
 }
 
 /// Each rank has one event and rank 0 has the rest, so the sum is right only if all are counted once.
@@ -31,6 +33,14 @@ pub fn totals(time: Time, rank: u32, of: u32) -> Totals {
 impl Promises {
     pub fn roll_called(&mut self, round: Round) {
         self.floors.entry(round).or_insert(self.announced);
+    }
+
+    /// The latest commit announced so far in this epoch or in one before it. Later ones can't count:
+    /// a host may be paused with a line half printed, and be left out of them.
+    fn announced_up_to(&self, plan: &Plan) -> Time {
+        let earlier = self.plans.iter().take_while(|other| other.round != plan.round && !self.amnesia);
+        let rounds = earlier.map(|other| other.round).chain([plan.round]);
+        rounds.filter_map(|round| self.by_epoch.get(&round).copied()).max().unwrap_or(Time::ZERO)
     }
 
     pub fn check(&mut self, host: HostId, plan: &Plan, announcement: &Announcement) {
@@ -48,8 +58,11 @@ impl Promises {
                     assert!(copies >= self.hosts.min(3), "seed {seed}: {time} has {copies} copies");
                 }
                 self.announced = self.announced.max(time);
+                let latest = self.by_epoch.entry(plan.round).or_default();
+                *latest = time.max(*latest);
             }
-            Announcement::Resumed(time) if plan.quorate || plan.is_cold => {
+            Announcement::Resumed(time) => {
+                let floor = floor.max(self.announced_up_to(plan));
                 assert!(time >= floor, "seed {seed}: {host} resumed from {time} after {floor} was announced");
             }
             _ => {}
