@@ -123,10 +123,25 @@ between deciding on a line and writing it, while the others go on without it; do
 
 Test: `a_minority_that_a_restarted_host_joins_does_not_claim_to_resume`.
 
-## Open: a partition test that races a lone host
+## A partition test that raced a lone host
 
 `a_leader_that_is_deaf_and_a_follower_that_is_mute_are_left_out` failed once, at `4babe45`, with a load average of 350 on 32 cores. A new etcd was so
 slow to form that the cut-off host waited out its ten seconds, finished the small scenario alone, published and left, before the test healed the
 network. The epoch of five hosts that the test awaits never came. No commit went back. The test assumes that the majority commits before a minority can
-finish, which nothing promises; it is unchanged, since every quick repair that we saw would make it less strict. It needs a scenario that a lone host
-can't finish until the test lets it.
+finish, which nothing promises. So the test was wrong, and the system did what docs/cluster.md says.
+
+Every test in `tests/cluster` that injects a fault had a race of this kind: only delayed messages kept the run from ending before the faults were
+over, and a host with one worker sends none. The options:
+
+- Accept either outcome, or lengthen the scenario: the first is less strict, and the second only moves the race.
+- A flag that keeps a minority waiting: it takes the lone host out of the test, and the majority can still outrun a slow test.
+- Stop all workers at a time that the test raises: a host is taken back only at a checkpoint, and the test can't know when one is due.
+- Chosen: `--leash FILE`. Past the time in the file, the leader's first worker holds up GVT, except while a checkpoint is being cut that a `commit`
+  line or a newcomer waits for. Hosts that announce nothing stop there, and take no routine checkpoints until the file is gone. The rest go on by about
+  1 us a commit, so the leash at 300 us of 850 leaves some 500 commits, each of which waits for etcd. `Site::finish` removes the file.
+
+No test's faults, assertions, scenario, seed or deadline changed, and up to 300 us a quorum runs as it did. The one test with no fault and no `finish`,
+on large tables, runs without the leash. A new test, `a_leader_that_has_gone_on_alone_claims_nothing_and_is_taken_back`, waits for the lone host on purpose.
+
+With a sleep of 45 s put in before healing, the three tests that heal fail without the leash, as above ("the run ended before the started line"), and pass
+with it. All 47 tests also pass with the leash at zero. The margin is large and not endless: a test that stalled for 500 commits, 100 s at least, would still be outrun.

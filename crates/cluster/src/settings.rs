@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Options;
 use warpsim_links::{Hosts, Identity, Secret};
 use warpsim_recovery::HostId;
-use warpsim_runtime::{Job, Limits};
+use warpsim_runtime::{Job, Leash, Limits};
 
 use crate::Tidings;
 
@@ -24,6 +24,8 @@ pub struct Settings {
     pub options: Options,
     /// For testing: batches between workers are held for a random time up to this.
     pub delay: Duration,
+    /// For testing: what keeps the run from ending.
+    pub leash: Option<Leash>,
     /// Wall time between checkpoints.
     pub checkpoint_every: Duration,
     /// When a worker is given up.
@@ -51,6 +53,10 @@ impl Place {
 }
 
 impl Settings {
+    pub(crate) fn is_leashed(&self) -> bool {
+        self.leash.as_ref().and_then(Leash::length).is_some()
+    }
+
     /// This host's share of the workers, or of its machine's cores. It is never none.
     pub(crate) fn workers_of(&self, me: HostId, machines: &[HostId]) -> u32 {
         let share = |all: usize, among: usize, place: usize| all / among + usize::from(place < all % among);

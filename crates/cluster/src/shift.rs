@@ -152,6 +152,7 @@ impl Work {
             plan: partition.plan(self.rank, options.tuning.block_weight),
             options,
             delay: settings.delay,
+            leash: settings.leash.clone().filter(|_| plan.leader == self.context.me),
             workers_on_machine: neighbours.map(|share| share.workers as usize).sum(),
             checkpoint: None,
         }

@@ -56,7 +56,10 @@ pub enum Action {
     /// End the workers and their links.
     Stop,
     /// Ask the workers for a checkpoint.
-    Cut,
+    Cut {
+        /// Whether a `commit` line or a newcomer waits for it.
+        is_awaited: bool,
+    },
     /// Sync this record to the disk; the plan's leader also syncs it to the shared store.
     Record(Commit),
     /// Remove the parcels that are no longer wanted; the plan's leader, in the shared store too.

@@ -88,15 +88,16 @@ impl Running {
         self.previous.map(|id| id.time)
     }
 
-    /// Asks for a checkpoint, if the last is settled and was asked for at least `interval` ago. The
+    /// Whether to ask for a checkpoint now: the last is settled and was asked for at least `interval` ago. The
     /// interval runs on through recoveries, or failures that came more often would stop all progress.
-    pub fn pace(&mut self, now: Duration, last_commit: Duration, interval: Duration, out: &mut Outbox) {
+    pub fn pace(&mut self, now: Duration, last_commit: Duration, interval: Duration) -> bool {
         let first = (last_commit + interval).max(self.began + interval.min(LEAST_WORK));
         let due = self.asked_to_cut.map_or(first, |asked| asked + interval);
-        if self.roster.is_some() && self.cut <= self.settled_time() && now >= due {
+        let is_due = self.roster.is_some() && self.cut <= self.settled_time() && now >= due;
+        if is_due {
             self.asked_to_cut = Some(now);
-            out.act(Action::Cut);
         }
+        is_due
     }
 
     /// Takes one step, given the work of every member, by rank.

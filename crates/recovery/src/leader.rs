@@ -230,12 +230,9 @@ impl Leader {
         match epoch.step(&works, config, out) {
             Step::None => {
                 let soon = config.checkpoint_every.min(config.timing.lull);
-                epoch.pace(
-                    now,
-                    self.last_commit,
-                    if admitting { soon } else { config.checkpoint_every },
-                    out,
-                );
+                if epoch.pace(now, self.last_commit, if admitting { soon } else { config.checkpoint_every }) {
+                    out.act(Action::Cut { is_awaited: admitting || plan.may_announce(config) });
+                }
             }
             Step::Changed => self.has_news = true,
             Step::Stranded if admitting => self.call_roll(now, out),

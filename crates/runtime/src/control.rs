@@ -10,7 +10,7 @@ use warpsim_engine::Diagnostic;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Options};
 
-use crate::{Ending, Job, Progress};
+use crate::{Ending, Job, Leash, Progress};
 
 /// What all of a host's workers are told when they start. Each is then sent its [`Post`].
 #[derive(Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub(crate) struct Orders {
     pub plan: HostPlan,
     pub options: Options,
     pub delay: Duration,
+    pub leash: Option<Leash>,
     pub vigil: Duration,
     pub region: PathBuf,
 }

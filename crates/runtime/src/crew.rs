@@ -22,7 +22,7 @@ use warpsim_model::Time;
 use crate::control::{self, Dispatch, Orders, Post};
 use crate::gateway::{self, Doorstep};
 use crate::shared::Region;
-use crate::{Ailment, Job, Limits, Timesheet, Usage, WORKER_COMMAND, Watch};
+use crate::{Ailment, Job, Leash, Limits, Timesheet, Usage, WORKER_COMMAND, Watch};
 
 /// How long workers with cores of their own stay awake for news. Alone, a longer wait means that one of
 /// them has stalled; in a cluster, that they are waiting for the network, which needs the cores.
@@ -39,6 +39,8 @@ pub struct Assignment {
     pub options: Options,
     /// For testing: batches between workers are held for a random time up to this.
     pub delay: Duration,
+    /// For testing. Only the crew that is asked for checkpoints may have it.
+    pub leash: Option<Leash>,
     /// How many workers run on this machine, those of other hosts on it included.
     pub workers_on_machine: usize,
     /// Where to go on from: at least the shards that overlap this host's LPs.
@@ -143,14 +145,14 @@ impl Crew {
         send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
         tell: impl FnMut(News) + Send + 'static,
     ) -> io::Result<Self> {
-        let Assignment { job, plan, mut options, delay, workers_on_machine, checkpoint } = assignment;
+        let Assignment { job, plan, mut options, delay, leash, workers_on_machine, checkpoint } = assignment;
         let (workers, has_gateway) = (plan.workers(), plan.hosts.len() > 2);
         let region = Region::create(workers, has_gateway)?;
         let mut vigil = if has_gateway { VIGIL_IN_A_CLUSTER } else { VIGIL_ALONE };
         if thread::available_parallelism().is_ok_and(|cores| workers_on_machine > cores.get()) {
             (vigil, options.tuning) = (Duration::ZERO, options.tuning.for_shared_cores());
         }
-        let orders = Arc::new(Orders { job, plan, options, delay, vigil, region: region.path() });
+        let orders = Arc::new(Orders { job, plan, options, delay, leash, vigil, region: region.path() });
         let desk = Arc::new(Desk(Mutex::new(Tally {
             workers,
             tell: Box::new(tell),

@@ -65,6 +65,7 @@ impl Enlistment {
             worker,
             port: Port::new(region, me, *delay, *vigil),
             foreman: (me == 0).then(|| (region, Instant::now())),
+            is_cutting: false,
             watch,
             time: Timesheet::default(),
         };
@@ -83,6 +84,8 @@ struct Service<'a, M: Model> {
     port: Port<'a>,
     /// One worker passes on the host's requests, and tells it of progress when that is next due.
     foreman: Option<(&'a Region, Instant)>,
+    /// Whether this worker has passed on a request for a checkpoint that is yet to be cut.
+    is_cutting: bool,
     watch: Stopwatch,
     time: Timesheet,
 }
@@ -102,6 +105,7 @@ impl<M: Model> Service<'_, M> {
             self.time.messaging += self.watch.lap();
             if let Some(round) = round {
                 if let Some(outcome) = self.worker.handle_round(&round) {
+                    self.is_cutting = false;
                     let flow = self.hand_over(outcome)?;
                     self.time.checkpoints += self.watch.lap();
                     if let Break(ledger) = flow {
@@ -148,7 +152,11 @@ impl<M: Model> Service<'_, M> {
 
     fn liaise(&mut self, run: &Report) -> io::Result<()> {
         let Some((region, due)) = &mut self.foreman else { return Ok(()) };
+        if let Some(leash) = self.enlistment.orders.leash.as_ref().filter(|_| !self.is_cutting) {
+            leash.hold(run.gvt().time(), region.cut_request());
+        }
         if region.cut_request().swap(0, Relaxed) != 0 {
+            self.is_cutting = true;
             self.worker.request_cut();
         }
         if Instant::now() < *due {

@@ -9,7 +9,7 @@ use clap::{Args, Parser, Subcommand};
 use warpsim_cluster::Settings;
 use warpsim_engine::worker::{Optimism, Options};
 use warpsim_model::{Bytes, Time};
-use warpsim_runtime::Limits;
+use warpsim_runtime::{Leash, Limits};
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
@@ -171,6 +171,10 @@ pub(crate) struct Work {
     #[arg(long, value_name = "WALL", default_value = "0s", value_parser = wall_time)]
     pub delay_messages: Duration,
 
+    /// For testing: while FILE holds a virtual time, go past that only as far as each commit needs
+    #[arg(long, value_name = "FILE")]
+    pub leash: Option<PathBuf>,
+
     /// Print progress as JSON lines, in place of the progress bar
     #[arg(long)]
     pub json: bool,
@@ -208,6 +212,7 @@ impl Work {
             workers: self.workers,
             options: Options { optimism, memory, until, ..Options::default() },
             delay: self.delay_messages,
+            leash: self.leash.as_ref().map(path::absolute).transpose().while_("finding --leash")?.map(Leash),
             checkpoint_every: self.checkpoint_every,
             limits: Limits { handler: self.handler_limit, pause: self.pause_limit },
             store: self.store.as_ref().map(locate).transpose().while_("finding --store")?,

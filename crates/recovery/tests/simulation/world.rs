@@ -190,7 +190,9 @@ impl World {
             Action::Survey(_) => unreachable!("there is no shared store"),
             Action::Start(plan, patience) => self.start(host, plan, patience),
             Action::Stop => self.process(host).expect("it is awake").shift = None,
-            Action::Cut => self.progress.get_mut(&plan.expect("it works").round).unwrap().cut_wanted = true,
+            Action::Cut { .. } => {
+                self.progress.get_mut(&plan.expect("it works").round).unwrap().cut_wanted = true
+            }
             Action::Record(commit) => self.assign(host, Chore::Record(commit)),
             Action::Prune(retention) => self.assign(host, Chore::Prune(retention)),
             Action::Sit(seat) => {

@@ -27,6 +27,7 @@ fn large_tables_go_to_three_hosts_and_the_fourth_names_them_and_publishes_nothin
     let mut site = Site::new(Wiring::loopback(4));
     site.flags =
         r#"--set output.records=["events"] --set traffic.0.messages=800 --set traffic.0.load=0.5"#.into();
+    site.unleash();
     (0..4).for_each(|host| site.start(host));
     (0..4).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
     site.start(3);

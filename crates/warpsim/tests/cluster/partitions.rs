@@ -1,5 +1,7 @@
 //! Hosts in network namespaces, cut off from each other in silence.
 
+use serde_json::Value;
+
 use crate::site::{Site, has_root};
 use crate::wiring::Wiring;
 
@@ -31,6 +33,27 @@ fn a_leader_that_is_deaf_and_a_follower_that_is_mute_are_left_out() {
     let (deaf, mute) = ([site.leader()], [(site.leader() + 2) % 5]);
     site.survive(4, |site| site.wiring.mute(&site.wiring.all_but(&deaf), &deaf));
     site.survive(3, |site| site.wiring.mute(&mute, &site.wiring.all_but(&mute)));
+    site.survive(5, |site| site.wiring.heal());
+    site.finish();
+}
+
+#[test]
+fn a_leader_that_has_gone_on_alone_claims_nothing_and_is_taken_back() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::under_way(Wiring::namespaces(5));
+    let deaf = [site.leader()];
+    site.survive(4, |site| site.wiring.mute(&site.wiring.all_but(&deaf), &deaf));
+    let lines_by_deaf = |site: &Site| {
+        let lines = site.lines().into_iter().filter(|(out, _)| *out == site.disk(deaf[0]));
+        Vec::from_iter(lines.map(|(_, line)| line))
+    };
+    let is_alone = |line: &Value| line["hosts"].as_array().is_some_and(|hosts| hosts.len() == 1);
+    site.wait_until("it goes on alone", |site| lines_by_deaf(site).into_iter().find(is_alone));
+    (0..5).for_each(|_| site.await_commit());
+    let mut since = lines_by_deaf(&site).into_iter().skip_while(|line| !is_alone(line));
+    assert!(since.all(|line| is_alone(&line)));
     site.survive(5, |site| site.wiring.heal());
     site.finish();
 }

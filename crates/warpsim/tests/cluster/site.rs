@@ -19,6 +19,9 @@ pub const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 pub const SCENARIO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/scenario.toml");
 /// Makes every round of GVT last some milliseconds, and a run a thousand rounds or so.
 const PACE: &str = "--json --optimism 1us --delay-messages 6ms";
+/// A third of the run. Until [`Site::finish`], it goes further only by a few rounds for each commit,
+/// so neither a slow test nor a slow etcd is outrun, and hosts that announce nothing stop here.
+const LEASH: &str = "300us";
 /// Only a hang takes this long.
 const DEADLINE: Duration = Duration::from_secs(240);
 
@@ -66,6 +69,7 @@ impl Site {
             root,
         };
         site.list_hosts(site.wiring.hosts());
+        fs::write(site.path("leash"), LEASH).unwrap();
         site
     }
 
@@ -117,7 +121,7 @@ impl Site {
     pub fn spawn(&mut self, mut command: Command, out: PathBuf) {
         let errors = File::options().create(true).append(true).open(self.path("stderr")).unwrap();
         command.args(PACE.split(' ')).args(self.flags.split_whitespace()).arg("--out").arg(&out);
-        command.args(["--checkpoint-every", self.checkpoint_every]);
+        command.args(["--checkpoint-every", self.checkpoint_every, "--leash"]).arg(self.path("leash"));
         command.env("HOME", self.root.path()).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors);
         let mut child = command.spawn().unwrap();
         let (stdout, lines, source) =
@@ -258,9 +262,15 @@ impl Site {
         members.map(|(pid, folder)| (host_of(&folder).unwrap(), pid)).collect()
     }
 
+    /// Lets the run go on to its end.
+    pub fn unleash(&self) {
+        _ = fs::remove_file(self.path("leash"));
+    }
+
     /// Waits for the run's end, and checks every promise.
     pub fn finish(&mut self) {
         assert!(!self.processes.is_empty());
+        self.unleash();
         let outs: Vec<_> = self.processes.iter().map(|process| process.out.clone()).collect();
         while !self.processes.is_empty() {
             assert_eq!(self.reap(0), Some(0));
