@@ -84,8 +84,7 @@ class Cluster:
         log = self.scratch / f"logs/{name}.jsonl"
         self.read_streams()
         copies = 1 if self.plan.store else min(COPIES, self.hosts)
-        shape = {"hosts": self.hosts, "copies": copies, "by_hand": seat != LAUNCHER}
-        self.record.add("launched", stream=name, cold=self.cold and not excuses, **shape)
+        self.record.add("launched", stream=name, cold=self.cold and not excuses, copies=copies)
         process = self.spawn(self.command(seat), log)
         self.running[process.pid] = Stream(name, None if excuses else seat, process, log, self.out(seat), excuses or [])
 

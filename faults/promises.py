@@ -38,24 +38,6 @@ def with_announced(record):
             known[stream] = max(known[stream], entry["time_ps"])
 
 
-def stranded(record):
-    """The `resumed` and `recomputing` lines of a minority that has nobody left to catch up from.
-
-    That is so only for hosts started by hand, once others have ended the run and left.
-    """
-    run_is_over, hosts, present = False, {}, {}
-    for entry in record.entries:
-        kind, stream = entry["kind"], entry.get("stream")
-        run_is_over |= kind == "exited" and entry["status"] in VERDICTS
-        if kind == "launched" and entry["by_hand"]:
-            hosts[stream] = entry["hosts"]
-        elif kind == "started":
-            present[stream] = len(entry["hosts"])
-        elif kind in ("resumed", "recomputing") and run_is_over and stream in hosts:
-            if 2 * present.get(stream, 0) <= hosts[stream]:
-                yield entry
-
-
 @check
 def commits_equal_the_sequential_prefix(record, reference):
     for commit in record.of("commit"):
@@ -92,14 +74,14 @@ def commits_are_synced_before_they_are_announced(record, reference):
 @check
 def work_resumes_from_the_last_commit(record, _):
     """A process that starts when nothing else is running must say that it resumed, before it commits more."""
-    owed, excused = {}, list(stranded(record))
+    owed = {}
     for entry, announced in with_announced(record):
         kind, stream = entry["kind"], entry.get("stream")
         if kind == "launched":
             owed[stream] = announced if entry["cold"] else 0
         elif kind in ("resumed", "recomputing"):
             owed[stream] = 0
-        if kind == "resumed" and entry["time_ps"] < announced and entry not in excused:
+        if kind == "resumed" and entry["time_ps"] < announced:
             yield f"{stream} resumed from {entry['time_ps']} ps after {announced} ps was announced"
         elif kind == "commit" and entry["time_ps"] > owed.get(stream, 0) > 0:
             yield f"{stream} went on without resuming from {owed[stream]} ps"
@@ -108,11 +90,11 @@ def work_resumes_from_the_last_commit(record, _):
 @check
 def only_lost_checkpoints_are_recomputed(record, _):
     """Faults must have hidden as many disks as there are copies."""
-    hidden, copies, excused = set(), COPIES, list(stranded(record))
+    hidden, copies = set(), COPIES
     for entry in record.entries:
         hidden.update(entry.get("hides", []))
         copies = min(copies, entry.get("copies", COPIES))
-        if entry["kind"] == "recomputing" and len(hidden) < copies and entry not in excused:
+        if entry["kind"] == "recomputing" and len(hidden) < copies:
             yield f"{entry['stream']} recomputed {entry['to_ps']} ps with only disks {sorted(hidden)} out of reach"
 
 

@@ -55,13 +55,13 @@ class Checker(unittest.TestCase):
 
     def test_a_commit_retracted_by_a_restart_is_caught(self):
         record = self.given(CRASHED)
-        record.add("launched", stream="again", copies=3, cold=True, by_hand=False)
+        record.add("launched", stream="again", copies=3, cold=True)
         record.add("commit", stream="again", time_ps=1, **self.prefix(1))
         self.assertIn("commits_never_go_back", self.caught())
 
     def test_resuming_too_early_is_caught(self):
         record = self.given(CRASHED)
-        record.add("launched", stream="again", copies=3, cold=True, by_hand=False)
+        record.add("launched", stream="again", copies=3, cold=True)
         record.add("resumed", stream="again", time_ps=record.of("commit")[-1]["time_ps"] - 1)
         self.assertEqual(self.caught(), {"work_resumes_from_the_last_commit"})
 
