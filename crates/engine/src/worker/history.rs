@@ -1,251 +1,236 @@
-//! What an LP has done on speculation, and the means to undo it.
+//! What a worker has done on speculation, and the means to undo it.
+//!
+//! All its LPs share one log, which is written, committed and freed a [page](super::page) at a time, in
+//! order, without a look at any LP. An LP has only the [`Mark`] of its last step, and each step has the
+//! mark of the one before.
 //!
 //! State is not logged write by write. It is saved whole, before the LP's first speculative event and
 //! then about as often as the saving is paid for. To go back, the last snapshot is loaded and the events
-//! since are run again with their effects thrown away, which is called *coasting forward*.
+//! since are run again with their effects thrown away, which is called *coasting forward*. That waits
+//! until the state is needed, since one rollback is often followed by a deeper one. Until then the LP is
+//! *stale*: its mark is that of the earliest step that was undone.
 
-use std::collections::VecDeque;
+use warpsim_model::{Effects, Envelope, Event, Key, Model};
 
-use warpsim_model::{Effects, Envelope, Event, Impossible, Key, LpId, Model};
-
-use crate::Ledger;
-use crate::execution::Process;
-use crate::wire;
+use super::Lp;
+use super::page::{Before, Fate, LINES, Mark, Page, Sent, Step, part};
+use crate::{Ledger, wire};
 
 /// Saving or loading this many bytes of state takes about as long as running one event.
-pub(super) const BYTES_PER_EVENT: usize = 32;
+const BYTES_PER_EVENT: usize = 32;
 
 pub(super) struct History<M: Model> {
-    /// In order. The first `committed` are kept only for coasting forward.
-    steps: Vec<Step<M::Event>>,
-    committed: usize,
-    /// What the uncommitted steps sent and observed.
-    sends: VecDeque<Sent>,
-    observations: VecDeque<M::Observation>,
-    snapshots: Vec<Snapshot>,
-    saved: Vec<u8>,
-    /// The step at which the LP met an impossible state. Later steps are kept, but did nothing.
-    suspension: Option<(usize, Impossible)>,
-    /// Steps were undone, and the LP's state still shows them.
-    stale: bool,
-    /// The footprint that the worker last counted.
-    charged: usize,
-}
-
-struct Step<E> {
-    envelope: Envelope<E>,
-    sends: u32,
-    observations: u32,
-}
-
-/// Enough of a sent event to cancel it.
-#[derive(Clone, Copy)]
-pub(super) struct Sent {
-    pub key: Key,
-    pub to: LpId,
-    real: bool,
-}
-
-/// The state before `steps[step]` is in `saved`, from `start` on.
-#[derive(Clone, Copy)]
-struct Snapshot {
-    step: usize,
-    start: usize,
+    pages: Vec<Page<M>>,
+    /// The slots of the pages that are in use, oldest first, and of the others.
+    used: Vec<u32>,
+    free: Vec<u32>,
+    /// The slot of the page that is being written, if it has room.
+    current: Option<u32>,
+    pages_begun: u64,
+    /// The number of the first page that had open steps, when fossils were last collected.
+    first_open: u64,
+    /// That of the pages in use, but for the current one.
+    footprint: usize,
 }
 
 impl<M: Model> History<M> {
     pub fn new() -> Self {
         Self {
-            steps: Vec::new(),
-            committed: 0,
-            sends: VecDeque::new(),
-            observations: VecDeque::new(),
-            snapshots: Vec::new(),
-            saved: Vec::new(),
-            suspension: None,
-            stale: false,
-            charged: 0,
+            pages: Vec::new(),
+            used: Vec::new(),
+            free: Vec::new(),
+            current: None,
+            pages_begun: 0,
+            first_open: 0,
+            footprint: 0,
         }
     }
 
-    /// The key of the last event that the LP ran.
-    #[inline]
-    pub fn latest(&self) -> Key {
-        self.steps.last().map_or(Key::ZERO, |step| step.envelope.key)
+    pub fn is_empty(&self) -> bool {
+        self.used.is_empty()
     }
 
-    /// Whether there is nothing left to undo or commit.
-    #[inline]
-    pub fn is_settled(&self) -> bool {
-        self.committed == self.steps.len()
+    /// How many steps are yet to be committed or undone.
+    pub fn open_steps(&self) -> usize {
+        self.used.iter().map(|&slot| self.pages[slot as usize].open as usize).sum()
     }
 
-    /// The event at which the LP is suspended, and why.
-    #[inline]
-    pub fn suspension(&self) -> Option<(&Envelope<M::Event>, &Impossible)> {
-        self.suspension.as_ref().map(|(step, reason)| (&self.steps[*step].envelope, reason))
+    /// Their events.
+    pub fn open_events(&self) -> impl Iterator<Item = &Envelope<M::Event>> {
+        let steps = self.used.iter().flat_map(|&slot| &self.pages[slot as usize].steps);
+        steps.filter(|step| step.fate.is_open()).map(|step| &step.envelope)
     }
 
-    /// Saves the state before the next step, if it is time to. Returns the bytes saved.
+    /// The bytes that it holds, and that its sends hold in someone's queue.
+    pub fn footprint(&self) -> usize {
+        self.footprint + self.current.map_or(0, |slot| self.pages[slot as usize].footprint())
+    }
+
     #[inline]
-    pub fn save(&mut self, process: &Process<M>) -> usize {
-        let (step, start) = (self.steps.len(), self.saved.len());
-        if self
-            .snapshots
-            .last()
-            .is_some_and(|last| step - last.step <= (start - last.start) / BYTES_PER_EVENT)
-        {
-            return 0;
+    pub fn step(&self, mark: Mark) -> Option<&Step<M::Event>> {
+        let page = self.pages.get(mark.slot())?;
+        Some(&page.steps[page.line(mark)?])
+    }
+
+    /// The mark of an LP's last step that has not been undone.
+    #[inline]
+    fn latest(&self, lp: &Lp<M>) -> Mark {
+        self.step(lp.mark).filter(|step| step.fate == Fate::Undone).map_or(lp.mark, |step| step.previous)
+    }
+
+    /// Prepares to undo the step that an LP is about to take. Returns the work that took too, in events.
+    #[inline]
+    pub fn save(&mut self, lp: &Lp<M>) -> (Before, usize) {
+        let counters = lp.process.counters;
+        // The pages behind an open step are all there, but sharing too old a snapshot would keep many.
+        let last = self.step(lp.mark).filter(|step| step.fate == Fate::Ran).and_then(|step| step.before);
+        if let Some(last) = last.filter(|last| last.shares > 0 && last.snapshot_page >= self.first_open) {
+            return (Before { counters, snapshot: None, shares: last.shares - 1, ..last }, 0);
         }
-        self.snapshots.push(Snapshot { step, start });
-        wire::append(process, &mut self.saved);
-        self.saved.len() - start
+        let slot = self.current_slot();
+        let page = &mut self.pages[slot as usize];
+        let start = page.saved.len();
+        wire::append(&lp.process.state, &mut page.saved);
+        let work = (page.saved.len() - start) / BYTES_PER_EVENT;
+        let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
+        (Before { counters, snapshot, snapshot_page: page.number, shares: work as u32 }, work)
     }
 
-    /// Adds a step, and takes its observations. Its sends are only noted.
+    /// Adds a step to an LP's history, and takes its observations. Its sends are only noted.
     #[inline]
-    pub fn record(&mut self, envelope: Envelope<M::Event>, effects: &mut Effects<M>) {
-        let (sends, observations) = (effects.sends.len() as u32, effects.observations.len() as u32);
-        self.steps.push(Step { envelope, sends, observations });
+    pub fn record(
+        &mut self,
+        lp: &mut Lp<M>,
+        envelope: Envelope<M::Event>,
+        fate: Fate,
+        before: Option<Before>,
+        effects: &mut Effects<M>,
+    ) {
+        let slot = self.current_slot();
+        let page = &mut self.pages[slot as usize];
+        let (sends, observations) = (page.sends.len() as u32, page.observations.len() as u32);
         for sent in &effects.sends {
-            self.sends.push_back(Sent { key: sent.key, to: sent.to, real: !sent.event.is_maintenance() });
+            page.sends.push(Sent { key: sent.key, to: sent.to, real: !sent.event.is_maintenance() });
         }
-        for observation in effects.observations.drain(..) {
-            self.observations.push_back(observation);
+        effects.observations.drain(..).for_each(|observation| page.observations.push(observation));
+        let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
+        page.steps.push(Step {
+            envelope,
+            fate,
+            previous,
+            before,
+            sends: sends..page.sends.len() as u32,
+            observations: observations..page.observations.len() as u32,
+        });
+        page.earliest = page.earliest.min(envelope.key);
+        page.needs = page.needs.min(before.map_or(u64::MAX, |before| before.snapshot_page));
+        page.open += 1;
+        if page.steps.len() == LINES as usize {
+            self.close_page();
         }
     }
 
-    /// Freezes the LP at the step just recorded.
-    pub fn suspend(&mut self, reason: Impossible) {
-        self.suspension = Some((self.steps.len() - 1, reason));
-    }
-
-    /// Undoes the last step if it is at or after `key`. Returns its event, and adds what it sent to
-    /// `cancelled`. The state catches up later, in [`Self::refresh`], since more undoing often follows.
-    pub fn undo_from(&mut self, key: Key, cancelled: &mut Vec<Sent>) -> Option<Envelope<M::Event>> {
-        let step = self.steps.pop_if(|step| step.envelope.key >= key)?;
-        let kept = self.steps.len();
-        assert!(kept >= self.committed, "the committed event at {:?} was rolled back", step.envelope.key);
-        cancelled.extend(self.sends.drain(self.sends.len() - step.sends as usize..).rev());
-        self.observations.truncate(self.observations.len() - step.observations as usize);
-        if let Some(snapshot) = self.snapshots.pop_if(|snapshot| snapshot.step > kept) {
-            self.saved.truncate(snapshot.start);
-        }
-        self.suspension.take_if(|(trigger, _)| *trigger == kept);
-        self.stale |= self.suspension.is_none();
-        Some(step.envelope)
-    }
-
-    /// Makes the LP's state that after its last step. Returns the work that took, in events.
     #[inline]
-    pub fn refresh(&mut self, model: &M, process: &mut Process<M>, scratch: &mut Effects<M>) -> usize {
-        if std::mem::take(&mut self.stale) { self.coast_forward(model, process, scratch) } else { 0 }
+    fn current_slot(&mut self) -> u32 {
+        self.current.unwrap_or_else(|| self.begin_page())
     }
 
-    fn coast_forward(&self, model: &M, process: &mut Process<M>, scratch: &mut Effects<M>) -> usize {
-        let snapshot =
-            self.snapshots.last().expect("state is saved before the first step that can be undone");
-        let (saved, steps) = (&self.saved[snapshot.start..], &self.steps[snapshot.step..]);
-        *process = postcard::from_bytes(saved).expect("an LP's state must survive a trip through serde");
-        for step in steps {
-            if let Err(reason) = process.handle(model, &step.envelope, scratch) {
-                panic!("a handler of {} is not deterministic: {reason}", model.name(step.envelope.to));
+    fn begin_page(&mut self) -> u32 {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            assert!(self.pages.len() < Mark::NOWHERE.slot(), "the history has run out of marks");
+            self.pages.push(Page::new());
+            self.pages.len() as u32 - 1
+        });
+        self.pages[slot as usize].number = self.pages_begun;
+        self.pages_begun += 1;
+        self.used.push(slot);
+        *self.current.insert(slot)
+    }
+
+    fn close_page(&mut self) {
+        self.footprint = self.footprint();
+        self.current = None;
+    }
+
+    /// Undoes an LP's last step if it is at or after `key`. Returns its event and what its fate was, and
+    /// adds what it sent to `cancelled`. The state catches up later, in [`Self::refresh`].
+    pub fn undo_from(
+        &mut self,
+        key: Key,
+        lp: &mut Lp<M>,
+        cancelled: &mut Vec<Sent>,
+    ) -> Option<(Envelope<M::Event>, Fate)> {
+        let mark = self.latest(lp);
+        let page = self.pages.get_mut(mark.slot())?;
+        let line = page.line(mark)?;
+        let step = Some(&mut page.steps[line]).filter(|step| step.envelope.key >= key)?;
+        let fate = std::mem::replace(&mut step.fate, Fate::Undone);
+        assert!(fate.is_open(), "the committed event at {:?} was rolled back", step.envelope.key);
+        cancelled.extend(part(&page.sends, &step.sends).iter().rev());
+        lp.mark = if fate == Fate::Deferred { step.previous } else { mark };
+        page.open -= 1;
+        Some((step.envelope, fate))
+    }
+
+    /// Makes a stale LP's state that after its last step. Returns the work that took, in events.
+    pub fn refresh(&self, model: &M, lp: &mut Lp<M>, scratch: &mut Effects<M>) -> usize {
+        let Some(undone) = self.step(lp.mark).filter(|step| step.fate == Fate::Undone) else { return 0 };
+        let (mut mark, mut step, mut replay) = (lp.mark, undone, Vec::new());
+        let (start, before) = loop {
+            if let Some(before @ Before { snapshot: Some(start), .. }) = step.before {
+                break (start as usize, before);
+            }
+            mark = step.previous;
+            step = self.step(mark).expect("state is saved before the first step that can be undone");
+            replay.push(&step.envelope);
+        };
+        let saved = &self.pages[mark.slot()].saved[start..];
+        lp.process.state =
+            postcard::from_bytes(saved).expect("an LP's state must survive a trip through serde");
+        lp.process.counters = before.counters;
+        for envelope in replay.iter().rev() {
+            if let Err(reason) = lp.process.handle(model, envelope, scratch) {
+                panic!("a handler of {} is not deterministic: {reason}", model.name(envelope.to));
             }
             scratch.clear();
         }
-        saved.len() / BYTES_PER_EVENT + steps.len()
+        lp.mark = undone.previous;
+        before.shares as usize + replay.len()
     }
 
-    /// Commits the steps before `bound`, which nothing can undo any more, as far as they are known to
-    /// belong to the run: up to `last_real`, which they may raise.
-    #[inline]
+    /// [Commits](Page::commit) the steps before `bound`, and frees the pages that no rollback can need.
+    /// No LP may be stale.
     pub fn commit(&mut self, bound: Key, last_real: &mut Key, model: &M, ledger: &mut Ledger<M::Statistics>) {
-        let sound = self.suspension.as_ref().map_or(self.steps.len(), |(trigger, _)| *trigger);
-        let settled =
-            || self.steps[self.committed..sound].iter().take_while(|step| step.envelope.key < bound);
-        // A real event that is final belongs to the run, because a maintenance event may send one
-        // only once it is known to belong to the run itself.
-        if let Some(step) = settled().filter(|step| !step.envelope.event.is_maintenance()).last() {
-            *last_real = step.envelope.key.max(*last_real);
-        }
-        for step in settled() {
-            if step.envelope.key > *last_real {
-                break;
-            }
-            self.committed += 1;
-            ledger.totals.count(&step.envelope);
-            for sent in (0..step.sends).filter_map(|_| self.sends.pop_front()).filter(|sent| sent.real) {
-                *last_real = sent.key.max(*last_real);
-            }
-            for observation in (0..step.observations).filter_map(|_| self.observations.pop_front()) {
-                model.tally(observation, &mut ledger.output);
+        for &slot in &self.used {
+            let page = &mut self.pages[slot as usize];
+            if page.earliest < bound {
+                page.commit(bound, last_real, model, ledger);
             }
         }
+        self.free_pages();
     }
 
-    /// Drops what no rollback can need, once that is at least half of the steps.
-    #[inline]
-    pub fn trim(&mut self) {
-        let needed =
-            self.snapshots.partition_point(|snapshot| snapshot.step <= self.committed).saturating_sub(1);
-        let Some(&first) = self.snapshots.get(needed).filter(|first| 2 * first.step >= self.steps.len())
-        else {
-            return;
-        };
-        self.steps.drain(..first.step);
-        self.saved.drain(..first.start);
-        self.snapshots.drain(..needed);
-        for snapshot in &mut self.snapshots {
-            *snapshot = Snapshot { step: snapshot.step - first.step, start: snapshot.start - first.start };
+    fn free_pages(&mut self) {
+        if self.current.is_some_and(|slot| self.pages[slot as usize].open == 0) {
+            self.close_page();
         }
-        self.committed -= first.step;
-        if let Some((trigger, _)) = &mut self.suspension {
-            *trigger -= first.step;
-        }
-    }
-
-    /// Forgets a history that is settled, and whose LP's state is up to date.
-    #[inline]
-    pub fn clear(&mut self) {
-        debug_assert!(self.is_settled() && !self.stale);
-        self.steps.clear();
-        self.snapshots.clear();
-        self.saved.clear();
-        self.committed = 0;
-    }
-
-    /// Gives spare memory back.
-    pub fn shrink(&mut self) {
-        self.steps.shrink_to_fit();
-        self.sends.shrink_to_fit();
-        self.observations.shrink_to_fit();
-        self.snapshots.shrink_to_fit();
-        self.saved.shrink_to_fit();
-    }
-
-    /// The memory that it holds, and that its sends hold in someone's queue.
-    #[inline]
-    pub fn footprint(&self) -> usize {
-        size_of::<Self>()
-            + self.steps.capacity() * size_of::<Step<M::Event>>()
-            + self.sends.capacity() * size_of::<Sent>()
-            + self.sends.len() * size_of::<Envelope<M::Event>>()
-            + self.observations.capacity() * size_of::<M::Observation>()
-            + self.snapshots.capacity() * size_of::<Snapshot>()
-            + self.saved.capacity()
-    }
-
-    /// Brings its part of the worker's count of `memory` up to date.
-    #[inline]
-    pub fn charge(&mut self, memory: &mut usize) {
-        self.refund(memory);
-        self.charged = self.footprint();
-        *memory += self.charged;
-    }
-
-    /// Takes its part out of the worker's count of `memory`.
-    #[inline]
-    pub fn refund(&mut self, memory: &mut usize) {
-        *memory -= std::mem::take(&mut self.charged);
+        let mut needed = u64::MAX;
+        self.first_open = self.pages_begun;
+        self.used.reverse();
+        self.used.retain(|&slot| {
+            let page = &mut self.pages[slot as usize];
+            if page.open > 0 {
+                (needed, self.first_open) = (needed.min(page.needs).min(page.number), page.number);
+            }
+            let is_needed = page.number >= needed;
+            if !is_needed {
+                self.footprint -= page.footprint();
+                page.wipe();
+                // One more edition would bring old marks back to life.
+                self.free.extend((page.edition < u32::MAX).then_some(slot));
+            }
+            is_needed
+        });
+        self.used.reverse();
     }
 }

@@ -10,7 +10,7 @@
 //! After each round of GVT, a worker sweeps its blocks one at a time, for the cache's sake, and runs
 //! the events that lookahead proves safe. Those are committed on the spot and cost nothing to undo.
 //! Then it collects fossils and reports. Around that report it runs ahead on speculation, keeping a
-//! history for each LP that does. A straggler or an anti-message rolls one LP back.
+//! history of what it does. A straggler or an anti-message rolls one LP back.
 
 mod calendar;
 mod days;
@@ -19,19 +19,22 @@ mod forward;
 mod fossil;
 mod history;
 mod options;
+mod page;
 mod rollback;
 mod shard;
+mod speculation;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use calendar::Calendar;
 use fetch::Fetching;
-use history::{History, Sent};
+use history::History;
 pub use options::{Activity, Options, Tuning};
+use page::{Mark, Sent};
 pub use shard::{Checkpoint, Damaged, Shard};
-use warpsim_model::{Effects, Key, LpId, Model, Time};
+use warpsim_model::{Effects, Envelope, Impossible, Key, LpId, Model, Time};
 pub use window::Optimism;
 use window::Window;
 
@@ -52,17 +55,15 @@ pub struct Worker<'m, M: Model> {
     effects: Effects<M>,
     ledger: Ledger<M::Statistics>,
 
-    /// The LPs that have a history.
-    speculating: Vec<LpId>,
-    #[expect(clippy::vec_box, reason = "the boxes themselves are what is reused")]
-    spare_histories: Vec<Box<History<M>>>,
+    history: History<M>,
+    /// The LPs that have been rolled back since fossils were last collected.
+    stale: Vec<LpId>,
     /// Sent events that are yet to be cancelled, in the rollback under way.
     cancelled: Vec<Sent>,
-    /// The triggers of suspended LPs.
-    suspended: BTreeSet<(Key, LpId)>,
+    /// The suspended LPs, by their triggers.
+    suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
     window: Window,
-    /// Bytes held by histories, and by the runtime for batches that it could not yet deliver.
-    memory: usize,
+    /// Bytes held by the runtime for batches that it could not yet deliver.
     backlog: usize,
 
     course: Course,
@@ -79,8 +80,24 @@ pub struct Worker<'m, M: Model> {
 
 struct Lp<M: Model> {
     process: Process<M>,
-    history: Option<Box<History<M>>>,
+    /// Its last step in the history.
+    mark: Mark,
 }
+
+impl<M: Model> Lp<M> {
+    fn new(process: Process<M>) -> Self {
+        Self { process, mark: Mark::NOWHERE }
+    }
+
+    /// Whether it has speculated since its last safe event.
+    #[inline]
+    fn has_history(&self) -> bool {
+        self.mark != Mark::NOWHERE
+    }
+}
+
+/// The event that an LP found impossible, and why.
+type Suspension<E> = (Envelope<E>, Impossible);
 
 /// LPs that share a queue, and whose state fits in the cache together.
 struct Block<M: Model> {
@@ -176,7 +193,7 @@ impl<'m, M: Model> Worker<'m, M> {
         for block in 0..worker.blocks.len() {
             for id in worker.blocks[block].lps.clone() {
                 let process = Process::start(model, LpId(id), &mut worker.effects);
-                worker.lps.push(Lp { process, history: None });
+                worker.lps.push(Lp::new(process));
                 worker.commit_effects(block);
             }
         }
@@ -207,12 +224,11 @@ impl<'m, M: Model> Worker<'m, M> {
             blocks: plan.blocks[me].windows(2).map(block).collect(),
             effects: Effects::new(plan.all_lps()),
             ledger: Ledger::default(),
-            speculating: Vec::new(),
-            spare_histories: Vec::new(),
+            history: History::new(),
+            stale: Vec::new(),
             cancelled: Vec::new(),
-            suspended: BTreeSet::new(),
+            suspended: BTreeMap::new(),
             window: Window::new(options.optimism, options.tuning, plan.far),
-            memory: 0,
             backlog: 0,
             course: Course::new(plan.far, cuts),
             horizon: Key::ZERO,
@@ -264,11 +280,12 @@ impl<'m, M: Model> Worker<'m, M> {
         self.activity.gvt_rounds += 1;
         self.last_real = self.last_real.max(run.last_real);
         let further = run.gvt().time().saturating_sub(self.course.gvt().time());
-        self.window.adapt(further, self.speculating.len(), self.is_short_of_memory());
+        self.window.adapt(further, self.history.open_steps(), self.is_short_of_memory());
         match self.course.decide(run) {
             Decision::Continue => None,
             Decision::Prepare(time) => {
                 self.roll_all_back(Key::at(time));
+                self.cancel_sends();
                 None
             }
             Decision::Cut(time) => {
@@ -332,7 +349,7 @@ impl<'m, M: Model> Worker<'m, M> {
         Report {
             floor: self.earliest_pending().min(sent.earliest),
             exported: sent.exported,
-            trigger: self.suspended.first().map_or(Key::MAX, |&(trigger, _)| trigger),
+            trigger: self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
             last_real: self.last_real,
             wants_cut: self.wants_cut,
             committed: self.ledger.totals.events(),
@@ -361,13 +378,12 @@ impl<'m, M: Model> Worker<'m, M> {
     }
 
     fn is_short_of_memory(&self) -> bool {
-        (self.memory + self.backlog) as u64 >= self.options.memory.0
+        (self.history.footprint() + self.backlog) as u64 >= self.options.memory.0
     }
 
     fn diagnose(&self, trigger: Key) -> Option<Diagnostic> {
-        let &(_, id) = self.suspended.first().filter(|&&(first, _)| first == trigger)?;
-        let lp = &self.lps[self.reach.index(id)];
-        let (envelope, reason) = lp.history.as_ref()?.suspension()?;
+        let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
+        let lp = &self.lps[self.reach.index(envelope.to)];
         Some(Diagnostic::new(self.model, envelope, &lp.process.state, reason))
     }
 }

@@ -45,7 +45,7 @@ pub struct Tuning {
     pub round: usize,
     /// How much work speculation may waste in a round before the window minds.
     pub free_waste: u64,
-    /// With so many LPs speculating, or a quarter as many safe events, a round's cost is negligible.
+    /// With so many speculative events in hand, or a quarter as many safe ones, a round's cost is negligible.
     pub ample: usize,
 }
 

@@ -2,7 +2,7 @@
 
 use warpsim_model::{Key, LpId, Model};
 
-use super::history::Sent;
+use super::page::{Fate, Sent};
 use super::{Place, Worker};
 use crate::Malformed;
 
@@ -37,20 +37,25 @@ impl<M: Model> Worker<'_, M> {
     /// Undoes an LP's events from `key` on, and makes them pending again. If its suspension is among
     /// them, the LP wakes. What they sent is left for [`Self::cancel_sends`].
     pub(super) fn roll_back(&mut self, block: usize, id: LpId, key: Key, cause: Cause) {
-        let Some(history) = &mut self.lps[self.reach.index(id)].history else { return };
-        let trigger = history.suspension().map_or(Key::MAX, |(trigger, _)| trigger.key);
-        let mut undone = 0;
-        while let Some(envelope) = history.undo_from(key, &mut self.cancelled) {
-            self.activity.rolled_back += u64::from(envelope.key <= trigger);
+        let (lp, mut undone) = (&mut self.lps[self.reach.index(id)], 0);
+        while let Some((envelope, fate)) = self.history.undo_from(key, lp, &mut self.cancelled) {
             self.blocks[block].calendar.push(envelope);
             undone += 1;
+            self.activity.rolled_back += u64::from(fate != Fate::Deferred);
+            if fate == Fate::Failed {
+                self.suspended.remove(&(envelope.key, id));
+                self.activity.woken_by_straggler += u64::from(cause == Cause::Straggler);
+                self.activity.woken_by_anti_message += u64::from(cause == Cause::AntiMessage);
+            }
         }
-        history.charge(&mut self.memory);
+        self.stale.extend((undone > 0).then_some(id));
         self.note_waste(undone);
-        if key <= trigger && self.suspended.remove(&(trigger, id)) {
-            self.activity.woken_by_straggler += u64::from(cause == Cause::Straggler);
-            self.activity.woken_by_anti_message += u64::from(cause == Cause::AntiMessage);
-        }
+    }
+
+    /// Brings an LP's state into line with its rollbacks, if it has had any.
+    pub(super) fn refresh(&mut self, id: LpId) {
+        let work = self.history.refresh(self.model, &mut self.lps[self.reach.index(id)], &mut self.effects);
+        self.note_waste(work);
     }
 
     /// Cancels what undone events sent, and follows the cascade through this worker's LPs. The earliest
@@ -72,15 +77,14 @@ impl<M: Model> Worker<'_, M> {
         }
     }
 
-    /// Undoes every event from `key` on.
+    /// [Rolls back](Self::roll_back) every event from `key` on.
     pub(super) fn roll_all_back(&mut self, key: Key) {
-        for i in 0..self.speculating.len() {
-            let id = self.speculating[i];
+        let late = self.history.open_events().filter(|envelope| envelope.key >= key);
+        for id in late.map(|envelope| envelope.to).collect::<Vec<_>>() {
             let Place::Block(block) = self.directory.find(id) else {
                 unreachable!("the LP is this worker's")
             };
             self.roll_back(block as usize, id, key, Cause::Caution);
         }
-        self.cancel_sends();
     }
 }

@@ -50,7 +50,7 @@ impl Shard {
 impl<'m, M: Model> Worker<'m, M> {
     pub(super) fn cut(&mut self, time: Time) -> Checkpoint {
         self.commit_before(Key::at(time));
-        assert!(self.speculating.is_empty(), "a cut was taken with events uncommitted");
+        assert!(self.history.is_empty(), "a cut was taken with events uncommitted");
         let mut ledger = Some(&self.ledger);
         let shards = self.blocks.iter().map(|block| {
             let lps = &self.lps[(block.lps.start - self.reach.first) as usize..][..block.lps.len()];
@@ -99,7 +99,7 @@ impl<'m, M: Model> Worker<'m, M> {
             return None;
         }
         let processes = shard.lps.clone().zip(processes).filter(|(id, _)| mine.contains(id));
-        self.lps.extend(processes.map(|(_, process)| Lp { process, history: None }));
+        self.lps.extend(processes.map(|(_, process)| Lp::new(process)));
         for envelope in pending.into_iter().filter(|envelope| mine.contains(&envelope.to.0)) {
             let Place::Block(block) = self.directory.find(envelope.to) else { return None };
             self.blocks[block as usize].calendar.push(envelope);

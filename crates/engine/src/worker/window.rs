@@ -99,14 +99,14 @@ impl Window {
         self.was_too_narrow = true;
     }
 
-    /// Adapts the width after a round in which GVT got `further`, given how many LPs are `speculating`.
-    pub fn adapt(&mut self, further: Time, speculating: usize, short_of_memory: bool) {
+    /// Adapts the width after a round in which GVT got `further`, given how many events are `speculative`.
+    pub fn adapt(&mut self, further: Time, speculative: usize, short_of_memory: bool) {
         let tolerable = 2 * self.tuning.free_waste + self.done / WASTE_RATIO;
         // Even speculation that is never undone costs more than safe work. It buys longer rounds, which
         // gains nothing once they are long enough, or if lookahead alone would make them so.
         let safe_share = self.lookahead.0 as f64 / further.max(self.lookahead).0.max(1) as f64;
         let safe_alone = (std::mem::take(&mut self.events) as f64 * safe_share) as usize;
-        let is_ample = speculating.max(4 * safe_alone) > self.tuning.ample;
+        let is_ample = speculative.max(4 * safe_alone) > self.tuning.ample;
         if short_of_memory || self.wasted > 3 * tolerable {
             self.width /= 2;
         } else if self.wasted > tolerable || is_ample {
