@@ -78,6 +78,7 @@ mod output;
 mod prefetch;
 mod random;
 mod scenario;
+pub mod trail;
 mod units;
 
 pub use context::{Context, Counters, Effects};

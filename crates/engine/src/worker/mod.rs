@@ -23,6 +23,7 @@ mod page;
 mod rollback;
 mod shard;
 mod speculation;
+mod trial;
 mod window;
 
 use std::collections::BTreeMap;

@@ -14,6 +14,9 @@ pub(super) struct Page<M: Model> {
     pub sends: Vec<Sent>,
     pub observations: Vec<M::Observation>,
     pub saved: Vec<u8>,
+    pub clones: Vec<M::Lp>,
+    pub cloned_bytes: usize,
+    pub trails: warpsim_model::trail::Words,
     /// How many steps are open, and a key that none of those is before.
     pub open: u32,
     pub earliest: Key,
@@ -66,6 +69,8 @@ pub(super) struct Before {
     pub snapshot_page: u64,
     /// How many more steps may share that snapshot.
     pub shares: u32,
+    /// Its part of the page's trails, if it has that in place of a snapshot.
+    pub trail: Option<(u32, u32)>,
 }
 
 /// Enough of a sent event to cancel it.
@@ -99,6 +104,9 @@ impl<M: Model> Page<M> {
             sends: Vec::new(),
             observations: Vec::new(),
             saved: Vec::new(),
+            clones: Vec::new(),
+            cloned_bytes: 0,
+            trails: Vec::new(),
             open: 0,
             earliest: Key::MAX,
             number: 0,
@@ -151,6 +159,8 @@ impl<M: Model> Page<M> {
             + self.sends.len() * (size_of::<Sent>() + size_of::<Envelope<M::Event>>())
             + size_of_val(&self.observations[..])
             + self.saved.len()
+            + self.cloned_bytes
+            + 8 * self.trails.len()
     }
 
     /// Forgets its steps, and keeps about as much room as they took.
@@ -163,6 +173,9 @@ impl<M: Model> Page<M> {
         empty(&mut self.sends);
         empty(&mut self.observations);
         empty(&mut self.saved);
+        self.clones.clear();
+        self.trails.clear();
+        self.cloned_bytes = 0;
         (self.earliest, self.needs, self.edition) = (Key::MAX, u64::MAX, self.edition + 1);
     }
 }

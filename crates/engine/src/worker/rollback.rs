@@ -38,7 +38,9 @@ impl<M: Model> Worker<'_, M> {
     /// them, the LP wakes. What they sent is left for [`Self::cancel_sends`].
     pub(super) fn roll_back(&mut self, block: usize, id: LpId, key: Key, cause: Cause) {
         let (lp, mut undone) = (&mut self.lps[self.reach.index(id)], 0);
-        while let Some((envelope, fate)) = self.history.undo_from(key, lp, &mut self.cancelled) {
+        while let Some((envelope, fate)) =
+            self.history.undo_from(key, lp, &mut self.cancelled, self.model, &mut self.effects)
+        {
             self.blocks[block].calendar.push(envelope);
             undone += 1;
             self.activity.rolled_back += u64::from(fate != Fate::Deferred);

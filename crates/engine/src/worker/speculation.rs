@@ -61,7 +61,8 @@ impl<M: Model> Worker<'_, M> {
         if !self.make_way(block, envelope) {
             return;
         }
-        let (before, work) = self.history.save(&self.lps[self.reach.index(envelope.to)]);
+        let (before, work) =
+            self.history.save(self.model, &self.lps[self.reach.index(envelope.to)], &envelope.event);
         self.note_waste(work);
         self.activity.speculated += 1;
         self.window.note_speculative();

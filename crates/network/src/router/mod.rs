@@ -9,6 +9,7 @@ mod fifo;
 mod hello;
 mod per_channel;
 mod ports;
+mod reverse;
 mod voq;
 
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,7 @@ impl RouterDesign {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Router {
     pub id: RouterId,
     first_endpoint_port: u16,
@@ -66,7 +67,7 @@ pub struct Router {
     greeter: Greeter,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Queues {
     Voq(OutputQueues),
     Fifo(Fifos),

@@ -4,9 +4,11 @@ use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
 
+use warpsim_model::trail::{Undo, log};
+
 use crate::ids::{Channel, PortId};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PerChannel<T> {
     /// By channel, then by port.
     rows: Vec<Vec<T>>,
@@ -31,6 +33,22 @@ impl<T: Default> PerChannel<T> {
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.rows.iter().flatten()
+    }
+}
+
+impl PerChannel<u32> {
+    #[inline]
+    pub fn logged(&mut self, port: PortId, channel: Channel) -> &mut u32 {
+        log(self, None, || (port, channel, self.get(port, channel).copied().unwrap_or(0)));
+        self.at(port, channel)
+    }
+}
+
+impl Undo for PerChannel<u32> {
+    type Record = (PortId, Channel, u32);
+
+    fn undo(&mut self, (port, channel, value): Self::Record) {
+        *self.at(port, channel) = value;
     }
 }
 
