@@ -18,6 +18,7 @@ impl<M: Model> Worker<'_, M> {
         while let Some(id) = self.stale.pop() {
             self.refresh(id);
         }
+        self.release(bound);
         self.history.commit(bound, &mut self.last_real, self.model, &mut self.ledger);
     }
 

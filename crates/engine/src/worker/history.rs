@@ -23,6 +23,7 @@ const BYTES_PER_EVENT: usize = 32;
 
 pub(super) struct History<M: Model> {
     saving: Saving,
+    is_lazy: bool,
     pages: Vec<Page<M>>,
     /// The slots of the pages that are in use, oldest first, and of the others.
     used: Vec<u32>,
@@ -40,6 +41,7 @@ impl<M: Model> History<M> {
     pub fn new() -> Self {
         Self {
             saving: Saving::chosen(),
+            is_lazy: super::trial::has("lazy"),
             pages: Vec::new(),
             used: Vec::new(),
             free: Vec::new(),
@@ -138,6 +140,9 @@ impl<M: Model> History<M> {
         for sent in &effects.sends {
             page.sends.push(Sent { key: sent.key, to: sent.to, real: !sent.event.is_maintenance() });
         }
+        if self.is_lazy {
+            page.payloads.extend(effects.sends.iter().map(|sent| sent.event));
+        }
         effects.observations.drain(..).for_each(|observation| page.observations.push(observation));
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
         page.steps.push(Step {
@@ -211,6 +216,12 @@ impl<M: Model> History<M> {
         lp.mark = if is_fresh { step.previous } else { mark };
         page.open -= 1;
         Some((step.envelope, fate))
+    }
+
+    /// What a stale LP's earliest undone step sent.
+    pub fn undone_payloads(&self, lp: &Lp<M>) -> &[M::Event] {
+        let step = self.step(lp.mark).expect("a step was undone");
+        part(&self.pages[lp.mark.slot()].payloads, &step.sends)
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.

@@ -13,6 +13,7 @@
 //! history of what it does. A straggler or an anti-message rolls one LP back.
 
 mod calendar;
+mod cancellation;
 mod days;
 mod fetch;
 mod forward;
@@ -63,6 +64,7 @@ pub struct Worker<'m, M: Model> {
     cancelled: Vec<Sent>,
     /// The suspended LPs, by their triggers.
     suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
+    cancellation: cancellation::Cancellation<M::Event>,
     window: Window,
     /// Bytes held by the runtime for batches that it could not yet deliver.
     backlog: usize,
@@ -230,6 +232,7 @@ impl<'m, M: Model> Worker<'m, M> {
             cancelled: Vec::new(),
             suspended: BTreeMap::new(),
             window: Window::new(options.optimism, options.tuning, plan.far),
+            cancellation: cancellation::Cancellation::new(),
             backlog: 0,
             course: Course::new(plan.far, cuts),
             horizon: Key::ZERO,
@@ -348,7 +351,10 @@ impl<'m, M: Model> Worker<'m, M> {
         self.pace.reported = true;
         let sent = std::mem::replace(&mut self.sent, InFlight::NONE);
         Report {
-            floor: self.earliest_pending().min(sent.earliest),
+            floor: self
+                .earliest_pending()
+                .min(sent.earliest)
+                .min(self.cancellation.floor(self.course.barrier())),
             exported: sent.exported,
             trigger: self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
             last_real: self.last_real,

@@ -102,6 +102,8 @@ counts! {
     anti_messages,
     /// Rollbacks that an anti-message caused, and that cancelled more events in turn.
     cascades,
+    /// Sends that lazy cancellation found to be the same as before.
+    spared,
     /// Impossible states met.
     suspensions,
     /// Events that came to a suspended LP, and so were not run.

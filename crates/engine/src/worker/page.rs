@@ -12,6 +12,8 @@ pub(super) const LINES: u32 = 32;
 pub(super) struct Page<M: Model> {
     pub steps: Vec<Step<M::Event>>,
     pub sends: Vec<Sent>,
+    /// For lazy cancellation.
+    pub payloads: Vec<M::Event>,
     pub observations: Vec<M::Observation>,
     pub saved: Vec<u8>,
     pub clones: Vec<M::Lp>,
@@ -102,6 +104,7 @@ impl<M: Model> Page<M> {
         Self {
             steps: Vec::with_capacity(LINES as usize),
             sends: Vec::new(),
+            payloads: Vec::new(),
             observations: Vec::new(),
             saved: Vec::new(),
             clones: Vec::new(),
@@ -175,6 +178,7 @@ impl<M: Model> Page<M> {
         empty(&mut self.saved);
         self.clones.clear();
         self.trails.clear();
+        self.payloads.clear();
         self.cloned_bytes = 0;
         (self.earliest, self.needs, self.edition) = (Key::MAX, u64::MAX, self.edition + 1);
     }

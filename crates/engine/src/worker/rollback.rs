@@ -26,12 +26,16 @@ impl<M: Model> Worker<'_, M> {
 
     /// Removes an event, undoing it first if it has run. Returns false if there is none.
     fn annihilate(&mut self, block: usize, to: LpId, key: Key) -> bool {
-        self.blocks[block].calendar.remove(key) || {
+        let found = self.blocks[block].calendar.remove(key) || {
             let cancelled = self.cancelled.len();
             self.roll_back(block, to, key, Cause::AntiMessage);
             self.activity.cascades += u64::from(self.cancelled.len() > cancelled);
             self.blocks[block].calendar.remove(key)
+        };
+        if self.cancellation.is_lazy {
+            self.give_up(to, key);
         }
+        found
     }
 
     /// Undoes an LP's events from `key` on, and makes them pending again. If its suspension is among
@@ -43,6 +47,15 @@ impl<M: Model> Worker<'_, M> {
         {
             self.blocks[block].calendar.push(envelope);
             undone += 1;
+            if self.cancellation.is_lazy && cause != Cause::Caution && fate == Fate::Ran {
+                let payloads = self.history.undone_payloads(lp);
+                let sends =
+                    self.cancelled.drain(self.cancelled.len() - payloads.len()..).zip(payloads.iter().rev());
+                for (Sent { key, to, .. }, &event) in sends {
+                    let old = warpsim_model::Envelope { key, to, event };
+                    self.cancellation.withheld.entry(id).or_default().push((envelope.key, old));
+                }
+            }
             self.activity.rolled_back += u64::from(fate != Fate::Deferred);
             if fate == Fate::Failed {
                 self.suspended.remove(&(envelope.key, id));
@@ -70,6 +83,7 @@ impl<M: Model> Worker<'_, M> {
                     let found = self.annihilate(block as usize, to, key);
                     assert!(found, "the anti-message for {key:?} found no event");
                 }
+                Place::Port(_) if self.cancellation.holds => {}
                 Place::Port(port) => {
                     self.outbox.push_anti(port as usize, to, key);
                     self.sent.note(key, !self.reach.host.contains(&to.0));
@@ -88,5 +102,6 @@ impl<M: Model> Worker<'_, M> {
             };
             self.roll_back(block as usize, id, key, Cause::Caution);
         }
+        self.give_all_up();
     }
 }
