@@ -114,8 +114,13 @@ impl<M: Model> History<M> {
             _ => {}
         }
         let start = page.saved.len();
-        wire::append(&lp.process.state, &mut page.saved);
-        let work = (page.saved.len() - start) / BYTES_PER_EVENT;
+        let work = if self.saving == Saving::Serde {
+            wire::append(&lp.process.state, &mut page.saved);
+            (page.saved.len() - start) / BYTES_PER_EVENT
+        } else {
+            serde_bare::to_writer(&mut page.saved, &lp.process.state).expect("state is serialisable");
+            (page.saved.len() - start) / 256
+        };
         let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
         (Before { snapshot, shares: work as u32, ..bare }, work)
     }
@@ -239,6 +244,9 @@ impl<M: Model> History<M> {
         let page = &self.pages[mark.slot()];
         lp.process.state = match self.saving {
             Saving::Clone => model.duplicate(&page.clones[start]).expect("the model can clone").0,
+            Saving::Bare | Saving::Log | Saving::Reverse => {
+                serde_bare::from_slice(&page.saved[start..]).expect("state loads")
+            }
             _ => postcard::from_bytes(&page.saved[start..])
                 .expect("an LP's state must survive a trip through serde"),
         };

@@ -8,6 +8,7 @@ pub(super) fn has(word: &str) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Saving {
     Serde,
+    Bare,
     Clone,
     Log,
     Reverse,
@@ -15,7 +16,13 @@ pub(super) enum Saving {
 
 impl Saving {
     pub fn chosen() -> Self {
-        let words = [("clone", Self::Clone), ("log", Self::Log), ("reverse", Self::Reverse)];
-        words.into_iter().find(|(word, _)| has(word)).map_or(Self::Serde, |(_, saving)| saving)
+        let words =
+            [("clone", Self::Clone), ("varint", Self::Serde), ("log", Self::Log), ("reverse", Self::Reverse)];
+        words.into_iter().find(|(word, _)| has(word)).map_or(Self::Bare, |(_, saving)| saving)
     }
+}
+
+pub(super) fn number(name: &str, default: usize) -> usize {
+    let words = std::env::var("WARPSIM_TRIAL").unwrap_or_default();
+    words.split(',').find_map(|word| word.strip_prefix(name)?.parse().ok()).unwrap_or(default)
 }
