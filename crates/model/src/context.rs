@@ -84,12 +84,6 @@ pub struct Counters {
 }
 
 impl Counters {
-    /// For reverse handlers: takes back so many random numbers and sends.
-    pub fn step_back(&mut self, draws: u64, sends: u32) {
-        self.random.step_back(draws);
-        self.sent = self.sent.wrapping_sub(sends);
-    }
-
     /// The counters of an LP that has yet to start.
     pub fn new(seed: u64, lp: LpId) -> Self {
         Self { random: Random::new(seed, lp.0.into()), sent: 0 }

@@ -78,7 +78,6 @@ mod output;
 mod prefetch;
 mod random;
 mod scenario;
-pub mod trail;
 mod units;
 
 pub use context::{Context, Counters, Effects};

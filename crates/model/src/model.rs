@@ -42,27 +42,6 @@ pub trait Model: Sized + Send + Sync + 'static {
     #[inline]
     fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}
 
-    /// On trial: a clone of an LP, and about how many events it is worth.
-    fn duplicate(&self, _lp: &Self::Lp) -> Option<(Self::Lp, usize)> {
-        None
-    }
-
-    /// On trial: whether all that the event may change is logged, and can be reversed.
-    fn leaves_trail(&self, _lp: &Self::Lp, _event: &Self::Event) -> bool {
-        false
-    }
-
-    /// On trial: the reverse handler. Returns true if it has turned the counters back too.
-    fn reverse(
-        &self,
-        _: &mut Self::Lp,
-        _: Self::Event,
-        _: crate::trail::Trail,
-        _: &mut crate::Counters,
-    ) -> bool {
-        false
-    }
-
     /// Adds a committed observation to the output. Observations come in no particular order.
     #[inline]
     fn tally(&self, _observation: Self::Observation, _output: &mut Output<Self::Statistics>) {}

@@ -26,10 +26,6 @@ impl Random {
         Self { counter: mix(mix(seed.wrapping_add(Self::STEP)) ^ stream) }
     }
 
-    pub(crate) fn step_back(&mut self, draws: u64) {
-        self.counter = self.counter.wrapping_sub(Self::STEP.wrapping_mul(draws));
-    }
-
     /// 64 random bits.
     #[inline]
     pub fn bits(&mut self) -> u64 {

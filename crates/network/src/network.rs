@@ -34,7 +34,7 @@ pub struct Network {
 }
 
 /// The state of one LP.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[expect(
     clippy::large_enum_variant,
     reason = "most LPs are endpoints, and a box would cost each event a cache miss"
@@ -124,29 +124,6 @@ impl Model for Network {
             (Device::Endpoint(endpoint), _) => return endpoint.prefetch(),
         };
         router.ports().get(port.index()).inspect(|port| warpsim_model::prefetch_one(*port));
-    }
-
-    fn duplicate(&self, device: &Device) -> Option<(Device, usize)> {
-        let worth = if let Device::Router(router) = device { 2 + router.ports().len() / 2 } else { 5 };
-        Some((device.clone(), worth))
-    }
-
-    #[inline]
-    fn leaves_trail(&self, device: &Device, event: &Event) -> bool {
-        matches!(device, Device::Router(router) if router.leaves_trail(event))
-    }
-
-    fn reverse(
-        &self,
-        device: &mut Device,
-        event: Event,
-        trail: warpsim_model::trail::Trail,
-        _: &mut warpsim_model::Counters,
-    ) -> bool {
-        if let Device::Router(router) = device {
-            router.reverse(event, trail);
-        }
-        false
     }
 
     #[inline]

@@ -29,7 +29,7 @@ pub enum Far {
 }
 
 /// It is as large as a cache line.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Port {
     pub far: Far,
     pub peer: LpId,

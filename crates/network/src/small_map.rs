@@ -9,7 +9,7 @@ use warpsim_model::prefetch;
 const FEW: usize = 8;
 
 /// The first few entries are scanned in a flat list; only the rest pay for a tree.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct SmallMap<K: Ord, V> {
     few: Vec<(K, V)>,
     many: BTreeMap<K, V>,

@@ -75,14 +75,12 @@ const EVENTS: TableId = TableId(0);
 
 impl Phold {
     #[inline]
-    fn hop(&self, to: LpId, cx: &mut Context<Self>) -> bool {
+    fn hop(&self, to: LpId, cx: &mut Context<Self>) {
         let Parameters { lookahead, mean, end, .. } = self.parameters;
         let delay = lookahead.saturating_add(cx.random().exponential(mean));
-        let goes_on = cx.now().saturating_add(delay) < end;
-        if goes_on {
+        if cx.now().saturating_add(delay) < end {
             cx.send(to, delay, Hop);
         }
-        goes_on
     }
 }
 
@@ -115,31 +113,9 @@ impl Model for Phold {
             cx.observe((cx.now(), cx.sender(), cx.me()));
         }
         let Parameters { remote, lps, .. } = self.parameters;
-        let is_remote = cx.random().chance(remote);
-        let to = if is_remote { LpId(cx.random().below(lps) as u32) } else { cx.me() };
-        let sent = self.hop(to, cx);
-        warpsim_model::trail::leave(|| (is_remote, sent));
+        let to = if cx.random().chance(remote) { LpId(cx.random().below(lps) as u32) } else { cx.me() };
+        self.hop(to, cx);
         Ok(())
-    }
-
-    fn duplicate(&self, (): &()) -> Option<((), usize)> {
-        Some(((), 0))
-    }
-
-    fn leaves_trail(&self, (): &(), Hop: &Hop) -> bool {
-        true
-    }
-
-    fn reverse(
-        &self,
-        (): &mut (),
-        Hop: Hop,
-        mut trail: warpsim_model::trail::Trail,
-        counters: &mut warpsim_model::Counters,
-    ) -> bool {
-        let (is_remote, sent): (bool, bool) = trail.pop().expect("the handler left a note");
-        counters.step_back(2 + u64::from(is_remote), sent.into());
-        true
     }
 
     fn tally(&self, (time, sender, receiver): Self::Observation, output: &mut Output<()>) {

@@ -126,9 +126,7 @@ impl<M: Model> Service<'_, M> {
             if !is_busy {
                 self.time.messaging += self.watch.lap();
                 self.port.wait(|| false);
-                let waited = self.watch.lap();
-                self.time.idle += waited;
-                self.worker.note_wait(waited);
+                self.time.idle += self.watch.lap();
             }
         }
     }

@@ -26,7 +26,6 @@ pub(crate) struct Account {
     pub events_speculated: u64,
     pub events_rolled_back: u64,
     pub anti_messages: u64,
-    pub sends_spared: u64,
     pub suspensions: u64,
     /// Events that a suspended LP was spared.
     pub events_deferred: u64,
@@ -62,7 +61,6 @@ impl Account {
             events_speculated: activity.speculated,
             events_rolled_back: activity.rolled_back,
             anti_messages: activity.anti_messages,
-            sends_spared: activity.spared,
             suspensions: activity.suspensions,
             events_deferred: activity.deferred,
             gvt_rounds: activity.gvt_rounds,

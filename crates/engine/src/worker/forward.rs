@@ -39,7 +39,6 @@ impl<M: Model> Worker<'_, M> {
     #[inline]
     pub(super) fn execute(&mut self, block: usize, envelope: &Envelope<M::Event>) -> Result<(), Impossible> {
         self.activity.processed += 1;
-        self.cancellation.running = (envelope.key, envelope.to);
         self.lps[self.reach.index(envelope.to)].process.handle(self.model, envelope, &mut self.effects)?;
         for sent in self.effects.sends.iter().filter(|sent| !self.blocks[block].lps.contains(&sent.to.0)) {
             let delay = sent.key.time() - envelope.key.time();
@@ -67,9 +66,6 @@ impl<M: Model> Worker<'_, M> {
     /// Puts what a handler in `block` sent on its way.
     #[inline]
     pub(super) fn dispatch(&mut self, block: usize) {
-        if !self.cancellation.withheld.is_empty() {
-            self.reconcile();
-        }
         for sent in &self.effects.sends {
             let home = &mut self.blocks[block];
             if home.lps.contains(&sent.to.0) {

@@ -18,7 +18,6 @@ impl<M: Model> Worker<'_, M> {
         while let Some(id) = self.stale.pop() {
             self.refresh(id);
         }
-        self.release(bound);
         self.history.commit(bound, &mut self.last_real, self.model, &mut self.ledger);
     }
 

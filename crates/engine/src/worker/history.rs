@@ -10,20 +10,16 @@
 //! until the state is needed, since one rollback is often followed by a deeper one. Until then the LP is
 //! *stale*: its mark is that of the earliest step that was undone.
 
-use warpsim_model::trail::{self, Trail};
 use warpsim_model::{Effects, Envelope, Event, Key, Model};
 
 use super::Lp;
 use super::page::{Before, Fate, LINES, Mark, Page, Sent, Step, part};
-use super::trial::Saving;
 use crate::{Ledger, wire};
 
 /// Saving or loading this many bytes of state takes about as long as running one event.
 const BYTES_PER_EVENT: usize = 32;
 
 pub(super) struct History<M: Model> {
-    saving: Saving,
-    is_lazy: bool,
     pages: Vec<Page<M>>,
     /// The slots of the pages that are in use, oldest first, and of the others.
     used: Vec<u32>,
@@ -40,8 +36,6 @@ pub(super) struct History<M: Model> {
 impl<M: Model> History<M> {
     pub fn new() -> Self {
         Self {
-            saving: Saving::chosen(),
-            is_lazy: super::trial::has("lazy"),
             pages: Vec::new(),
             used: Vec::new(),
             free: Vec::new(),
@@ -86,7 +80,7 @@ impl<M: Model> History<M> {
 
     /// Prepares to undo the step that an LP is about to take. Returns the work that took too, in events.
     #[inline]
-    pub fn save(&mut self, model: &M, lp: &Lp<M>, event: &M::Event) -> (Before, usize) {
+    pub fn save(&mut self, lp: &Lp<M>) -> (Before, usize) {
         let counters = lp.process.counters;
         // The pages behind an open step are all there, but sharing too old a snapshot would keep many.
         let last = self.step(lp.mark).filter(|step| step.fate == Fate::Ran).and_then(|step| step.before);
@@ -95,34 +89,11 @@ impl<M: Model> History<M> {
         }
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
-        let bare = Before { counters, snapshot: None, snapshot_page: page.number, shares: 0, trail: None };
-        match self.saving {
-            Saving::Log | Saving::Reverse if model.leaves_trail(&lp.process.state, event) => {
-                let start = page.trails.len() as u32;
-                trail::begin(self.saving == Saving::Log, &lp.process.state, &mut page.trails);
-                return (Before { trail: Some((start, start)), ..bare }, 0);
-            }
-            Saving::Clone => {
-                let (clone, work) = model.duplicate(&lp.process.state).expect("the model can clone");
-                page.clones.push(clone);
-                page.cloned_bytes += 128 * work;
-                return (
-                    Before { snapshot: Some(page.clones.len() as u32 - 1), shares: work as u32, ..bare },
-                    work,
-                );
-            }
-            _ => {}
-        }
         let start = page.saved.len();
-        let work = if self.saving == Saving::Serde {
-            wire::append(&lp.process.state, &mut page.saved);
-            (page.saved.len() - start) / BYTES_PER_EVENT
-        } else {
-            serde_bare::to_writer(&mut page.saved, &lp.process.state).expect("state is serialisable");
-            (page.saved.len() - start) / 256
-        };
+        wire::append(&lp.process.state, &mut page.saved);
+        let work = (page.saved.len() - start) / BYTES_PER_EVENT;
         let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
-        (Before { snapshot, shares: work as u32, ..bare }, work)
+        (Before { counters, snapshot, snapshot_page: page.number, shares: work as u32 }, work)
     }
 
     /// Adds a step to an LP's history, and takes its observations. Its sends are only noted.
@@ -132,21 +103,14 @@ impl<M: Model> History<M> {
         lp: &mut Lp<M>,
         envelope: Envelope<M::Event>,
         fate: Fate,
-        mut before: Option<Before>,
+        before: Option<Before>,
         effects: &mut Effects<M>,
     ) {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
-        if let Some(Before { trail: Some((_, end)), .. }) = &mut before {
-            trail::end();
-            *end = page.trails.len() as u32;
-        }
         let (sends, observations) = (page.sends.len() as u32, page.observations.len() as u32);
         for sent in &effects.sends {
             page.sends.push(Sent { key: sent.key, to: sent.to, real: !sent.event.is_maintenance() });
-        }
-        if self.is_lazy {
-            page.payloads.extend(effects.sends.iter().map(|sent| sent.event));
         }
         effects.observations.drain(..).for_each(|observation| page.observations.push(observation));
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
@@ -195,38 +159,17 @@ impl<M: Model> History<M> {
         key: Key,
         lp: &mut Lp<M>,
         cancelled: &mut Vec<Sent>,
-        model: &M,
-        scratch: &mut Effects<M>,
     ) -> Option<(Envelope<M::Event>, Fate)> {
         let mark = self.latest(lp);
-        let step = self.step(mark).filter(|step| step.envelope.key >= key)?;
-        if let Some(Before { trail: Some((start, end)), counters, .. }) = step.before {
-            self.refresh(model, lp, scratch);
-            let (trail, process) =
-                (Trail(part(&self.pages[mark.slot()].trails, &(start..end))), &mut lp.process);
-            if self.saving == Saving::Log {
-                trail.play_back(&mut process.state);
-                process.counters = counters;
-            } else if !model.reverse(&mut process.state, step.envelope.event, trail, &mut process.counters) {
-                process.counters = counters;
-            }
-        }
         let page = self.pages.get_mut(mark.slot())?;
         let line = page.line(mark)?;
         let step = Some(&mut page.steps[line]).filter(|step| step.envelope.key >= key)?;
         let fate = std::mem::replace(&mut step.fate, Fate::Undone);
         assert!(fate.is_open(), "the committed event at {:?} was rolled back", step.envelope.key);
         cancelled.extend(part(&page.sends, &step.sends).iter().rev());
-        let is_fresh = fate == Fate::Deferred || step.before.is_some_and(|before| before.trail.is_some());
-        lp.mark = if is_fresh { step.previous } else { mark };
+        lp.mark = if fate == Fate::Deferred { step.previous } else { mark };
         page.open -= 1;
         Some((step.envelope, fate))
-    }
-
-    /// What a stale LP's earliest undone step sent.
-    pub fn undone_payloads(&self, lp: &Lp<M>) -> &[M::Event] {
-        let step = self.step(lp.mark).expect("a step was undone");
-        part(&self.pages[lp.mark.slot()].payloads, &step.sends)
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.
@@ -241,15 +184,9 @@ impl<M: Model> History<M> {
             step = self.step(mark).expect("state is saved before the first step that can be undone");
             replay.push(&step.envelope);
         };
-        let page = &self.pages[mark.slot()];
-        lp.process.state = match self.saving {
-            Saving::Clone => model.duplicate(&page.clones[start]).expect("the model can clone").0,
-            Saving::Bare | Saving::Log | Saving::Reverse => {
-                serde_bare::from_slice(&page.saved[start..]).expect("state loads")
-            }
-            _ => postcard::from_bytes(&page.saved[start..])
-                .expect("an LP's state must survive a trip through serde"),
-        };
+        let saved = &self.pages[mark.slot()].saved[start..];
+        lp.process.state =
+            postcard::from_bytes(saved).expect("an LP's state must survive a trip through serde");
         lp.process.counters = before.counters;
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(model, envelope, scratch) {

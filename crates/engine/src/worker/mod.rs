@@ -13,7 +13,6 @@
 //! history of what it does. A straggler or an anti-message rolls one LP back.
 
 mod calendar;
-mod cancellation;
 mod days;
 mod fetch;
 mod forward;
@@ -24,12 +23,10 @@ mod page;
 mod rollback;
 mod shard;
 mod speculation;
-mod trial;
 mod window;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use calendar::Calendar;
 use fetch::Fetching;
@@ -65,7 +62,6 @@ pub struct Worker<'m, M: Model> {
     cancelled: Vec<Sent>,
     /// The suspended LPs, by their triggers.
     suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
-    cancellation: cancellation::Cancellation<M::Event>,
     window: Window,
     /// Bytes held by the runtime for batches that it could not yet deliver.
     backlog: usize,
@@ -206,11 +202,6 @@ impl<'m, M: Model> Worker<'m, M> {
 
     fn without_lps(model: &'m M, plan: &HostPlan, me: usize, mut options: Options, now: Time) -> Self {
         silence_handler_panics();
-        let t = &mut options.tuning;
-        t.ample = trial::number("A", t.ample);
-        t.speculative_stretch = trial::number("S", t.speculative_stretch);
-        t.round = trial::number("R", t.round);
-        t.free_waste = trial::number("F", t.free_waste as usize) as u64;
         let block = |ends: &[u32]| Block {
             lps: ends[0]..ends[1],
             calendar: Calendar::new(now),
@@ -238,7 +229,6 @@ impl<'m, M: Model> Worker<'m, M> {
             cancelled: Vec::new(),
             suspended: BTreeMap::new(),
             window: Window::new(options.optimism, options.tuning, plan.far),
-            cancellation: cancellation::Cancellation::new(),
             backlog: 0,
             course: Course::new(plan.far, cuts),
             horizon: Key::ZERO,
@@ -290,7 +280,7 @@ impl<'m, M: Model> Worker<'m, M> {
         self.activity.gvt_rounds += 1;
         self.last_real = self.last_real.max(run.last_real);
         let further = run.gvt().time().saturating_sub(self.course.gvt().time());
-        self.window.adapt(run, further, self.history.open_steps(), self.is_short_of_memory());
+        self.window.adapt(further, self.history.open_steps(), self.is_short_of_memory());
         match self.course.decide(run) {
             Decision::Continue => None,
             Decision::Prepare(time) => {
@@ -357,10 +347,7 @@ impl<'m, M: Model> Worker<'m, M> {
         self.pace.reported = true;
         let sent = std::mem::replace(&mut self.sent, InFlight::NONE);
         Report {
-            floor: self
-                .earliest_pending()
-                .min(sent.earliest)
-                .min(self.cancellation.floor(self.course.barrier())),
+            floor: self.earliest_pending().min(sent.earliest),
             exported: sent.exported,
             trigger: self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
             last_real: self.last_real,
@@ -379,11 +366,6 @@ impl<'m, M: Model> Worker<'m, M> {
     /// Tells the worker how many bytes of its batches are yet to be delivered. They count as memory.
     pub fn set_backlog(&mut self, bytes: usize) {
         self.backlog = bytes;
-    }
-
-    /// Tells the worker that it has waited for others. Time that it would wait anyway is its to waste.
-    pub fn note_wait(&mut self, time: Duration) {
-        self.window.note_wait(time);
     }
 
     /// What the worker has done so far.

@@ -59,7 +59,7 @@ impl Tuning {
     /// The grain for a run on so many hosts. Between hosts a round takes milliseconds, in which a lot
     /// can be wasted for free.
     pub fn for_hosts(hosts: usize) -> Self {
-        let (free_waste, ample) = (16_384 + 0 * hosts as u64, 2048);
+        let (free_waste, ample) = if hosts > 1 { (4096, 16_384) } else { (16, 2048) };
         Self {
             block_weight: 8192,
             safe_stretch: 4096,
@@ -102,8 +102,6 @@ counts! {
     anti_messages,
     /// Rollbacks that an anti-message caused, and that cancelled more events in turn.
     cascades,
-    /// Sends that lazy cancellation found to be the same as before.
-    spared,
     /// Impossible states met.
     suspensions,
     /// Events that came to a suspended LP, and so were not run.

@@ -12,13 +12,8 @@ pub(super) const LINES: u32 = 32;
 pub(super) struct Page<M: Model> {
     pub steps: Vec<Step<M::Event>>,
     pub sends: Vec<Sent>,
-    /// For lazy cancellation.
-    pub payloads: Vec<M::Event>,
     pub observations: Vec<M::Observation>,
     pub saved: Vec<u8>,
-    pub clones: Vec<M::Lp>,
-    pub cloned_bytes: usize,
-    pub trails: warpsim_model::trail::Words,
     /// How many steps are open, and a key that none of those is before.
     pub open: u32,
     pub earliest: Key,
@@ -71,8 +66,6 @@ pub(super) struct Before {
     pub snapshot_page: u64,
     /// How many more steps may share that snapshot.
     pub shares: u32,
-    /// Its part of the page's trails, if it has that in place of a snapshot.
-    pub trail: Option<(u32, u32)>,
 }
 
 /// Enough of a sent event to cancel it.
@@ -104,12 +97,8 @@ impl<M: Model> Page<M> {
         Self {
             steps: Vec::with_capacity(LINES as usize),
             sends: Vec::new(),
-            payloads: Vec::new(),
             observations: Vec::new(),
             saved: Vec::new(),
-            clones: Vec::new(),
-            cloned_bytes: 0,
-            trails: Vec::new(),
             open: 0,
             earliest: Key::MAX,
             number: 0,
@@ -162,8 +151,6 @@ impl<M: Model> Page<M> {
             + self.sends.len() * (size_of::<Sent>() + size_of::<Envelope<M::Event>>())
             + size_of_val(&self.observations[..])
             + self.saved.len()
-            + self.cloned_bytes
-            + 8 * self.trails.len()
     }
 
     /// Forgets its steps, and keeps about as much room as they took.
@@ -176,10 +163,6 @@ impl<M: Model> Page<M> {
         empty(&mut self.sends);
         empty(&mut self.observations);
         empty(&mut self.saved);
-        self.clones.clear();
-        self.trails.clear();
-        self.payloads.clear();
-        self.cloned_bytes = 0;
         (self.earliest, self.needs, self.edition) = (Key::MAX, u64::MAX, self.edition + 1);
     }
 }

@@ -26,36 +26,21 @@ impl<M: Model> Worker<'_, M> {
 
     /// Removes an event, undoing it first if it has run. Returns false if there is none.
     fn annihilate(&mut self, block: usize, to: LpId, key: Key) -> bool {
-        let found = self.blocks[block].calendar.remove(key) || {
+        self.blocks[block].calendar.remove(key) || {
             let cancelled = self.cancelled.len();
             self.roll_back(block, to, key, Cause::AntiMessage);
             self.activity.cascades += u64::from(self.cancelled.len() > cancelled);
             self.blocks[block].calendar.remove(key)
-        };
-        if self.cancellation.is_lazy {
-            self.give_up(to, key);
         }
-        found
     }
 
     /// Undoes an LP's events from `key` on, and makes them pending again. If its suspension is among
     /// them, the LP wakes. What they sent is left for [`Self::cancel_sends`].
     pub(super) fn roll_back(&mut self, block: usize, id: LpId, key: Key, cause: Cause) {
         let (lp, mut undone) = (&mut self.lps[self.reach.index(id)], 0);
-        while let Some((envelope, fate)) =
-            self.history.undo_from(key, lp, &mut self.cancelled, self.model, &mut self.effects)
-        {
+        while let Some((envelope, fate)) = self.history.undo_from(key, lp, &mut self.cancelled) {
             self.blocks[block].calendar.push(envelope);
             undone += 1;
-            if self.cancellation.is_lazy && cause != Cause::Caution && fate == Fate::Ran {
-                let payloads = self.history.undone_payloads(lp);
-                let sends =
-                    self.cancelled.drain(self.cancelled.len() - payloads.len()..).zip(payloads.iter().rev());
-                for (Sent { key, to, .. }, &event) in sends {
-                    let old = warpsim_model::Envelope { key, to, event };
-                    self.cancellation.withheld.entry(id).or_default().push((envelope.key, old));
-                }
-            }
             self.activity.rolled_back += u64::from(fate != Fate::Deferred);
             if fate == Fate::Failed {
                 self.suspended.remove(&(envelope.key, id));
@@ -64,8 +49,7 @@ impl<M: Model> Worker<'_, M> {
             }
         }
         self.stale.extend((undone > 0).then_some(id));
-        self.pace.work += undone;
-        self.window.note_undone(undone);
+        self.note_waste(undone);
     }
 
     /// Brings an LP's state into line with its rollbacks, if it has had any.
@@ -84,7 +68,6 @@ impl<M: Model> Worker<'_, M> {
                     let found = self.annihilate(block as usize, to, key);
                     assert!(found, "the anti-message for {key:?} found no event");
                 }
-                Place::Port(_) if self.cancellation.holds => {}
                 Place::Port(port) => {
                     self.outbox.push_anti(port as usize, to, key);
                     self.sent.note(key, !self.reach.host.contains(&to.0));
@@ -103,6 +86,5 @@ impl<M: Model> Worker<'_, M> {
             };
             self.roll_back(block as usize, id, key, Cause::Caution);
         }
-        self.give_all_up();
     }
 }

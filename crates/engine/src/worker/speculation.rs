@@ -61,8 +61,7 @@ impl<M: Model> Worker<'_, M> {
         if !self.make_way(block, envelope) {
             return;
         }
-        let (before, work) =
-            self.history.save(self.model, &self.lps[self.reach.index(envelope.to)], &envelope.event);
+        let (before, work) = self.history.save(&self.lps[self.reach.index(envelope.to)]);
         self.note_waste(work);
         self.activity.speculated += 1;
         self.window.note_speculative();
@@ -78,9 +77,6 @@ impl<M: Model> Worker<'_, M> {
             self.effects.clear();
         }
         self.record(envelope, Fate::Ran, Some(before));
-        if self.cancellation.holds {
-            self.hold_back(&envelope);
-        }
         self.dispatch(block);
         if is_doubtful {
             self.roll_back(block, envelope.to, envelope.key, Cause::Caution);
@@ -145,10 +141,6 @@ impl<M: Model> Worker<'_, M> {
     fn record(&mut self, envelope: Envelope<M::Event>, fate: Fate, before: Option<Before>) {
         let lp = &mut self.lps[self.reach.index(envelope.to)];
         self.history.record(lp, envelope, fate, before, &mut self.effects);
-        if fate != Fate::Ran {
-            self.give_up(envelope.to, envelope.key);
-            self.cancel_sends();
-        }
     }
 
     /// Counts work that a sequential run would not have done.

@@ -9,7 +9,7 @@ use super::Transport;
 use super::outbox::Piece;
 use crate::keys::HORIZON;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct InFlight {
     /// First attempts that are not yet overdue, oldest first.
     recent: VecDeque<Attempt>,
@@ -17,7 +17,7 @@ pub struct InFlight {
     recovery: Option<Box<Recovery>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Attempt {
     transmission: Time,
     /// Its payload is zero once it has been acknowledged, while older attempts keep it in the list.
@@ -25,7 +25,7 @@ struct Attempt {
 }
 
 /// Packets whose first attempt became overdue, by their sequence numbers.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Recovery {
     /// Those that are neither acknowledged nor given up, and how often each has been retried.
     unsettled: BTreeMap<u32, (Piece, u32)>,

@@ -12,7 +12,7 @@ use crate::ids::EndpointId;
 use crate::packet::Packet;
 use crate::small_map::SmallMap;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Inbox {
     /// By source, and the sequence number of the first packet.
     open: SmallMap<(EndpointId, u32), Incoming>,
@@ -20,7 +20,7 @@ pub struct Inbox {
     gaps: BTreeSet<(EndpointId, u32)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Incoming {
     manifest: Manifest,
     packets: u32,

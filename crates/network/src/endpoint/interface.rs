@@ -18,7 +18,7 @@ use crate::{Context, Network};
 const PORT: PortId = PortId(0);
 const CHANNEL: Channel = Channel(0);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Interface {
     pub id: EndpointId,
     pub port: Port,

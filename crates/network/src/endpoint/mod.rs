@@ -19,7 +19,7 @@ use crate::report::{Delivery, Message, Observation};
 use crate::traffic::{Host, Role};
 use crate::{Context, Network};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Endpoint {
     pub interface: Interface,
     inbox: Inbox,

@@ -41,7 +41,7 @@ impl Outgoing {
 }
 
 /// The unacknowledged payload to each destination that has any.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Windows(SmallMap<EndpointId, u64>);
 
 impl Windows {
@@ -53,7 +53,7 @@ impl Windows {
 }
 
 /// The messages that have stepped aside.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Siding {
     /// By destination. No list is empty.
     messages: BTreeMap<EndpointId, VecDeque<Outgoing>>,
@@ -67,7 +67,7 @@ impl Siding {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Outbox {
     queue: VecDeque<Outgoing>,
     windows: Windows,

@@ -14,14 +14,14 @@ use crate::event::Event;
 use crate::ids::PortId;
 use crate::{Context, Network};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Fifos {
     /// By input: the packets behind each FIFO's head.
     tails: PerChannel<Tail>,
     crossbar: Vec<Crosspoint>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Tail {
     has_head: bool,
     packets: VecDeque<Buffered>,

@@ -76,7 +76,7 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
 }
 
 /// One router's side of the protocol.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Greeter {
     round: u64,
     /// The last greeting heard, by port.

@@ -9,7 +9,6 @@ mod fifo;
 mod hello;
 mod per_channel;
 mod ports;
-mod reverse;
 mod voq;
 
 use serde::{Deserialize, Serialize};
@@ -58,7 +57,7 @@ impl RouterDesign {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Router {
     pub id: RouterId,
     first_endpoint_port: u16,
@@ -67,7 +66,7 @@ pub struct Router {
     greeter: Greeter,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 enum Queues {
     Voq(OutputQueues),
     Fifo(Fifos),

@@ -4,11 +4,9 @@ use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
 
-use warpsim_model::trail::{Undo, log};
-
 use crate::ids::{Channel, PortId};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct PerChannel<T> {
     /// By channel, then by port.
     rows: Vec<Vec<T>>,
@@ -33,22 +31,6 @@ impl<T: Default> PerChannel<T> {
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.rows.iter().flatten()
-    }
-}
-
-impl PerChannel<u32> {
-    #[inline]
-    pub fn logged(&mut self, port: PortId, channel: Channel) -> &mut u32 {
-        log(self, None, || (port, channel, self.get(port, channel).copied().unwrap_or(0)));
-        self.at(port, channel)
-    }
-}
-
-impl Undo for PerChannel<u32> {
-    type Record = (PortId, Channel, u32);
-
-    fn undo(&mut self, (port, channel, value): Self::Record) {
-        *self.at(port, channel) = value;
     }
 }
 

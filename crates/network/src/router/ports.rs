@@ -4,11 +4,9 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::trail::{Undo, leave, log};
 use warpsim_model::{Impossible, Time, ensure};
 
 use super::per_channel::PerChannel;
-use super::reverse::Note;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::packet::Packet;
@@ -26,7 +24,7 @@ pub struct Buffered {
     pub channel: Channel,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Ports {
     pub all: Vec<Port>,
     /// A planted bug.
@@ -34,7 +32,7 @@ pub struct Ports {
     /// [`Port::used`], for the channels beyond those that a port counts itself.
     more_used: PerChannel<u32>,
     /// The bytes in each input's buffer that are not yet booked on an output.
-    pub held: PerChannel<u32>,
+    held: PerChannel<u32>,
 }
 
 impl Ports {
@@ -48,11 +46,10 @@ impl Ports {
     }
 
     #[inline]
-    pub fn used(&mut self, port: PortId, channel: Channel) -> &mut u32 {
-        log(self, Some(port.index()), || (port, self[port]));
+    fn used(&mut self, port: PortId, channel: Channel) -> &mut u32 {
         match self.all[port.index()].used.get_mut(channel.index()) {
             Some(used) => used,
-            None => self.more_used.logged(port, channel),
+            None => self.more_used.at(port, channel),
         }
     }
 
@@ -65,7 +62,6 @@ impl Ports {
     #[inline]
     pub fn refund(&mut self, port: PortId, channel: Channel, bytes: u32) -> Result<(), Impossible> {
         refund(self.used(port, channel), bytes, port, channel)?;
-        leave(|| Note::Refunded);
         self[port].reserved = self[port].reserved.wrapping_sub(bytes);
         Ok(())
     }
@@ -74,10 +70,6 @@ impl Ports {
     #[inline]
     pub fn forward(&mut self, buffered: &Buffered, network: &Network, cx: &mut Context) -> Time {
         let &Buffered { packet, bytes, input_channel, output, channel } = buffered;
-        leave(|| {
-            let Port { free_at, peak_queue, .. } = self[output];
-            Note::Forwarded { output, channel, bytes, free_at, peak_queue }
-        });
         if self[output].far == Far::Router {
             *self.used(output, channel) += bytes;
             self[output].reserved = self[output].reserved.wrapping_add(bytes);
@@ -111,7 +103,7 @@ impl Ports {
     /// Counts a packet that has to wait.
     pub fn hold(&mut self, buffered: &Buffered, network: &Network, now: Time) -> Result<(), Impossible> {
         let &Buffered { packet, bytes, input_channel, output, .. } = buffered;
-        let (held, buffer) = (self.held.logged(packet.input, input_channel), network.router.buffer);
+        let (held, buffer) = (self.held.at(packet.input, input_channel), network.router.buffer);
         ensure!(
             *held + bytes <= buffer,
             "a packet came for a full buffer: {input_channel:?} of {:?} already holds {held}B of {buffer}B",
@@ -120,12 +112,6 @@ impl Ports {
         *held += bytes;
         let stalled = !self.has_credit(buffered, network);
         let port = &mut self[output];
-        leave(|| Note::Held {
-            output,
-            channel: buffered.channel,
-            stalls: port.stalls,
-            peak_queue: port.peak_queue,
-        });
         port.stalls = port.stalls.saturating_add(stalled.into());
         port.waiting += u64::from(bytes);
         port.note_queue(now, network);
@@ -134,9 +120,7 @@ impl Ports {
 
     /// [Forwards](Self::forward) a packet that was [held](Self::hold).
     pub fn release(&mut self, buffered: &Buffered, network: &Network, cx: &mut Context) -> Time {
-        leave(|| *buffered);
-        leave(|| Note::Released);
-        *self.held.logged(buffered.packet.input, buffered.input_channel) -= buffered.bytes;
+        *self.held.at(buffered.packet.input, buffered.input_channel) -= buffered.bytes;
         self[buffered.output].waiting -= u64::from(buffered.bytes);
         self.forward(buffered, network, cx)
     }
@@ -154,16 +138,7 @@ impl Index<PortId> for Ports {
 impl IndexMut<PortId> for Ports {
     #[inline]
     fn index_mut(&mut self, port: PortId) -> &mut Port {
-        log(self, Some(port.index()), || (port, self[port]));
         &mut self.all[port.index()]
-    }
-}
-
-impl Undo for Ports {
-    type Record = (PortId, Port);
-
-    fn undo(&mut self, (id, port): Self::Record) {
-        self.all[id.index()] = port;
     }
 }
 

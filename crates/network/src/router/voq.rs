@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Impossible;
-use warpsim_model::trail::{Undo, log};
 
 use super::per_channel::PerChannel;
 use super::ports::{Buffered, Ports};
@@ -15,18 +14,8 @@ use crate::ids::{Channel, PortId};
 use crate::{Context, Network};
 
 /// The packets that wait for a credit, by output.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct OutputQueues(pub PerChannel<VecDeque<Buffered>>);
-
-impl Undo for OutputQueues {
-    /// A packet, and whether it was added or taken.
-    type Record = (Buffered, bool);
-
-    fn undo(&mut self, (buffered, was_added): Self::Record) {
-        let queue = self.0.at(buffered.output, buffered.channel);
-        if was_added { queue.truncate(queue.len() - 1) } else { queue.push_front(buffered) }
-    }
-}
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct OutputQueues(PerChannel<VecDeque<Buffered>>);
 
 impl OutputQueues {
     #[inline]
@@ -44,7 +33,6 @@ impl OutputQueues {
             ports.forward(&buffered, network, cx);
         } else {
             ports.hold(&buffered, network, cx.now())?;
-            log(self, None, || (buffered, true));
             self.0.at(output, channel).push_back(buffered);
         }
         Ok(())
@@ -59,10 +47,8 @@ impl OutputQueues {
         network: &Network,
         cx: &mut Context,
     ) {
-        while let Some(buffered) =
-            self.0.at(output, channel).pop_front_if(|first| ports.has_credit(first, network))
-        {
-            log(self, None, || (buffered, false));
+        let queue = self.0.at(output, channel);
+        while let Some(buffered) = queue.pop_front_if(|first| ports.has_credit(first, network)) {
             ports.release(&buffered, network, cx);
         }
     }

@@ -30,7 +30,7 @@ enum Schedule {
 }
 
 /// One endpoint's progress.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Rank {
     rank: u32,
     /// Counted over all iterations. It is also the tag of the step's messages.

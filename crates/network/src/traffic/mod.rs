@@ -52,7 +52,7 @@ pub trait Pattern: Send + Sync {
 }
 
 /// How far an endpoint has got in a pattern.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Role {
     Stream { messages_left: u32 },
     Rpc(rpc::Party),

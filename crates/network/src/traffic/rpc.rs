@@ -28,7 +28,7 @@ pub struct Rpc {
 }
 
 /// A client, a server, or both.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Party {
     requests_left: u32,
     awaits: Option<EndpointId>,
