@@ -137,7 +137,7 @@ over, and a host with one worker sends none. The options:
 - A flag that keeps a minority waiting: it takes the lone host out of the test, and the majority can still outrun a slow test.
 - Stop all workers at a time that the test raises: a host is taken back only at a checkpoint, and the test can't know when one is due.
 - Chosen: `--leash FILE`. Past the time in the file, the leader's first worker holds up GVT, except while a checkpoint is being cut that a `commit`
-  line or a newcomer waits for. Hosts that announce nothing stop there, and take no routine checkpoints until the file is gone. The rest go on by about
+  line or a newcomer waits for. Hosts that announce nothing stop there, and take one routine checkpoint an epoch past it. The rest go on by about
   1 us a commit, so the leash at 300 us of 850 leaves some 500 commits, each of which waits for etcd. `Site::finish` removes the file.
 
 No test's faults, assertions, scenario, seed or deadline changed, and up to 300 us a quorum runs as it did. The one test with no fault and no `finish`,
@@ -145,3 +145,18 @@ on large tables, runs without the leash. A new test, `a_leader_that_has_gone_on_
 
 With a sleep of 45 s put in before healing, the three tests that heal fail without the leash, as above ("the run ended before the started line"), and pass
 with it. All 47 tests also pass with the leash at zero. The margin is large and not endless: a test that stalled for 500 commits, 100 s at least, would still be outrun.
+
+This was checked independently, by reading the change and by planting bugs with and without the leash. A run without `--leash` is unaffected. But the tests
+were not quite as strict as before:
+
+| planted bug | without the leash | on the leash, at `0464b28` | now |
+| --- | --- | --- | --- |
+| Hosts that are no quorum announce their checkpoints. | 3 of 4 tests fail | 2 fail; the new test of the lone host passes | that one fails too |
+| A host drops requests for checkpoints for 30 s after a recovery. | 2 of 2 fail | both pass, late | a new test fails |
+
+The first got past the lone host because hosts that announce nothing took no routine checkpoints at all, even short of the leash. Now they take them until
+one is past it. The second got past because a leashed run waits for a checkpoint however late, where a free one had to commit before its end.
+`checkpoints_keep_up_with_the_work_after_a_recovery` takes the leash off as it kills a worker, on one machine, where there is no etcd or minority to race.
+
+One thing is still lost. In a cluster of real processes, a commit or a host's return that is merely late, by less than the tests' deadline of 240 s, passes.
+That bound was the race itself. The protocol's share of it is held to seconds of simulated time: the same 30 s, planted there, fail 11 of the simulation's 22 tests.

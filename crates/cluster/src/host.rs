@@ -226,7 +226,8 @@ impl Supervisor {
             (Action::Start(plan, silence), _) => self.start(plan, silence),
             (Action::Stop, _) => self.shift = None,
             // Hosts that announce nothing would creep to the end, from one checkpoint to the next.
-            (Action::Cut { is_awaited: false }, _) if self.context.settings.is_leashed() => {}
+            (Action::Cut { is_awaited: false, after: Some(last) }, _)
+                if self.context.settings.is_leashed_at(last) => {}
             (Action::Cut { .. }, _) => self.shift.iter().for_each(Shift::cut),
             (Action::Convict(diagnostic), _) => {
                 self.publish(Some(Outcome::Halted(postcard::from_bytes(&diagnostic).map_err(Error::other)?)));

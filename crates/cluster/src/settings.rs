@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Options;
 use warpsim_links::{Hosts, Identity, Secret};
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{Job, Leash, Limits};
 
@@ -53,8 +54,8 @@ impl Place {
 }
 
 impl Settings {
-    pub(crate) fn is_leashed(&self) -> bool {
-        self.leash.as_ref().and_then(Leash::length).is_some()
+    pub(crate) fn is_leashed_at(&self, time: Time) -> bool {
+        self.leash.as_ref().and_then(Leash::length).is_some_and(|length| time >= length)
     }
 
     /// This host's share of the workers, or of its machine's cores. It is never none.

@@ -59,6 +59,8 @@ pub enum Action {
     Cut {
         /// Whether a `commit` line or a newcomer waits for it.
         is_awaited: bool,
+        /// The time of the one before it, if this epoch has cut one.
+        after: Option<Time>,
     },
     /// Sync this record to the disk; the plan's leader also syncs it to the shared store.
     Record(Commit),

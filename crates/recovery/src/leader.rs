@@ -231,7 +231,8 @@ impl Leader {
             Step::None => {
                 let soon = config.checkpoint_every.min(config.timing.lull);
                 if epoch.pace(now, self.last_commit, if admitting { soon } else { config.checkpoint_every }) {
-                    out.act(Action::Cut { is_awaited: admitting || plan.may_announce(config) });
+                    let is_awaited = admitting || plan.may_announce(config);
+                    out.act(Action::Cut { is_awaited, after: epoch.cut });
                 }
             }
             Step::Changed => self.has_news = true,

@@ -50,6 +50,17 @@ fn one_machine_replaces_a_dead_worker_and_a_finished_run_is_not_run_again() {
     assert_eq!(Vec::from_iter(site.lines()[before..].iter().map(|(_, line)| &line["type"])), ["done"]);
 }
 
+/// On the leash, a run would wait for a checkpoint however late it came.
+#[test]
+fn checkpoints_keep_up_with_the_work_after_a_recovery() {
+    let mut site = under_way(&["--workers", "3"]);
+    site.survive(1, |site| {
+        signal(&site.roster()["workers"][1]["pid"], Signal::KILL);
+        site.unleash();
+    });
+    site.finish();
+}
+
 #[test]
 fn until_commits_at_that_time_and_the_run_goes_on_from_it() {
     let mut site = Site::new(Wiring::loopback(1));
