@@ -33,7 +33,7 @@ impl Breadcrumb<'static> {
         TRAIL.set(Some(self));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn around<T>(key: Key, lp: LpId, call: impl FnOnce() -> T) -> T {
         let mark = TRAIL.get().map(|Breadcrumb([high, low, mark])| {
             let count = mark.load(Relaxed).wrapping_add(1 << 32);

@@ -27,7 +27,7 @@ impl<M: Model> Process<M> {
     }
 
     /// Runs the handler. If it fails, the state stays as the handler left it.
-    #[inline]
+    #[inline(always)]
     pub fn handle(
         &mut self,
         model: &M,
@@ -36,8 +36,16 @@ impl<M: Model> Process<M> {
     ) -> Result<(), Impossible> {
         let mut cx = Context::new(envelope.to, envelope.key, &mut self.counters, effects);
         IN_HANDLER.set(true);
-        let handler = AssertUnwindSafe(|| model.handle(&mut self.state, envelope.event, &mut cx));
-        let result = Breadcrumb::around(envelope.key, envelope.to, || panic::catch_unwind(handler));
+        let handler = AssertUnwindSafe(
+            #[inline(always)]
+            || model.handle(&mut self.state, envelope.event, &mut cx),
+        );
+        let result = Breadcrumb::around(
+            envelope.key,
+            envelope.to,
+            #[inline(always)]
+            || panic::catch_unwind(handler),
+        );
         IN_HANDLER.set(false);
         result
             .unwrap_or_else(|_| Err(LAST_PANIC.take().unwrap_or_else(|| impossible!("the handler panicked"))))

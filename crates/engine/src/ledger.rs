@@ -50,7 +50,7 @@ impl Totals {
         self.digest.0 = self.digest.0.wrapping_add(other.digest.0);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn count<E: Event>(&mut self, envelope: &Envelope<E>) {
         if envelope.event.is_maintenance() {
             self.maintenance += 1;
@@ -73,7 +73,7 @@ impl fmt::Display for Digest {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn hash<E: Event>(envelope: &Envelope<E>) -> u128 {
     let key = envelope.key.to_bits();
     let mut hasher = WideHasher { left: (key >> 64) as u64, right: key as u64 };

@@ -47,7 +47,7 @@ impl<'a, M: Model> Context<'a, M> {
     ///
     /// With no delay, it happens at this same time, after all events that were scheduled for this
     /// time from an earlier one.
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
         assert!(to.0 < self.effects.lps, "an event was sent to LP {}, which does not exist", to.0);
         let key = self.key.successor(delay, self.me, self.counters.sent);
@@ -56,7 +56,7 @@ impl<'a, M: Model> Context<'a, M> {
     }
 
     /// Makes `event` happen at this LP, `delay` from now.
-    #[inline]
+    #[inline(always)]
     pub fn schedule(&mut self, delay: Time, event: M::Event) {
         self.send(self.me, delay, event);
     }

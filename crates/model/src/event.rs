@@ -64,12 +64,15 @@ impl Key {
     }
 
     /// The key of the `count`-th event that `sender` sends, `delay` after the event at this key.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn successor(self, delay: Time, sender: LpId, count: u32) -> Key {
         let time = self.time.saturating_add(delay.0);
         assert!(time < u64::MAX, "an event was scheduled beyond the end of virtual time");
-        let depth = if delay == Time::ZERO { (self.order >> DEPTH_SHIFT) + 1 } else { 0 };
-        assert!(depth <= MAX_DEPTH, "{MAX_DEPTH} events in a row took no time: a zero-delay loop");
+        let mut depth = 0;
+        if delay == Time::ZERO {
+            depth = (self.order >> DEPTH_SHIFT) + 1;
+            assert!(depth <= MAX_DEPTH, "{MAX_DEPTH} events in a row took no time: a zero-delay loop");
+        }
         let rank = u64::from(sender.0 ^ shuffle(time));
         Key { time, order: depth << DEPTH_SHIFT | rank << COUNT_BITS | u64::from(count % (1 << COUNT_BITS)) }
     }

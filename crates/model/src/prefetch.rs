@@ -1,19 +1,18 @@
 //! Asking the processor for memory before it is needed.
 
 const CACHE_LINE: usize = 64;
-/// Beyond this, a list is a backlog, most of which will not be touched soon.
-const MOST_BYTES: usize = 128 * CACHE_LINE;
 
-/// Starts to bring a list into the cache, with the place where it would grow, and does not wait.
-#[inline]
+/// Starts to bring a short list into the cache, with the place where it would grow, and does not wait.
+/// Of a long list it fetches the ends and the middle, since a loop's end would be guessed wrong.
+#[inline(always)]
 pub fn prefetch<T>(list: &[T]) {
     let start = list.as_ptr().cast::<i8>();
     // A list that has never held anything points into the first page, which is slow to look up.
-    if start.addr() < 4096 {
-        return;
+    let start = std::hint::select_unpredictable(start.addr() < 4096, c"".as_ptr().cast(), start);
+    let bytes = size_of_val(list);
+    for offset in [0, bytes / 2, bytes + size_of::<T>() / 2] {
+        fetch_line(start.wrapping_add(offset));
     }
-    let bytes = (size_of_val(list) + size_of::<T>()).min(MOST_BYTES) + start.addr() % CACHE_LINE;
-    (0..bytes).step_by(CACHE_LINE).for_each(|offset| fetch_line(start.wrapping_add(offset)));
 }
 
 /// Starts to bring one value into the cache, and does not wait.
@@ -28,10 +27,22 @@ pub fn prefetch_one<T>(value: &T) {
 #[expect(unsafe_code)]
 #[inline]
 fn fetch_line(address: *const i8) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch reads nothing, whatever the address.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(address) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
 fn fetch_line(_: *const i8) {}
+
+/// Reads a byte of each of a list's cache lines. For long lists this beats [`prefetch`], since
+/// processors drop prefetches that come in a burst, and never drop a read.
+#[expect(unsafe_code)]
+#[inline]
+pub fn warm<T>(list: &[T]) {
+    let start = list.as_ptr().cast::<std::mem::MaybeUninit<u8>>();
+    for offset in (0..size_of_val(list)).step_by(CACHE_LINE) {
+        // SAFETY: the byte is inside the list, and is not assumed to be initialised.
+        unsafe { start.add(offset).read_volatile() };
+    }
+}

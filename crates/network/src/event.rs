@@ -1,12 +1,15 @@
 //! Everything that can happen at a router or an endpoint.
 
+use std::hash::{Hash, Hasher};
+
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Time};
+use warpsim_model::{Bytes, Impossible, Time, impossible};
 
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::Packet;
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[repr(u8)]
 pub enum Event {
     /// At a router, a packet's head has come through the router's delay. At an endpoint, its last bit
     /// has arrived.
@@ -24,12 +27,12 @@ pub enum Event {
     /// It is time for a router to greet its neighbours.
     HelloTimer,
     /// A neighbour's greeting.
-    Greeting { port: PortId, sequence: u64 },
+    Greeting(Greeting),
     /// One of the scenario's faults.
     Fault(Fault),
 }
 
-const _: () = assert!(size_of::<Event>() == 32);
+const _: () = assert!(size_of::<Event>() == 36);
 
 impl Event {
     /// The words for [`Self::kind`].
@@ -46,6 +49,11 @@ impl Event {
         "fault",
     ];
 
+    #[cold]
+    pub fn unexpected_at(self, device: &str) -> Impossible {
+        impossible!("{device} has no use for {self:?}")
+    }
+
     pub fn kind(&self) -> u8 {
         match self {
             Self::Arrival(packet) => packet.is_ack().into(),
@@ -55,8 +63,26 @@ impl Event {
             Self::Traffic { .. } => 5,
             Self::Timeout => 6,
             Self::HelloTimer => 7,
-            Self::Greeting { .. } => 8,
+            Self::Greeting(_) => 8,
             Self::Fault(_) => 9,
+        }
+    }
+}
+
+/// What deriving it would give, but sure to be inlined into the engines' loops.
+impl Hash for Event {
+    #[inline(always)]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        std::mem::discriminant(self).hash(hasher);
+        match self {
+            Self::Arrival(packet) => packet.hash(hasher),
+            Self::Credit { port, channel, bytes } => (port, channel, bytes).hash(hasher),
+            Self::Wake(port) => port.hash(hasher),
+            Self::Manifest(announcement) => announcement.hash(hasher),
+            Self::Traffic { entry, tag } => (entry, tag).hash(hasher),
+            Self::Timeout | Self::HelloTimer => {}
+            Self::Greeting(greeting) => greeting.hash(hasher),
+            Self::Fault(fault) => fault.hash(hasher),
         }
     }
 }
@@ -64,8 +90,15 @@ impl Event {
 impl warpsim_model::Event for Event {
     #[inline]
     fn is_maintenance(&self) -> bool {
-        matches!(self, Self::HelloTimer | Self::Greeting { .. } | Self::Fault(_))
+        matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_))
     }
+}
+
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[repr(Rust, packed(2))]
+pub struct Greeting {
+    pub port: PortId,
+    pub sequence: u64,
 }
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use crate::keys::Keys;
 use crate::scenario;
 
 const BIT_PICOSECONDS_PER_BYTE: u64 = 8_000_000_000_000;
+const FRACTION: u32 = 56;
 
 /// The slowest and the fastest link. Within them no time on the wire overflows.
 pub const BANDWIDTHS: std::ops::RangeInclusive<Bandwidth> =
@@ -40,12 +41,13 @@ pub struct Link {
     pub pipe: u32,
     /// A byte's time on the wire if that is a whole number of picoseconds, as it usually is; or zero.
     byte_time: u64,
-    bytes_per_picosecond: f64,
+    /// With [`FRACTION`] bits after the point.
+    bytes_per_picosecond: u64,
 }
 
 impl Link {
     /// How long `bytes` take to transmit, rounded up to a picosecond.
-    #[inline]
+    #[inline(always)]
     pub fn time_for(&self, bytes: u32) -> Time {
         if self.byte_time != 0 {
             return Time(self.byte_time * u64::from(bytes));
@@ -56,7 +58,8 @@ impl Link {
     /// How many bytes it transmits in `time`, to the nearest.
     #[inline]
     pub fn bytes_in(&self, time: Time) -> u64 {
-        (time.0 as i64 as f64 * self.bytes_per_picosecond + 0.5) as i64 as u64
+        ((u128::from(time.0) * u128::from(self.bytes_per_picosecond) + (1 << FRACTION) / 2) >> FRACTION)
+            as u64
     }
 }
 
@@ -110,7 +113,8 @@ impl Links {
         };
         let whole = BIT_PICOSECONDS_PER_BYTE.is_multiple_of(bandwidth.0);
         let byte_time = if whole { BIT_PICOSECONDS_PER_BYTE / bandwidth.0 } else { 0 };
-        let bytes_per_picosecond = bandwidth.0 as f64 / BIT_PICOSECONDS_PER_BYTE as f64;
+        let bytes_per_picosecond =
+            (u128::from(bandwidth.0) << FRACTION).div_ceil(BIT_PICOSECONDS_PER_BYTE.into()) as u64;
         let mut link = Link { tier, latency, bandwidth, pipe: 0, byte_time, bytes_per_picosecond };
         let pipe = link.bytes_in(latency * 2 + self.router_delay) + u64::from(self.largest_packet);
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);

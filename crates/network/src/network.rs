@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Time, prefetch};
+use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Time, warm};
 
 use crate::Context;
 use crate::endpoint::{Endpoint, Transport};
@@ -35,10 +35,6 @@ pub struct Network {
 
 /// The state of one LP.
 #[derive(Serialize, Deserialize)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "most LPs are endpoints, and a box would cost each event a cache miss"
-)]
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
@@ -55,8 +51,8 @@ impl fmt::Debug for Device {
 
 impl Network {
     #[cold]
-    fn observe_event(&self, event: &Event, cx: &mut Context) {
-        let (bytes, ends) = match *event {
+    fn observe_event(&self, event: Event, cx: &mut Context) {
+        let (bytes, ends) = match event {
             Event::Arrival(packet) => {
                 (self.transport.wire_bytes(packet.payload()), Some([packet.source, packet.destination]))
             }
@@ -96,10 +92,11 @@ impl Model for Network {
         }
     }
 
-    #[inline]
+    // As a function of its own, it tells the compiler that the design and the device don't overlap.
+    #[inline(never)]
     fn handle(&self, device: &mut Device, event: Event, cx: &mut Context) -> Result<(), Impossible> {
         if self.recording.events {
-            self.observe_event(&event, cx);
+            self.observe_event(event, cx);
         }
         match device {
             Device::Router(router) => router.handle(event, self, cx),
@@ -110,7 +107,7 @@ impl Model for Network {
     #[inline]
     fn prefetch(&self, device: &Device) {
         match device {
-            Device::Router(router) => prefetch(router.ports()),
+            Device::Router(router) => warm(router.ports()),
             Device::Endpoint(endpoint) => endpoint.prefetch(),
         }
     }

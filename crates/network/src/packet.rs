@@ -8,9 +8,10 @@ use warpsim_model::Time;
 
 use crate::ids::{EndpointId, PortId, RouterId};
 
-/// A data packet or an acknowledgement. It is 32 bytes in memory, since every hop copies it.
+/// A data packet or an acknowledgement. Every hop copies it, so it has no padding.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(from = "Packed", into = "Packed")]
+#[repr(Rust, packed(2))]
 pub struct Packet {
     pub source: EndpointId,
     pub destination: EndpointId,
@@ -19,9 +20,9 @@ pub struct Packet {
     pub transmission: Time,
     /// Its place among all the packets of its source. A retry repeats it.
     pub sequence: u32,
-    payload: U24,
+    payload: u32,
     pub leg: Leg,
-    waypoint: U24,
+    waypoint: u32,
     /// Its class of virtual channel, which routing raises to keep the network free of deadlock.
     pub class: u8,
     /// How many routers it has crossed.
@@ -56,7 +57,6 @@ impl Packet {
         sequence: u32,
         payload: u32,
     ) -> Self {
-        let (payload, waypoint, input) = (payload.into(), 0.into(), PortId(0));
         Self {
             source,
             destination,
@@ -64,10 +64,10 @@ impl Packet {
             sequence,
             payload,
             leg: Leg::Direct,
-            waypoint,
+            waypoint: 0,
             class: 0,
             hops: 0,
-            input,
+            input: PortId(0),
         }
     }
 
@@ -84,7 +84,7 @@ impl Packet {
 
     #[inline]
     pub fn payload(&self) -> u32 {
-        self.payload.into()
+        self.payload
     }
 
     /// The same for all packets from one source to one destination.
@@ -95,12 +95,12 @@ impl Packet {
 
     #[inline]
     pub fn waypoint(&self) -> RouterId {
-        RouterId(self.waypoint.into())
+        RouterId(self.waypoint)
     }
 
     #[inline]
     pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
-        (self.leg, self.waypoint) = (leg, waypoint.0.into());
+        (self.leg, self.waypoint) = (leg, waypoint.0);
     }
 }
 
@@ -138,7 +138,7 @@ impl From<Packed> for Packet {
             leg: [Leg::Direct, Leg::Outbound, Leg::Inbound, Leg::Detour][route as usize & 3],
             class: (route >> 2 & 3 | route >> 20 << 2) as u8,
             hops: (route >> 4) as u16,
-            waypoint: ((route >> 26) as u32).into(),
+            waypoint: (route >> 26) as u32,
             input,
             ..Self::new(source, destination, transmission, sequence, payload)
         }
@@ -147,7 +147,7 @@ impl From<Packed> for Packet {
 
 /// Every field, in four words: the digest pays by the word.
 impl Hash for Packet {
-    #[inline]
+    #[inline(always)]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let route = u64::from(self.waypoint().0) << 32 | u64::from(self.hops) << 16 | u64::from(self.input.0);
         hasher.write_u64(self.flow());
@@ -159,7 +159,7 @@ impl Hash for Packet {
 
 impl fmt::Debug for Packet {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { source, destination, transmission, sequence, .. } = self;
+        let Self { source, destination, transmission, sequence, .. } = *self;
         if self.is_ack() {
             write!(
                 f,
@@ -172,25 +172,6 @@ impl fmt::Debug for Packet {
                 "packet {sequence} of {payload}B from {source:?} to {destination:?}, sent at {transmission}"
             )
         }
-    }
-}
-
-/// A number below 2²⁴.
-#[derive(Clone, Copy)]
-struct U24([u8; 3]);
-
-impl From<u32> for U24 {
-    #[inline]
-    fn from(number: u32) -> Self {
-        let [low, middle, high, _] = number.to_le_bytes();
-        Self([low, middle, high])
-    }
-}
-
-impl From<U24> for u32 {
-    #[inline]
-    fn from(U24([low, middle, high]): U24) -> Self {
-        u32::from_le_bytes([low, middle, high, 0])
     }
 }
 

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Time, ensure};
+use warpsim_model::{Impossible, LpId, Time, impossible};
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
@@ -35,7 +35,7 @@ pub struct Port {
     pub peer: LpId,
     pub peer_port: PortId,
     pub link: LinkKind,
-    /// Whether any of the scenario's faults will ever take the link down.
+    /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults.
     pub fragile: bool,
     /// Whether the hello protocol has given up on it.
     pub dead: bool,
@@ -58,12 +58,12 @@ const _: () = assert!(size_of::<Port>() == 64);
 
 impl Port {
     pub fn new(network: &Network, far: Far, peer: LpId, peer_port: PortId, link: LinkKind) -> Self {
-        let fragile = network.faults.ever_down(peer, peer_port);
+        let fragile = network.links.given.loss > 0.0 || network.faults.ever_down(peer, peer_port);
         Self { far, peer, peer_port, link, fragile, ..Self::default() }
     }
 
     /// Sends a packet as soon as the link is free, and says when its last bit will have left.
-    #[inline]
+    #[inline(always)]
     pub fn transmit(
         &mut self,
         id: PortId,
@@ -79,7 +79,7 @@ impl Port {
         self.note_queue(now, network);
         self.free_at = start + link.time_for(bytes);
         self.bytes_sent += u64::from(bytes);
-        if (self.fragile || network.links.given.loss > 0.0) && self.loses(start, network, cx) {
+        if self.fragile && self.loses(start, network, cx) {
             if !packet.is_ack() {
                 cx.observe(Observation::Dropped(start));
             }
@@ -97,6 +97,7 @@ impl Port {
         self.free_at
     }
 
+    #[inline(never)]
     fn loses(&self, start: Time, network: &Network, cx: &mut Context) -> bool {
         let loss = network.links.given.loss;
         self.is_down(start, network) || (loss > 0.0 && cx.random().chance(loss))
@@ -109,7 +110,7 @@ impl Port {
     }
 
     /// Keeps [`Self::peak_queue`] up to date.
-    #[inline]
+    #[inline(always)]
     pub fn note_queue(&mut self, now: Time, network: &Network) {
         let queue = network.links[self.link].bytes_in(self.free_at.saturating_sub(now)) + self.waiting;
         self.peak_queue = self.peak_queue.max(queue.min(u32::MAX.into()) as u32);
@@ -133,15 +134,19 @@ impl Port {
 }
 
 /// Takes a credit of `bytes` off what is `used` of a far buffer.
-#[inline]
+#[inline(always)]
 pub fn refund(used: &mut u32, bytes: u32, port: PortId, channel: Channel) -> Result<(), Impossible> {
-    ensure!(
-        bytes <= *used,
+    *used = used.checked_sub(bytes).ok_or_else(|| excess(*used, bytes, port, channel))?;
+    Ok(())
+}
+
+#[cold]
+#[inline(never)]
+fn excess(used: u32, bytes: u32, port: PortId, channel: Channel) -> Impossible {
+    impossible!(
         "a credit of {bytes}B for {channel:?} of {port:?} takes its credits above the buffer's size: \
          only {used}B were owed"
-    );
-    *used -= bytes;
-    Ok(())
+    )
 }
 
 impl fmt::Debug for Port {

@@ -5,12 +5,13 @@
 //! calendar, far ahead or in the past after a rollback, goes to a B-tree, so no pattern of times costs
 //! more than a logarithm.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use warpsim_model::{Envelope, Key, Time};
 
 use super::days::{DAYS, Days};
+use super::sorting::Sorter;
 
 /// The most events that one insertion or removal may move or look through.
 const REACH: usize = 64;
@@ -33,8 +34,7 @@ pub(super) struct Calendar<E> {
     now: u64,
     census: Census,
     /// Room for sorting a day.
-    unsorted: Vec<Envelope<E>>,
-    bins: Vec<u32>,
+    sorter: Sorter,
 }
 
 /// How far ahead events have lately been scheduled.
@@ -54,7 +54,7 @@ impl Census {
     }
 }
 
-impl<E: Copy> Calendar<E> {
+impl<E: Copy + 'static> Calendar<E> {
     pub fn new(now: Time) -> Self {
         let shift = 10;
         Self {
@@ -68,17 +68,25 @@ impl<E: Copy> Calendar<E> {
             first_in_post: Key::MAX,
             now: now.0,
             census: Census::new(0),
-            unsorted: Vec::new(),
-            bins: Vec::new(),
+            sorter: Sorter::default(),
         }
     }
 
     #[inline]
     pub fn push(&mut self, envelope: Envelope<E>) {
-        let delay = envelope.key.time().0.saturating_sub(self.now);
-        self.census.delays[(u64::BITS - delay.leading_zeros()) as usize] += 1;
-        self.census.remaining = self.census.remaining.saturating_sub(1);
-        self.file(envelope);
+        self.extend([&envelope].into_iter());
+    }
+
+    #[inline(always)]
+    pub fn extend<'e>(&mut self, envelopes: impl ExactSizeIterator<Item = &'e Envelope<E>> + Clone) {
+        // Of many, a sample will do. A prime step does not fall in with what handlers send by turns.
+        let step = if envelopes.len() < 32 { 1 } else { 7 };
+        for envelope in envelopes.clone().step_by(step) {
+            let delay = envelope.key.time().0.saturating_sub(self.now);
+            self.census.delays[(u64::BITS - delay.leading_zeros()) as usize] += step as u32;
+        }
+        self.census.remaining = self.census.remaining.saturating_sub(envelopes.len());
+        self.file(envelopes);
     }
 
     /// Adds an event from another block. This one is probably not in the cache, so unless the event may
@@ -92,16 +100,23 @@ impl<E: Copy> Calendar<E> {
         self.post.push(envelope);
     }
 
+    #[inline]
     fn file_post(&mut self) {
-        let mut post = std::mem::take(&mut self.post);
-        post.drain(..).for_each(|envelope| self.push(envelope));
-        (self.post, self.first_in_post) = (post, Key::MAX);
+        if !self.post.is_empty() {
+            let mut post = std::mem::take(&mut self.post);
+            self.extend(post.iter());
+            post.clear();
+            (self.post, self.first_in_post) = (post, Key::MAX);
+        }
     }
 
-    #[inline]
-    fn file(&mut self, envelope: Envelope<E>) {
-        let day = self.day_of(envelope.key);
-        if self.holds(day) { self.days.push(day, envelope) } else { self.file_outside(envelope) }
+    #[inline(always)]
+    fn file<'e>(&mut self, envelopes: impl Iterator<Item = &'e Envelope<E>>) {
+        let (shift, held) = (self.shift, self.held());
+        for envelope in envelopes {
+            let day = envelope.key.time().0 >> shift;
+            if held.contains(&day) { self.days.push(day, envelope) } else { self.file_outside(*envelope) }
+        }
     }
 
     #[inline(never)]
@@ -121,16 +136,36 @@ impl<E: Copy> Calendar<E> {
     /// Takes the earliest event, if it is before `limit`.
     #[inline]
     pub fn pop_before(&mut self, limit: Key) -> Option<Envelope<E>> {
-        if !self.is_ready(limit) && !self.turn_page(limit) {
+        if !self.has_before(limit) {
             return None;
         }
         self.today.pop().inspect(|envelope| self.now = envelope.key.time().0)
     }
 
-    /// The event that will probably be taken after `others` more, if it is due today.
+    /// Whether there is an event before `limit`.
     #[inline]
-    pub fn upcoming(&self, others: usize) -> Option<&Envelope<E>> {
-        self.today.get(self.today.len().wrapping_sub(others + 1))
+    pub fn has_before(&mut self, limit: Key) -> bool {
+        self.is_ready(limit) || self.turn_page(limit)
+    }
+
+    /// The next few events before `limit`, the earliest last. There is one at least, if
+    /// [`Self::has_before`] has just said so.
+    #[inline]
+    pub fn due(&self, limit: Key) -> &[Envelope<E>] {
+        let limit = limit.min(self.first_outlier);
+        match self.today.first() {
+            Some(last) if last.key < limit => &self.today,
+            _ => &self.today[self.today.partition_point(|envelope| envelope.key >= limit)..],
+        }
+    }
+
+    /// Takes so many of the events that are [due](Self::due).
+    #[inline]
+    pub fn consume(&mut self, events: usize) {
+        let left = self.today.len() - events;
+        // What they sent is yet to be pushed, and the census measures its delays from here.
+        self.now = self.today.get(left + events / 2).map_or(self.now, |middle| middle.key.time().0);
+        self.today.truncate(left);
     }
 
     /// Whether today's first event is the earliest of all, and before `limit`.
@@ -162,39 +197,10 @@ impl<E: Copy> Calendar<E> {
         self.is_ready(limit)
     }
 
-    /// Makes `day` today: a counting sort by time, then an insertion sort to finish.
+    /// Makes `day` today.
     fn open(&mut self, day: u64) {
         self.tomorrow = day + 1;
-        self.unsorted.clear();
-        self.days.take(day, &mut self.unsorted);
-        self.today.extend_from_slice(&self.unsorted);
-
-        let bits = (self.unsorted.len().ilog2() + 1).min(self.shift);
-        let (fine, mask) = (self.shift - bits, (1 << bits) - 1);
-        let bin_of = |envelope: &Envelope<E>| !(envelope.key.time().0 >> fine) as usize & mask;
-        self.bins.clear();
-        self.bins.resize(1 << bits, 0);
-        self.unsorted.iter().for_each(|envelope| self.bins[bin_of(envelope)] += 1);
-        let (mut start, mut fullest) = (0, 0);
-        for bin in &mut self.bins {
-            fullest = fullest.max(*bin);
-            start += std::mem::replace(bin, start);
-        }
-        if fullest > 16 {
-            return self.today.sort_unstable_by_key(|envelope| Reverse(envelope.key));
-        }
-        for envelope in &self.unsorted {
-            let place = &mut self.bins[bin_of(envelope)];
-            self.today[*place as usize] = *envelope;
-            *place += 1;
-        }
-        for unplaced in 1..self.today.len() {
-            let mut place = unplaced;
-            while place > 0 && self.today[place - 1].key < self.today[place].key {
-                self.today.swap(place - 1, place);
-                place -= 1;
-            }
-        }
+        self.sorter.sort(&mut self.days, day, self.shift, &mut self.today);
     }
 
     /// The key of the earliest event.
@@ -211,9 +217,9 @@ impl<E: Copy> Calendar<E> {
         self.file_post();
         let day = self.day_of(key);
         let mut crowd = Vec::new();
-        if self.holds(day) {
-            if self.days.len(day) > SEARCH {
-                self.days.take(day, &mut crowd);
+        if self.held().contains(&day) {
+            if self.days.size(day) > SEARCH {
+                self.days.take(day, |_, page| crowd.extend_from_slice(page));
             } else if self.days.remove(day, key) {
                 return true;
             }
@@ -247,7 +253,8 @@ impl<E: Copy> Calendar<E> {
     /// Chooses the longest day with which nearly as many delays as possible land in the calendar.
     #[cold]
     fn tune(&mut self) {
-        let events = self.today.len() + self.days.total() + self.outliers.len();
+        let events =
+            self.today.len() + (0..DAYS).map(|day| self.days.size(day)).sum::<usize>() + self.outliers.len();
         let Census { delays, early, .. } = std::mem::replace(&mut self.census, Census::new(events));
         let hits = |shift: u32| delays[shift as usize + 1..][..DAYS.ilog2() as usize].iter().sum::<u32>();
         let shifts = 0..=u64::BITS - DAYS.ilog2();
@@ -268,7 +275,7 @@ impl<E: Copy> Calendar<E> {
             census: Census::new(events.len()),
             ..Self::new(now)
         };
-        events.into_iter().for_each(|envelope| self.file(envelope));
+        self.file(events.iter());
     }
 
     #[inline]
@@ -277,8 +284,8 @@ impl<E: Copy> Calendar<E> {
     }
 
     #[inline]
-    fn holds(&self, day: u64) -> bool {
-        day >= self.tomorrow && day - self.tomorrow < DAYS
+    fn held(&self) -> Range<u64> {
+        self.tomorrow..self.tomorrow.saturating_add(DAYS)
     }
 }
 

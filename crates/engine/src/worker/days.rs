@@ -3,18 +3,20 @@
 //! A page that has just been emptied is the next to be filled, so writes mostly hit the cache, and
 //! memory follows the number of events and not the number of days.
 
+use std::ops::Range;
+
 use warpsim_model::{Envelope, Key};
 
 /// How many days the ring holds. Day `d` shares its place with day `d + DAYS`.
 pub(super) const DAYS: u64 = 1024;
-const PAGE: usize = 8;
+const PAGE: u32 = 16;
 const WORDS: usize = DAYS as usize / 64;
 
 pub(super) struct Days<E> {
     days: Box<[Day; DAYS as usize]>,
     /// A bit for each day that has events.
     occupied: [u64; WORDS],
-    pages: Vec<[Envelope<E>; PAGE]>,
+    pool: Vec<Envelope<E>>,
     /// For each page in use, the day's page before it.
     previous: Vec<u32>,
     free: Vec<u32>,
@@ -22,9 +24,9 @@ pub(super) struct Days<E> {
 
 #[derive(Clone, Copy, Default)]
 struct Day {
-    /// The only one of its pages that may not be full.
-    last_page: u32,
-    len: u32,
+    /// The place in the pool after its last event. Only that event's page may not be full.
+    end: u32,
+    pages: u32,
 }
 
 impl<E: Copy> Days<E> {
@@ -32,28 +34,33 @@ impl<E: Copy> Days<E> {
         Self {
             days: Box::new([Day::default(); DAYS as usize]),
             occupied: [0; WORDS],
-            pages: Vec::new(),
+            pool: Vec::new(),
             previous: Vec::new(),
             free: Vec::new(),
         }
     }
 
-    #[inline]
-    pub fn push(&mut self, day: u64, envelope: Envelope<E>) {
-        let place = (day % DAYS) as usize;
-        let day = &mut self.days[place];
-        let line = day.len as usize % PAGE;
-        if line == 0 {
-            let page = self.free.pop().unwrap_or_else(|| {
-                self.pages.push([envelope; PAGE]);
-                self.previous.push(0);
-                self.pages.len() as u32 - 1
-            });
-            self.previous[page as usize] = std::mem::replace(&mut day.last_page, page);
-            self.occupied[place / 64] |= 1 << (place % 64);
+    #[inline(always)]
+    pub fn push(&mut self, day: u64, envelope: &Envelope<E>) {
+        let day = (day % DAYS) as usize;
+        let mut place = self.days[day].end;
+        if place.is_multiple_of(PAGE) {
+            place = self.add_page(day, envelope) * PAGE;
         }
-        self.pages[day.last_page as usize][line] = envelope;
-        day.len += 1;
+        self.days[day].end = place + 1;
+        self.pool[place as usize] = *envelope;
+    }
+
+    fn add_page(&mut self, day: usize, filler: &Envelope<E>) -> u32 {
+        let page = self.free.pop().unwrap_or_else(|| {
+            self.pool.extend([*filler; PAGE as usize]);
+            self.previous.push(0);
+            self.previous.len() as u32 - 1
+        });
+        self.previous[page as usize] = self.days[day].end.wrapping_sub(1) / PAGE;
+        self.days[day].pages += 1;
+        self.occupied[day / 64] |= 1 << (day % 64);
+        page
     }
 
     /// The first day with events among the [`DAYS`] that begin with `start`.
@@ -69,61 +76,60 @@ impl<E: Copy> Days<E> {
         None
     }
 
-    pub fn len(&self, day: u64) -> usize {
-        self.days[(day % DAYS) as usize].len as usize
-    }
-
-    pub fn total(&self) -> usize {
-        self.days.iter().map(|day| day.len as usize).sum()
+    /// How many events a day has, or up to a page more.
+    pub fn size(&self, day: u64) -> usize {
+        (self.days[(day % DAYS) as usize].pages * PAGE) as usize
     }
 
     pub fn events(&self, day: u64) -> impl Iterator<Item = &Envelope<E>> {
-        pages_of(self.days[(day % DAYS) as usize], &self.previous)
-            .flat_map(|(page, lines)| &self.pages[page][..lines])
+        pages_of(self.days[(day % DAYS) as usize], &self.previous).flat_map(|places| &self.pool[places])
     }
 
-    /// Moves a day's events to the end of `events`.
+    /// Empties a day, and shows `read` each of its pages with that page's place in the
+    /// [pool](Self::pool). The events stay there until the next push.
     #[inline]
-    pub fn take(&mut self, day: u64, events: &mut Vec<Envelope<E>>) {
-        let place = (day % DAYS) as usize;
-        self.occupied[place / 64] &= !(1 << (place % 64));
-        for (page, lines) in pages_of(std::mem::take(&mut self.days[place]), &self.previous) {
-            events.extend_from_slice(&self.pages[page][..lines]);
-            self.free.push(page as u32);
+    pub fn take(&mut self, day: u64, mut read: impl FnMut(usize, &[Envelope<E>])) {
+        let day = (day % DAYS) as usize;
+        self.occupied[day / 64] &= !(1 << (day % 64));
+        for places in pages_of(std::mem::take(&mut self.days[day]), &self.previous) {
+            self.free.push(places.start as u32 / PAGE);
+            read(places.start, &self.pool[places]);
         }
+    }
+
+    #[inline]
+    pub fn pool(&self) -> &[Envelope<E>] {
+        &self.pool
     }
 
     /// Removes the event at `key` from a day, and says whether there was one.
     pub fn remove(&mut self, day: u64, key: Key) -> bool {
-        let place = (day % DAYS) as usize;
-        let day = &mut self.days[place];
-        let found = pages_of(*day, &self.previous).find_map(|(page, lines)| {
-            Some((page, self.pages[page][..lines].iter().position(|envelope| envelope.key == key)?))
-        });
-        let Some((page, line)) = found else { return false };
-        day.len -= 1;
-        let last_line = day.len as usize % PAGE;
-        self.pages[page][line] = self.pages[day.last_page as usize][last_line];
-        if last_line == 0 {
-            self.free.push(day.last_page);
-            day.last_page = self.previous[day.last_page as usize];
+        let index = (day % DAYS) as usize;
+        let day = &mut self.days[index];
+        let found = pages_of(*day, &self.previous).flatten().find(|&place| self.pool[place].key == key);
+        let Some(place) = found else { return false };
+        day.end -= 1;
+        self.pool[place] = self.pool[day.end as usize];
+        if day.end.is_multiple_of(PAGE) {
+            let page = day.end / PAGE;
+            self.free.push(page);
+            *day = Day { end: (self.previous[page as usize] + 1).wrapping_mul(PAGE), pages: day.pages - 1 };
         }
-        if day.len == 0 {
-            self.occupied[place / 64] &= !(1 << (place % 64));
+        if day.pages == 0 {
+            self.occupied[index / 64] &= !(1 << (index % 64));
         }
         true
     }
 }
 
-/// Each of a day's pages, and how many of its lines are used.
+/// The places that are used in each of a day's pages.
 #[inline]
-fn pages_of(day: Day, previous: &[u32]) -> impl Iterator<Item = (usize, usize)> {
-    let (mut page, mut left) = (day.last_page as usize, day.len as usize);
-    std::iter::from_fn(move || {
-        let lines = left.checked_sub(1)? % PAGE + 1;
-        left -= lines;
-        let this = page;
-        page = previous[this] as usize;
-        Some((this, lines))
+fn pages_of(day: Day, previous: &[u32]) -> impl Iterator<Item = Range<usize>> {
+    let mut end = day.end;
+    (0..day.pages).map(move |_| {
+        let page = (end - 1) / PAGE;
+        let places = (page * PAGE) as usize..end as usize;
+        end = (previous[page as usize] + 1).wrapping_mul(PAGE);
+        places
     })
 }

@@ -1,8 +1,8 @@
 //! Getting LPs into the cache before their safe events run. A block has left it since its last turn.
 
-use warpsim_model::{LpId, Model, prefetch_one};
+use warpsim_model::{Envelope, LpId, Model, prefetch_one, warm};
 
-use super::Worker;
+use super::{Lp, Worker};
 
 /// With this many events for each LP in a turn, it is cheaper to stream the whole block in.
 const BUSY: usize = 8;
@@ -18,33 +18,34 @@ pub(super) enum Fetching {
     EventByEvent,
 }
 
-impl<M: Model> Worker<'_, M> {
-    /// Called before each of a block's safe events.
-    #[inline]
-    pub(super) fn fetch_ahead(&mut self, block: usize) {
-        if self.pace.fetching == Fetching::Undecided {
-            self.pace.fetching = self.begin_turn(block);
-        }
-        let block = &mut self.blocks[block];
-        block.turn_events += 1;
-        if self.pace.fetching == Fetching::EventByEvent {
-            if let Some(far) = block.calendar.upcoming(2 * AHEAD) {
-                prefetch_one(&self.lps[self.reach.index(far.to)]);
-            }
-            if let Some(near) = block.calendar.upcoming(AHEAD) {
-                self.model.anticipate(&self.lps[self.reach.index(near.to)].process.state, &near.event);
-            }
-        }
+/// Fetches for the events that are a few places away among those `later`, whose earliest is last.
+#[inline(always)]
+pub(super) fn fetch_ahead<'l, M: Model>(
+    model: &M,
+    later: &[Envelope<M::Event>],
+    lp: impl Fn(LpId) -> &'l Lp<M>,
+) {
+    let ahead = |places: usize| later.get(later.len().wrapping_sub(places));
+    if let Some(far) = ahead(2 * AHEAD) {
+        prefetch_one(lp(far.to));
     }
+    if let Some(near) = ahead(AHEAD) {
+        model.anticipate(&lp(near.to).process.state, &near.event);
+    }
+}
 
+impl<M: Model> Worker<'_, M> {
     #[inline(never)]
-    fn begin_turn(&mut self, block: usize) -> Fetching {
+    pub(super) fn begin_turn(&mut self, block: usize) -> Fetching {
         let block = &mut self.blocks[block];
         if std::mem::take(&mut block.turn_events) < BUSY * block.lps.len() {
             return Fetching::EventByEvent;
         }
-        for lp in &self.lps[self.reach.index(LpId(block.lps.start))..][..block.lps.len()] {
-            prefetch_one(lp);
+        let lps = &self.lps[self.reach.index(LpId(block.lps.start))..][..block.lps.len()];
+        // The reads pace the model's prefetches, which would be dropped if they all came at once.
+        warm(&lps[..AHEAD.min(lps.len())]);
+        for (place, lp) in lps.iter().enumerate() {
+            warm(lps.get(place + AHEAD..=place + AHEAD).unwrap_or_default());
             self.model.prefetch(&lp.process.state);
         }
         Fetching::AllAtOnce

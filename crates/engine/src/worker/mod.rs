@@ -15,13 +15,15 @@
 mod calendar;
 mod days;
 mod fetch;
-mod forward;
 mod fossil;
 mod history;
 mod options;
 mod page;
+mod reach;
 mod rollback;
+mod safe;
 mod shard;
+mod sorting;
 mod speculation;
 mod window;
 
@@ -33,6 +35,8 @@ use fetch::Fetching;
 use history::History;
 pub use options::{Activity, Options, Tuning};
 use page::{Mark, Sent};
+use reach::Reach;
+use safe::Sieve;
 pub use shard::{Checkpoint, Damaged, Shard};
 use warpsim_model::{Effects, Envelope, Impossible, Key, LpId, Model, Time};
 pub use window::Optimism;
@@ -53,6 +57,7 @@ pub struct Worker<'m, M: Model> {
     lps: Vec<Lp<M>>,
     blocks: Vec<Block<M>>,
     effects: Effects<M>,
+    sieve: Sieve,
     ledger: Ledger<M::Statistics>,
 
     history: History<M>,
@@ -107,14 +112,6 @@ struct Block<M: Model> {
     doubtful: Key,
     /// How many safe events it has run since its turn in the last sweep began.
     turn_events: usize,
-}
-
-/// Where this worker and its host lie in the model, and the lookahead at their borders.
-struct Reach {
-    first: u32,
-    host: Range<u32>,
-    near: Time,
-    far: Time,
 }
 
 /// Where an LP is.
@@ -223,6 +220,7 @@ impl<'m, M: Model> Worker<'m, M> {
             lps: Vec::with_capacity(plan.worker_lps(me).len()),
             blocks: plan.blocks[me].windows(2).map(block).collect(),
             effects: Effects::new(plan.all_lps()),
+            sieve: Sieve::default(),
             ledger: Ledger::default(),
             history: History::new(),
             stale: Vec::new(),
@@ -385,14 +383,6 @@ impl<'m, M: Model> Worker<'m, M> {
         let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
         let lp = &self.lps[self.reach.index(envelope.to)];
         Some(Diagnostic::new(self.model, envelope, &lp.process.state, reason))
-    }
-}
-
-impl Reach {
-    /// An LP's position among this worker's.
-    #[inline]
-    fn index(&self, lp: LpId) -> usize {
-        (lp.0 - self.first) as usize
     }
 }
 

@@ -62,7 +62,7 @@ impl Tuning {
         let (free_waste, ample) = if hosts > 1 { (4096, 16_384) } else { (16, 2048) };
         Self {
             block_weight: 8192,
-            safe_stretch: 4096,
+            safe_stretch: 16_384,
             speculative_stretch: 256,
             round: 256,
             free_waste,

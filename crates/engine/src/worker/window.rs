@@ -80,8 +80,8 @@ impl Window {
     }
 
     #[inline]
-    pub fn note_safe(&mut self) {
-        self.events += 1;
+    pub fn note_safe(&mut self, events: usize) {
+        self.events += events;
     }
 
     #[inline]

@@ -106,6 +106,13 @@ impl InFlight {
         prefetch(newer);
     }
 
+    /// The pieces that are neither acknowledged nor given up.
+    pub fn unsettled(&self) -> impl Iterator<Item = Piece> {
+        let overdue = self.recovery.iter().flat_map(|recovery| recovery.unsettled.values());
+        let recent = self.recent.iter().map(|attempt| attempt.piece).filter(|piece| piece.payload > 0);
+        recent.chain(overdue.map(|&(piece, _)| piece))
+    }
+
     /// When something next becomes overdue.
     pub fn next_deadline(&self, transport: &Transport) -> Option<Time> {
         let first = self.recent.front().map(|oldest| oldest.transmission + transport.patience(0));

@@ -47,7 +47,7 @@ impl Inbox {
     #[inline]
     pub fn accept(&mut self, packet: &Packet) -> Option<Progress> {
         let covers = |(source, first): (EndpointId, u32), message: &Incoming| {
-            source == packet.source && packet.sequence.wrapping_sub(first) < message.packets
+            source == { packet.source } && packet.sequence.wrapping_sub(first) < message.packets
         };
         let (key, message) = self.open.covering((packet.source, packet.sequence), covers)?;
         if packet.sequence >= message.reached {

@@ -87,7 +87,7 @@ impl Interface {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send_ack(&mut self, ack: Packet, network: &Network, cx: &mut Context) {
         if self.acks.is_empty() && self.has_credit(0, network) {
             self.transmit(ack, network, cx);
@@ -166,7 +166,7 @@ impl Interface {
             self.retransmitted += 1;
             self.in_flight.take_retry(start, transport)
         } else {
-            if let Some(manifest) = self.outbox.take(piece, transport) {
+            if let Some(manifest) = self.outbox.take(piece, &self.in_flight, transport) {
                 self.announce(piece.destination, manifest, network, cx);
             }
             transport.reliable.then(|| {
@@ -199,7 +199,7 @@ impl Interface {
         self.port.used[0] + network.transport.wire_bytes(payload) <= network.router.buffer
     }
 
-    #[inline]
+    #[inline(always)]
     fn transmit(&mut self, packet: Packet, network: &Network, cx: &mut Context) -> Time {
         self.port.used[0] += network.transport.wire_bytes(packet.payload());
         self.port.transmit(PORT, CHANNEL, packet, network, cx)

@@ -5,6 +5,7 @@ mod inbox;
 mod interface;
 mod outbox;
 mod transport;
+mod windows;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Time, ensure, impossible, prefetch};
@@ -68,7 +69,7 @@ impl Endpoint {
             }
             Event::Timeout => self.interface.on_timeout(network, cx),
             Event::Fault(Fault::DuplicateAck) => self.duplicates_next_ack = true,
-            _ => return Err(impossible!("an endpoint has no use for {event:?}")),
+            _ => return Err(event.unexpected_at("an endpoint")),
         }
         Ok(())
     }

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::prefetch;
 
 use super::Transport;
+use super::in_flight::InFlight;
+use super::windows::Windows;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
-use crate::small_map::SmallMap;
 
 /// A packet's worth of a message.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,18 +41,6 @@ impl Outgoing {
     }
 }
 
-/// The unacknowledged payload to each destination that has any.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Windows(SmallMap<EndpointId, u64>);
-
-impl Windows {
-    #[inline]
-    fn have_room(&self, message: &Outgoing, transport: &Transport) -> bool {
-        let unacknowledged = self.0.get(message.destination).copied().unwrap_or(0);
-        unacknowledged + u64::from(message.next_piece(transport).payload) <= transport.window
-    }
-}
-
 /// The messages that have stepped aside.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Siding {
@@ -63,7 +52,9 @@ struct Siding {
 
 impl Siding {
     fn can_resume(&self, destination: EndpointId, windows: &Windows, transport: &Transport) -> bool {
-        self.messages.get(&destination).is_some_and(|messages| windows.have_room(&messages[0], transport))
+        self.messages
+            .get(&destination)
+            .is_some_and(|messages| windows.have_room(messages[0].next_piece(transport), transport))
     }
 }
 
@@ -94,7 +85,7 @@ impl Outbox {
             let destination = message.destination;
             let would_overtake =
                 self.siding.as_ref().is_some_and(|siding| siding.messages.contains_key(&destination));
-            if !would_overtake && self.windows.have_room(message, transport) {
+            if !would_overtake && self.windows.have_room(message.next_piece(transport), transport) {
                 return Some(message.next_piece(transport));
             }
             self.siding
@@ -108,7 +99,7 @@ impl Outbox {
 
     /// Takes the piece that [`Self::peek`] gave, and returns its message's manifest if it is the first.
     #[inline]
-    pub fn take(&mut self, piece: Piece, transport: &Transport) -> Option<Manifest> {
+    pub fn take(&mut self, piece: Piece, in_flight: &InFlight, transport: &Transport) -> Option<Manifest> {
         let Piece { destination, payload, .. } = piece;
         let advance = |queue: &mut VecDeque<Outgoing>| {
             let message = queue.front_mut()?;
@@ -121,7 +112,7 @@ impl Outbox {
             manifest
         };
         if transport.reliable {
-            *self.windows.0.entry(destination, || 0) += u64::from(payload);
+            self.windows.take(piece, transport, || in_flight.unsettled());
         }
         let Some(siding) = self.siding.as_mut().filter(|siding| !siding.resumed.is_empty()) else {
             return advance(&mut self.queue);
@@ -131,7 +122,7 @@ impl Outbox {
         let manifest = advance(messages);
         if messages.is_empty() {
             siding.messages.remove(&destination);
-        } else if self.windows.have_room(&messages[0], transport) {
+        } else if self.windows.have_room(messages[0].next_piece(transport), transport) {
             siding.resumed.push_back(destination);
         }
         manifest
@@ -139,14 +130,11 @@ impl Outbox {
 
     /// Gives back the room of a piece that was acknowledged or given up.
     #[inline]
-    pub fn open_window(&mut self, Piece { destination, payload, .. }: Piece, transport: &Transport) {
+    pub fn open_window(&mut self, piece: Piece, transport: &Transport) {
+        let destination = piece.destination;
         let waiting =
             self.siding.as_mut().filter(|siding| !siding.can_resume(destination, &self.windows, transport));
-        let unacknowledged = self.windows.0.entry(destination, || 0);
-        *unacknowledged -= u64::from(payload);
-        if *unacknowledged == 0 {
-            self.windows.0.remove(destination);
-        }
+        self.windows.open(piece);
         if let Some(siding) =
             waiting.filter(|siding| siding.can_resume(destination, &self.windows, transport))
         {
@@ -162,8 +150,7 @@ impl Outbox {
 
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(&self.queue.as_slices().0[..self.queue.len().min(1)]);
-        self.windows.0.prefetch();
+        prefetch(self.queue.as_slices().0);
     }
 
     /// The messages of which nothing has been sent.

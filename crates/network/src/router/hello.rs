@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Invalid, Time, ensure};
 
-use crate::event::Event;
+use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Node;
@@ -109,7 +109,7 @@ impl Greeter {
                 cx.send(
                     port.peer,
                     network.links[port.link].latency,
-                    Event::Greeting { port: port.peer_port, sequence },
+                    Event::Greeting(Greeting { port: port.peer_port, sequence }),
                 );
             }
         }

@@ -11,8 +11,10 @@ mod per_channel;
 mod ports;
 mod voq;
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Invalid, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Invalid, Time};
 
 use self::fifo::Fifos;
 use self::hello::Greeter;
@@ -20,7 +22,7 @@ pub use self::hello::Hello;
 pub use self::ports::Buffered;
 use self::ports::Ports;
 use self::voq::OutputQueues;
-use crate::event::{Event, Fault};
+use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
 use crate::keys::Keys;
 use crate::packet::Packet;
@@ -100,7 +102,7 @@ impl Router {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn handle(&mut self, event: Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match event {
             Event::Arrival(packet) => return self.on_arrival(packet, network, cx),
@@ -117,22 +119,22 @@ impl Router {
                 fifos.on_wake(port, &mut self.ports, network, cx);
             }
             Event::HelloTimer => self.greeter.on_timer(self.id, &mut self.ports.all, network, cx),
-            Event::Greeting { port, sequence } => {
+            Event::Greeting(Greeting { port, sequence }) => {
                 self.greeter.on_greeting(port, sequence, &mut self.ports[port])?
             }
             Event::Fault(Fault::DuplicateCredit) => self.ports.duplicates_next_credit = true,
             Event::Fault(Fault::StaleHello) => self.greeter.repeats_next_greeting = true,
             Event::Fault(Fault::Failure | Fault::Repair) => {}
-            _ => return Err(impossible!("a router has no use for {event:?}")),
+            _ => return Err(event.unexpected_at("a router")),
         }
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn on_arrival(&mut self, arrived: Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let channels = &network.routing.channels;
         let from_router = arrived.input.0 < self.first_endpoint_port;
-        let input_channel = if from_router { channels.of(&arrived) } else { Channel(0) };
+        let input_channel = select_unpredictable(from_router, channels.of(&arrived), Channel(0));
         let bytes = network.transport.wire_bytes(arrived.payload());
         let mut packet = arrived;
         packet.hops = packet.hops.saturating_add(1);
@@ -141,8 +143,8 @@ impl Router {
             (PortId(self.first_endpoint_port + place as u16), Channel(0))
         } else {
             let junction = Junction { network, at: self.id, ports: &self.ports.all };
-            let Some(output) = junction.route(&mut packet, goal, cx) else {
-                self.discard(&packet, input_channel, bytes, network, cx);
+            let Some(output) = junction.route(&mut packet, from_router, goal, cx) else {
+                self.discard(packet, input_channel, bytes, network, cx);
                 return Ok(());
             };
             (output, channels.of(&packet))
@@ -165,14 +167,7 @@ impl Router {
 
     /// Drops a packet that has no path, as it comes in.
     #[cold]
-    fn discard(
-        &mut self,
-        packet: &Packet,
-        channel: Channel,
-        bytes: u32,
-        network: &Network,
-        cx: &mut Context,
-    ) {
+    fn discard(&mut self, packet: Packet, channel: Channel, bytes: u32, network: &Network, cx: &mut Context) {
         if !packet.is_ack() {
             cx.observe(Observation::Dropped(cx.now()));
         }

@@ -24,7 +24,7 @@ impl<T: Default> PerChannel<T> {
         self.rows.get(channel.index())?.get(port.index())
     }
 
-    #[inline]
+    #[inline(never)]
     pub fn at(&mut self, port: PortId, channel: Channel) -> &mut T {
         grown(grown(&mut self.rows, channel.index()), port.index())
     }

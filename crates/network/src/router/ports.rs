@@ -45,7 +45,7 @@ impl Ports {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn used(&mut self, port: PortId, channel: Channel) -> &mut u32 {
         match self.all[port.index()].used.get_mut(channel.index()) {
             Some(used) => used,
@@ -54,12 +54,12 @@ impl Ports {
     }
 
     /// Whether the buffer that a packet is bound for has room for all of it.
-    #[inline]
+    #[inline(always)]
     pub fn has_credit(&mut self, buffered: &Buffered, network: &Network) -> bool {
         *self.used(buffered.output, buffered.channel) + buffered.bytes <= network.router.buffer
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn refund(&mut self, port: PortId, channel: Channel, bytes: u32) -> Result<(), Impossible> {
         refund(self.used(port, channel), bytes, port, channel)?;
         self[port].reserved = self[port].reserved.wrapping_sub(bytes);
@@ -67,7 +67,7 @@ impl Ports {
     }
 
     /// Books a packet that has its credit on its output, and says when its last bit will have left.
-    #[inline]
+    #[inline(always)]
     pub fn forward(&mut self, buffered: &Buffered, network: &Network, cx: &mut Context) -> Time {
         let &Buffered { packet, bytes, input_channel, output, channel } = buffered;
         if self[output].far == Far::Router {
@@ -80,7 +80,7 @@ impl Ports {
     }
 
     /// Tells an input's sender that a packet leaves its buffer at `gone_at`.
-    #[inline]
+    #[inline(always)]
     pub fn return_credit(
         &mut self,
         input: PortId,

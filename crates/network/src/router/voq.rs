@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Impossible;
+use warpsim_model::{Impossible, Time};
 
 use super::per_channel::PerChannel;
 use super::ports::{Buffered, Ports};
@@ -18,7 +18,7 @@ use crate::{Context, Network};
 pub struct OutputQueues(PerChannel<VecDeque<Buffered>>);
 
 impl OutputQueues {
-    #[inline]
+    #[inline(always)]
     pub fn admit(
         &mut self,
         buffered: Buffered,
@@ -31,10 +31,22 @@ impl OutputQueues {
             ports[output].waiting == 0 || self.0.get(output, channel).is_none_or(VecDeque::is_empty);
         if is_first && ports.has_credit(&buffered, network) {
             ports.forward(&buffered, network, cx);
+            Ok(())
         } else {
-            ports.hold(&buffered, network, cx.now())?;
-            self.0.at(output, channel).push_back(buffered);
+            self.enqueue(buffered, ports, network, cx.now())
         }
+    }
+
+    #[inline(never)]
+    fn enqueue(
+        &mut self,
+        buffered: Buffered,
+        ports: &mut Ports,
+        network: &Network,
+        now: Time,
+    ) -> Result<(), Impossible> {
+        ports.hold(&buffered, network, now)?;
+        self.0.at(buffered.output, buffered.channel).push_back(buffered);
         Ok(())
     }
 

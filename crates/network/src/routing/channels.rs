@@ -42,10 +42,12 @@ impl Channels {
     }
 
     /// The channel that a packet takes between two routers.
-    #[inline]
+    #[inline(always)]
     pub fn of(&self, packet: &Packet) -> Channel {
+        if self.copies == 1 {
+            return Channel(packet.class.min(self.last));
+        }
         let channel = match packet.class.checked_sub(self.classes) {
-            _ if self.copies == 1 => packet.class,
             Some(detour) => detour.saturating_add(self.classes * self.copies),
             None => packet.class * self.copies + (mix(packet.flow()) as u32 % u32::from(self.copies)) as u8,
         };

@@ -13,7 +13,7 @@ pub use self::channels::Channels;
 pub use self::detour::Detours;
 use crate::ids::{PortId, RouterId};
 use crate::packet::{Leg, Packet};
-use crate::port::{Far, Port};
+use crate::port::Port;
 use crate::scenario::{self, RoutingKind};
 use crate::topology::{Paths, Previous, Topology, Trip, class_after_valleys};
 use crate::{Context, Network};
@@ -27,6 +27,8 @@ pub struct Routing {
     /// The classes of virtual channel that one leg of a route needs.
     classes_per_leg: u8,
     bias: u64,
+    /// The load of its first link from which a packet may go by a waypoint.
+    waypoints_from: u64,
     salt: u64,
 }
 
@@ -62,7 +64,12 @@ impl Routing {
             Channels::new(given, if kind.uses_waypoints() { 2 * classes } else { classes }, inputs)?;
         let default_bias = u64::from(DEFAULT_BIAS * largest_packet).min(given.router.buffer.0 / 2);
         let bias = given.routing.bias.map_or(default_bias, |bias| bias.0);
-        Ok(Self { kind, channels, classes_per_leg: classes, bias, salt: mix(given.seed) })
+        let waypoints_from = match kind {
+            RoutingKind::Valiant => 0,
+            RoutingKind::Ugal => bias.saturating_add(1),
+            _ => u64::MAX,
+        };
+        Ok(Self { kind, channels, classes_per_leg: classes, bias, waypoints_from, salt: mix(given.seed) })
     }
 }
 
@@ -76,13 +83,43 @@ pub struct Junction<'a> {
 impl Junction<'_> {
     /// The port by which a packet goes on towards another router, if there is any path to it. The
     /// packet's leg and class become those of that link.
-    #[inline]
-    pub fn route(&self, packet: &mut Packet, goal: RouterId, cx: &mut Context) -> Option<PortId> {
+    #[inline(always)]
+    pub fn route(
+        &self,
+        packet: &mut Packet,
+        from_router: bool,
+        goal: RouterId,
+        cx: &mut Context,
+    ) -> Option<PortId> {
+        let Network { topology, routing, .. } = self.network;
+        let previous = from_router.then_some(Previous { input: packet.input, class: packet.class });
+        if packet.leg == Leg::Direct
+            && let Some((output, class)) = topology.sole_hop(self.at, goal, previous)
+            && let port = &self.ports[output.index()]
+            && !port.dead & (from_router | (port.load(self.network) < routing.waypoints_from))
+        {
+            packet.class = class;
+            return Some(output);
+        }
+        // With a copy for the slow way, the quick way can keep the packet in registers.
+        let mut copy = *packet;
+        let output = self.deliberate(&mut copy, previous, goal, cx);
+        packet.begin(copy.leg, copy.waypoint());
+        packet.class = copy.class;
+        output
+    }
+
+    #[inline(never)]
+    fn deliberate(
+        &self,
+        packet: &mut Packet,
+        mut previous: Option<Previous>,
+        goal: RouterId,
+        cx: &mut Context,
+    ) -> Option<PortId> {
         let routing = &self.network.routing;
-        let from_router = self.ports[packet.input.index()].far == Far::Router;
-        let mut previous = from_router.then_some(Previous { input: packet.input, class: packet.class });
         let mut trip = Trip { at: self.at, to: goal, salt: self.salt(packet) };
-        if !from_router
+        if previous.is_none()
             && routing.kind.uses_waypoints()
             && let Some(waypoint) = self.waypoint(trip, cx)
         {

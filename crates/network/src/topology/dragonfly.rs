@@ -4,6 +4,7 @@
 //! one after, and so on round. Slots are dealt out to the group's routers in turn. A router's port
 //! `i` leads to the group's `i`-th router, and its global ports follow.
 
+use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
 use warpsim_model::Invalid;
@@ -143,6 +144,16 @@ impl Topology for Dragonfly {
 
     fn class(&self, _: Trip, previous: Option<Previous>, output: PortId) -> u8 {
         previous.map_or(0, |previous| previous.class) | u8::from(u32::from(output.0) >= self.group_size.get())
+    }
+
+    fn sole_hop(&self, at: RouterId, to: RouterId, previous: Option<Previous>) -> Option<(PortId, u8)> {
+        let ((group, here), (goal, there)) = (self.group_size.split(at.0), self.group_size.split(to.0));
+        if self.parallel.get() > 1 && group != goal {
+            return None;
+        }
+        let (gateway, port) = self.owner(self.slot(group, goal, 0));
+        let output = PortId(select(group == goal, there, select(gateway == here, port, gateway)) as u16);
+        Some((output, self.class(Trip { at, to, salt: 0 }, previous, output)))
     }
 
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {

@@ -56,6 +56,11 @@ pub trait Topology: Send + Sync {
         0
     }
 
+    /// For speed only: the port and the class, where [`Self::next_hops`] is sure to offer just one port.
+    fn sole_hop(&self, _at: RouterId, _to: RouterId, _previous: Option<Previous>) -> Option<(PortId, u8)> {
+        None
+    }
+
     /// The links on a shortest path. Only a topology that can say is fit for Valiant's routing.
     fn distance(&self, _from: RouterId, _to: RouterId) -> Option<u32> {
         None

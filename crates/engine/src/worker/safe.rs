@@ -1,0 +1,185 @@
+//! Running the events that lookahead proves safe. Nearly all of most runs' time is spent here.
+//!
+//! Events run in *streaks*: a tight loop over a sorted list, whose effects pile up and are put on their
+//! way together afterwards. That keeps each loop small, and spares the processor reading back whole what
+//! a handler has just written piece by piece. A streak ends where an event needs more care.
+
+use warpsim_model::{Envelope, Event, Impossible, Model, Time};
+
+use super::fetch::{Fetching, fetch_ahead};
+use super::reach::holds;
+use super::{Place, Worker};
+
+/// Why a streak ended.
+enum Break {
+    /// It ran out of events, or one that it sent may be next.
+    Exhausted,
+    /// The next event is for an LP that has speculated.
+    History,
+    /// The next is a maintenance event. No straggler can undo it, but the end of the run still can.
+    PastTheEnd,
+    /// The next event's handler failed.
+    Failed(Impossible),
+}
+
+impl<M: Model> Worker<'_, M> {
+    /// Runs and commits a stretch of a block's safe events. Returns true if there are no more.
+    pub(super) fn run_safe_events(&mut self, block: usize) -> bool {
+        let mut budget = self.options.tuning.safe_stretch;
+        while budget > 0 {
+            if !self.blocks[block].calendar.has_before(self.horizon) {
+                return true;
+            }
+            if self.pace.fetching == Fetching::Undecided {
+                self.pace.fetching = self.begin_turn(block);
+            }
+            let (events, end) = self.run_streak(block, budget);
+            self.activity.processed += events as u64;
+            self.note_safe(block, events);
+            self.commit_effects(block);
+            budget = budget.saturating_sub(events.max(1));
+            match end {
+                Break::PastTheEnd if events == 0 => return true,
+                Break::Exhausted | Break::PastTheEnd => {}
+                Break::History => self.run_after_history(block),
+                Break::Failed(reason) => {
+                    let envelope = self.blocks[block].calendar.pop_before(self.horizon);
+                    self.activity.processed += 1;
+                    self.suspend(envelope.expect("the event that failed is still the first"), reason);
+                }
+            }
+        }
+        false
+    }
+
+    /// Runs and counts `budget` events at most, and says how many. Their effects are left in the pile.
+    #[inline(never)]
+    fn run_streak(&mut self, block: usize, budget: usize) -> (usize, Break) {
+        let Self { model, reach, lps, effects, .. } = self;
+        let block = &mut self.blocks[block];
+        let due = block.calendar.due(self.horizon);
+        let mut left = &due[due.len().saturating_sub(budget)..];
+        let (all, mut totals, mut soonest_sent) = (left.len(), self.ledger.totals, Time::MAX);
+        let end = loop {
+            let Some((envelope, later)) = left.split_last() else { break Break::Exhausted };
+            if envelope.key.time() >= soonest_sent {
+                break Break::Exhausted;
+            }
+            if envelope.key > self.last_real {
+                if envelope.event.is_maintenance() {
+                    break Break::PastTheEnd;
+                }
+                self.last_real = envelope.key;
+            }
+            if self.pace.fetching == Fetching::EventByEvent {
+                fetch_ahead(*model, later, |lp| &lps[reach.index(lp)]);
+            }
+            let lp = &mut lps[reach.index(envelope.to)];
+            if lp.has_history() {
+                break Break::History;
+            }
+            let (sends, observations) = (effects.sends.len(), effects.observations.len());
+            let handled = lp.process.handle(model, envelope, effects);
+            match handled.and_then(|()| reach.vet(*model, &block.lps, envelope, &effects.sends[sends..])) {
+                Ok(soonest) => soonest_sent = soonest_sent.min(soonest),
+                Err(reason) => {
+                    effects.sends.truncate(sends);
+                    effects.observations.truncate(observations);
+                    break Break::Failed(reason);
+                }
+            }
+            totals.count(envelope);
+            left = later;
+        };
+        let events = all - left.len();
+        block.calendar.consume(events);
+        self.ledger.totals = totals;
+        (events, end)
+    }
+
+    /// Runs a block's next event, once its LP is rid of its history.
+    fn run_after_history(&mut self, block: usize) {
+        let Some(envelope) = self.blocks[block].calendar.pop_before(self.horizon) else { return };
+        self.note_safe(block, 1);
+        if !self.settle(block, envelope) {
+            return;
+        }
+        match self.execute(block, &envelope) {
+            Ok(()) => {
+                self.ledger.totals.count(&envelope);
+                self.commit_effects(block);
+            }
+            Err(reason) => self.suspend(envelope, reason),
+        }
+    }
+
+    /// Runs one handler, outside any streak.
+    #[inline]
+    pub(super) fn execute(&mut self, block: usize, envelope: &Envelope<M::Event>) -> Result<(), Impossible> {
+        self.activity.processed += 1;
+        self.lps[self.reach.index(envelope.to)].process.handle(self.model, envelope, &mut self.effects)?;
+        self.reach.vet(self.model, &self.blocks[block].lps, envelope, &self.effects.sends).map(drop)
+    }
+
+    fn note_safe(&mut self, block: usize, events: usize) {
+        self.pace.work += events;
+        self.blocks[block].turn_events += events;
+        self.window.note_safe(events);
+    }
+
+    /// Sends and tallies what committed events did.
+    #[inline]
+    pub(super) fn commit_effects(&mut self, block: usize) {
+        for observation in self.effects.observations.drain(..) {
+            self.model.tally(observation, &mut self.ledger.output);
+        }
+        for sent in &self.effects.sends {
+            if sent.key.time() >= self.last_real.time() && !sent.event.is_maintenance() {
+                self.last_real = self.last_real.max(sent.key);
+            }
+        }
+        self.dispatch(block);
+    }
+
+    /// Puts what handlers in `block` sent on its way.
+    #[inline(never)]
+    pub(super) fn dispatch(&mut self, block: usize) {
+        let (home, sends) = (&mut self.blocks[block], &self.effects.sends);
+        let lps = home.lps.clone();
+        let (staying, leaving) = self.sieve.split(sends, |sent| holds(&lps, sent.to));
+        home.calendar.extend(staying.iter().map(|&place| &sends[place as usize]));
+        for sent in leaving.iter().map(|&place| &sends[place as usize]) {
+            match self.directory.find(sent.to) {
+                Place::Block(other) => self.blocks[other as usize].calendar.post(*sent),
+                Place::Port(port) => {
+                    self.outbox.push_event(port as usize, sent);
+                    self.sent.note(sent.key, !self.reach.host.contains(&sent.to.0));
+                }
+            }
+        }
+        self.effects.sends.clear();
+    }
+}
+
+/// Splits a list in two without a branch, since a wrong guess costs as much as filing an event.
+#[derive(Default)]
+pub(super) struct Sieve {
+    places: Vec<u32>,
+}
+
+impl Sieve {
+    /// The places of the items that pass, and of the rest. Both are in order.
+    #[inline]
+    fn split<T>(&mut self, items: &[T], passes: impl Fn(&T) -> bool) -> (&[u32], &[u32]) {
+        if self.places.len() < 2 * items.len() {
+            self.places.resize(2 * items.len(), 0);
+        }
+        let (passed, rest) = self.places.split_at_mut(items.len());
+        let mut count = 0;
+        for (place, item) in items.iter().enumerate() {
+            (passed[count], rest[place - count]) = (place as u32, place as u32);
+            count += usize::from(passes(item));
+        }
+        (&passed[..count], &rest[..items.len() - count])
+    }
+}
