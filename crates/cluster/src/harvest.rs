@@ -41,6 +41,10 @@ pub struct Tally {
     pub checkpoints: u64,
     /// How many times the run had to go back.
     pub recoveries: u64,
+    /// How many times work was moved, with no failure.
+    pub moves: u64,
+    /// The hosts that were relieved of work at the end, for being slow.
+    pub relieved: Vec<HostId>,
     /// What each host has sent since it started: bytes, and messages.
     pub traffic: Vec<(HostId, u64, u64)>,
 }
@@ -83,16 +87,18 @@ impl Barn {
     /// Whether every host has delivered, and the workers did not merely stop at a checkpoint.
     pub fn holds_an_ending(&self) -> bool {
         let is_final = |harvest: &Harvest| harvest.diagnostic.is_some() || !harvest.ending.ledgers.is_empty();
-        self.harvests.len() == self.plan.members.len()
+        self.harvests.len() == self.plan.crews().count()
             && self.harvests.values().any(|harvest| is_final(harvest))
     }
 
     pub fn empty(&mut self, checkpoints: u64, launch: Option<Instant>) -> (Outcome, Tally) {
         let mut outcome = if self.holds_an_ending() { Outcome::Ended } else { Outcome::Reached };
         let mut tally = Tally {
-            hosts: self.plan.members.len(),
+            hosts: self.plan.crews().count(),
             workers: self.plan.members.iter().map(|share| share.workers as usize).sum(),
             recoveries: self.plan.recoveries.into(),
+            moves: self.plan.moves.into(),
+            relieved: self.plan.relieved.clone(),
             checkpoints,
             launch,
             ..Tally::default()

@@ -29,7 +29,11 @@ pub(crate) struct Shift {
 impl Shift {
     pub fn start(context: Arc<Context>, plan: Arc<Plan>, silence: Duration) -> Self {
         let cut_wanted = Arc::new(Notify::new());
-        let rank = plan.rank_of(context.me).expect("only members start");
+        let Some(rank) = plan.crews().position(|share| share.host == context.me) else {
+            context.tell(Input::Started(plan.round, Pids { host: std::process::id(), workers: Vec::new() }));
+            let task = context.clone().spawn(async move { parcels::repair(&context, &plan).await });
+            return Self { cut_wanted, task };
+        };
         let mut work =
             Work { context, plan, rank, errands: JoinSet::new(), cut_wanted: cut_wanted.clone(), crew: None };
         let task = work.context.clone().spawn(async move {
@@ -55,6 +59,7 @@ impl Drop for Shift {
 struct Work {
     context: Arc<Context>,
     plan: Arc<Plan>,
+    /// Its place among the plan's crews.
     rank: usize,
     /// Whatever goes on beside the workers. Any of it may end the epoch.
     errands: JoinSet<Result<(), Trouble>>,
@@ -98,6 +103,7 @@ impl Work {
                 Some(errand) = self.errands.join_next() => errand.map_err(|panic| Trouble::Fault(panic.to_string()))??,
                 Some(item) = news.recv() => match item {
                     News::Progress(progress) => context.raise(Event::Show(Item::Progress(progress))),
+                    News::Starved(lost) => context.tell(Input::Starved(plan.round, lost)),
                     News::Cut(cut) => _ = cuts.send(cut),
                     News::Halted(found) => diagnostic = Some(found),
                     News::Done(ending) => {
@@ -120,6 +126,7 @@ impl Work {
         inlet: &watch::Receiver<Option<Inlet>>,
     ) -> HashMap<usize, Outlet> {
         let Self { context, plan, errands, .. } = self;
+        let crews = Vec::from_iter(plan.crews());
         let link = |peer: usize| {
             let (network, lobby) = (context.network().clone(), context.lobby.clone());
             let mut inlet = inlet.clone();
@@ -128,25 +135,25 @@ impl Work {
                 move |frame| inlet.as_ref().map_or((), |inlet| inlet.deliver(peer, frame))
             };
             let mesh = Mesh { network, lobby, round: plan.round, silence };
-            let (outlet, carry) = mesh.link(plan.members[peer].host, deliver);
+            let (outlet, carry) = mesh.link(crews[peer].host, deliver);
             errands.spawn(async { Err(carry.await) });
             (peer, outlet)
         };
-        Grid::new(plan.members.len()).peers(self.rank).into_iter().map(link).collect()
+        Grid::new(crews.len()).peers(self.rank).into_iter().map(link).collect()
     }
 
     fn assignment(&self) -> Assignment {
         let (plan, settings) = (&self.plan, &self.context.settings);
-        let mut options =
-            Options { tuning: Tuning::for_hosts(plan.members.len()), ..settings.options.clone() };
+        let crews = Vec::from_iter(plan.crews());
+        let mut options = Options { tuning: Tuning::for_hosts(crews.len()), ..settings.options.clone() };
         options.cut_at.extend(plan.lost().map(|lost| lost.time()));
         if let Some(caution) = plan.caution {
             options.optimism = Optimism::None;
             options.until = Some(options.until.map_or(caution.until, |until| until.min(caution.until)));
         }
-        let shape = Shape { workers: plan.members.iter().map(|share| share.workers as usize).collect() };
+        let shape = Shape { workers: crews.iter().map(|share| share.workers as usize).collect() };
         let partition = Partition::new(&self.context.simulation.layout(), &shape);
-        let neighbours = plan.members.iter().filter(|share| share.machine == plan.members[self.rank].machine);
+        let neighbours = crews.iter().filter(|share| share.machine == crews[self.rank].machine);
         Assignment {
             job: settings.job.clone(),
             plan: partition.plan(self.rank, options.tuning.block_weight),
@@ -181,7 +188,7 @@ async fn store_cuts(
         // A cut that gains nothing is dropped, unless the run is to stop at it.
         if std::mem::replace(&mut latest, time) < time || context.settings.options.until == Some(time) {
             let checkpoint = CheckpointId { time, round: plan.round };
-            let (rank, of) = (rank as u32, plan.members.len() as u32);
+            let (rank, of) = (rank as u32, plan.crews().count() as u32);
             let label = Label { checkpoint, rank, of, first_lp: lps.start, end_lp: lps.end };
             context.tell(Input::Storing(checkpoint));
             context.tell(Input::Stored(checkpoint, parcels::save(&context, &plan, label, shards).await?));

@@ -26,6 +26,8 @@ pub enum Input {
     Surveyed(Round, Stock),
     /// Answers [`Action::Start`]: the workers are running.
     Started(Round, Pids),
+    /// This machine has lately cost the run so much time, by keeping its workers from running.
+    Starved(Round, Duration),
     /// The workers have cut a checkpoint, and this host is storing its parcel.
     Storing(CheckpointId),
     /// The parcel, with these totals, is synced here and on all [`Plan::replicas`].
@@ -50,8 +52,8 @@ pub enum Action {
     TakeStock(Round),
     /// List the shared store.
     Survey(Round),
-    /// Load the plan's origin, make its [`Plan::repairs`], link up and start the workers. Give up
-    /// on a peer after this much silence.
+    /// Load the plan's origin, make its [`Plan::repairs`], link up and start the workers, if this
+    /// host has any. Give up on a peer after this much silence.
     Start(Arc<Plan>, Duration),
     /// End the workers and their links.
     Stop,
@@ -104,8 +106,19 @@ pub enum Announcement {
     },
     /// A checkpoint is durable.
     Commit(Commit),
+    /// Work is about to be divided afresh, though nothing has failed.
+    Moving(Move),
     /// Something went wrong, and the run copes.
     Notice(String),
+}
+
+/// Why work is moved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Move {
+    /// These hosts hold the others up, and are relieved of it.
+    Relieve(Vec<HostId>),
+    /// A host that was relieved is tried again.
+    Recall,
 }
 
 /// Why a round can't go on.

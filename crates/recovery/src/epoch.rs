@@ -29,6 +29,10 @@ pub(crate) struct Running {
     pub began: Duration,
     /// When a checkpoint was last asked for, in this epoch.
     asked_to_cut: Option<Duration>,
+    /// When the workers were at the last checkpoint that was settled, or at the origin.
+    durable: Duration,
+    /// Set once work is to be moved: how long to wait for a checkpoint to move it at.
+    pub moves_by: Option<Duration>,
     /// The time of the latest checkpoint that this host's workers have cut.
     pub cut: Option<Time>,
     /// The commit that members are recording.
@@ -64,6 +68,8 @@ impl Running {
             roster: None,
             began: now,
             asked_to_cut: None,
+            durable: now,
+            moves_by: None,
             pending: None,
             registering: None,
             registered: None,
@@ -92,12 +98,30 @@ impl Running {
     /// interval runs on through recoveries, or failures that came more often would stop all progress.
     pub fn pace(&mut self, now: Duration, last_commit: Duration, interval: Duration) -> bool {
         let first = (last_commit + interval).max(self.began + interval.min(LEAST_WORK));
-        let due = self.asked_to_cut.map_or(first, |asked| asked + interval);
+        let is_urgent = self.moves_by.is_some() && self.asked_to_cut <= Some(self.durable);
+        let due = if is_urgent { now } else { self.asked_to_cut.map_or(first, |asked| asked + interval) };
         let is_due = self.roster.is_some() && self.cut <= self.settled_time() && now >= due;
         if is_due {
             self.asked_to_cut = Some(now);
         }
         is_due
+    }
+
+    /// How long the workers have run since the checkpoint that a new epoch would load.
+    pub fn at_stake(&self, now: Duration) -> Duration {
+        now - self.durable
+    }
+
+    /// Whether work may be moved: the epoch is under way, and has nothing to replay or to finish.
+    pub fn is_routine(&self) -> bool {
+        let is_replaying = self.plan.lost().is_some_and(|lost| Some(lost.time()) > self.settled_time());
+        self.roster.is_some() && self.plan.caution.is_none() && !is_replaying && self.moves_by.is_none()
+    }
+
+    /// Those of the members' `works` that come from a crew.
+    pub fn of_crews<'w>(&self, works: &[&'w Work]) -> Vec<&'w Work> {
+        let shares = self.plan.members.iter().zip(works);
+        shares.filter(|(share, _)| share.workers > 0).map(|(_, &work)| work).collect()
     }
 
     /// Takes one step, given the work of every member, by rank.
@@ -143,19 +167,21 @@ impl Running {
             spare.extend(self.registered.as_ref().and_then(|entry| entry.commit).map(|last| last.checkpoint));
         }
         (self.pending, self.skip_etcd) = (None, false);
+        self.durable = self.asked_to_cut.unwrap_or(self.durable);
         Step::Settled(Settled { commit, announce, retention: Retention { from: commit.time(), spare } })
     }
 
-    /// Begins to record the next checkpoint, if every member has stored its parcel.
+    /// Begins to record the next checkpoint, if every crew has stored its parcel.
     fn propose(&mut self, works: &[&Work], config: &Config) -> Step {
-        let Some(&time) = works[0].stored.keys().find(|&&time| Some(time) > self.settled_time()) else {
+        let crews = self.of_crews(works);
+        let Some(&time) = crews[0].stored.keys().find(|&&time| Some(time) > self.settled_time()) else {
             return Step::None;
         };
         if !works.iter().all(|work| self.has_spoken(work)) {
             return Step::None;
         }
         let mut totals = Totals::default();
-        for work in works {
+        for work in crews {
             let Some(&part) = work.stored.get(&time) else { return Step::None };
             totals.merge(part);
         }

@@ -7,13 +7,18 @@ use warpsim_model::Time;
 
 use crate::epoch::{Running, Step};
 use crate::message::{Duty, Orders, Outbox, Settled, Status};
+use crate::relief::{Legacy, Relief};
 use crate::roll_call::{Attendance, Decision, RollCall};
-use crate::{Action, Caution, Config, Ending, Entry, HostId, Input, Plan, Round, Seat, Trouble};
+use crate::{
+    Action, Announcement, Caution, Config, Ending, Entry, HostId, Input, Move, Plan, Round, Seat, Trouble,
+};
 
 /// How many faults in a row, with no commit between them, end the run.
 const FAULT_LIMIT: u32 = 5;
 /// And how many killed workers: a machine that is short of memory would kill them for ever.
 const KILL_LIMIT: u32 = 100;
+/// It is quicker to do this much work again than to take a checkpoint with a slow host.
+const SLOW_CHECKPOINT: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Leader {
     /// This host is one of them.
@@ -24,6 +29,9 @@ pub(crate) struct Leader {
     last_arrival: Duration,
     registered: Option<Entry>,
     suspect: Option<Suspect>,
+    relief: Relief,
+    /// How many hosts the leader before this one has sent over to work.
+    bequeathed: usize,
     faults: u32,
     kills: u32,
     /// Whether a host has been to blame for a recovery, since the last commit.
@@ -67,11 +75,31 @@ impl Leader {
             last_arrival: now,
             registered: None,
             suspect: None,
+            relief: Relief::default(),
+            bequeathed: 0,
             faults: 0,
             kills: 0,
             has_judged: false,
             has_news: false,
         }
+    }
+
+    /// The heir of a leader that was too slow.
+    pub fn succeed(now: Duration, legacy: &Legacy, out: &mut Outbox) -> Self {
+        let (relief, bequeathed) = (Relief::inherit(now, legacy), legacy.working as usize);
+        let mut leader = Self { relief, bequeathed, ..Self::new(now, out) };
+        leader.call_roll_to_move(now, out);
+        leader
+    }
+
+    /// Whom to hand over to, and what, if this host has been relieved and the epoch is over.
+    pub fn heir(&self, config: &Config) -> Option<(HostId, Legacy)> {
+        if !self.relief.spares(config.me) || !matches!(self.phase, Phase::Calling(_)) {
+            return None;
+        }
+        let fit = Vec::from_iter(self.followers().filter(|&host| !self.relief.spares(host)));
+        let heir = fit.iter().min_by_key(|host| self.followers[host].offences)?;
+        Some((*heir, self.relief.bequeath(fit.len())))
     }
 
     pub fn followers(&self) -> impl ExactSizeIterator<Item = HostId> {
@@ -98,8 +126,16 @@ impl Leader {
         self.followers.remove(&host);
     }
 
-    pub fn forget_the_silent(&mut self, now: Duration, silence: Duration) {
-        self.followers.retain(|_, follower| now - follower.heard < silence);
+    pub fn forget_the_silent(&mut self, now: Duration, silence: Duration, out: &mut Outbox) {
+        let silent = self.followers.extract_if(.., |_, follower| now - follower.heard >= silence);
+        for (host, Follower { incarnation, .. }) in silent {
+            if let Phase::Running(epoch) = &self.phase
+                && epoch.plan.crews().any(|share| share.host == host)
+                && self.relief.lapse(now, host, incarnation, epoch.plan.crews().count())
+            {
+                out.announce(Announcement::Moving(Move::Relieve(vec![host])));
+            }
+        }
     }
 
     pub fn orders(&self, host: HostId) -> Orders {
@@ -148,29 +184,45 @@ impl Leader {
         self.enter(Phase::Calling(RollCall::new(now, out)));
     }
 
+    fn call_roll_to_move(&mut self, now: Duration, out: &mut Outbox) {
+        let mut call = RollCall::new(now, out);
+        call.is_move = true;
+        self.enter(Phase::Calling(call));
+    }
+
     fn enter(&mut self, phase: Phase) {
         (self.phase, self.has_news) = (phase, true);
     }
 
     fn try_to_plan(&mut self, now: Duration, config: &Config, out: &mut Outbox) -> Option<Ending> {
         let Phase::Calling(call) = &mut self.phase else { return None };
-        let mut reports = Vec::new();
+        let is_spared = |host| host != config.me && self.relief.spares(host);
+        let (mut reports, mut is_anyone_late) = (Vec::new(), false);
         for (&host, follower) in self.followers.iter().filter(|(_, follower)| follower.benched_until <= now) {
             match &follower.status {
                 Status::Present(round, report) if *round == call.round => reports.push((host, report)),
                 // It still sends heartbeats, but its disk may hang for ever.
                 _ if host != config.me
                     && now - call.began.max(self.last_arrival) > config.timing.patience => {}
+                _ if is_spared(host) => is_anyone_late = true,
                 _ => return None,
             }
         }
         let (quiet, registered) = (now - self.last_arrival, self.registered.as_ref());
+        let fit = reports.iter().filter(|(host, _)| !is_spared(*host)).count();
+        if fit < self.bequeathed && quiet < config.timing.lull {
+            return None;
+        }
         let here = Attendance { reports: reports.into_iter().collect(), quiet, registered };
         let mut plan = match call.decide(now, &here, config, out) {
             Decision::Wait => return None,
             Decision::GiveUp(why) => return Some(Ending::Failed(why)),
             Decision::Go(plan) => *plan,
         };
+        if is_anyone_late && (plan.lost().is_some() || !plan.may_announce(config)) {
+            return None;
+        }
+        plan.spare(self.relief.resting().filter(|&host| is_spared(host)).collect(), config);
         if let Some(last) = plan.latest.filter(|last| config.until.is_some_and(|until| last.time() >= until))
         {
             let too_few = || Ending::Failed("too few hosts are left to confirm the last commit".into());
@@ -191,14 +243,13 @@ impl Leader {
         });
         let mut epoch = Running::new(plan, here.sitting_council(), seats.collect(), now);
         epoch.claim(config, out);
-        for (_, follower) in
-            self.followers.iter_mut().filter(|(host, _)| epoch.plan.rank_of(**host).is_none())
-        {
-            if follower.benched_until <= now {
+        for (&host, follower) in &mut self.followers {
+            if epoch.plan.rank_of(host).is_none() && !is_spared(host) && follower.benched_until <= now {
                 follower.offences += 1;
                 follower.bench(now, config);
             }
         }
+        self.bequeathed = 0;
         self.enter(Phase::Running(Box::new(epoch)));
         None
     }
@@ -224,14 +275,28 @@ impl Leader {
             return None;
         }
 
+        if epoch.is_routine() {
+            let slow = self.relief.review(now, &plan, &epoch.of_crews(&works));
+            if !slow.is_empty() {
+                out.announce(Announcement::Moving(Move::Relieve(slow)));
+                let is_worth_saving = epoch.at_stake(now) > SLOW_CHECKPOINT;
+                epoch.moves_by = Some(now + epoch.at_stake(now) * u32::from(is_worth_saving));
+            }
+        }
+
         // Newcomers wait for a checkpoint, so that a host that comes and goes can't stop all progress.
-        let available = self.followers.values().filter(|follower| follower.benched_until <= now).count();
-        let admitting = available > plan.members.len() && now - self.last_arrival >= config.timing.lull;
+        let is_wanted = |host| !self.relief.spares(host) || !plan.may_announce(config);
+        let admitting = now - self.last_arrival >= config.timing.lull
+            && self.followers.iter().any(|(&host, follower)| {
+                follower.benched_until <= now && plan.rank_of(host).is_none() && is_wanted(host)
+            });
+        let moves_by = epoch.moves_by;
         match epoch.step(&works, config, out) {
+            Step::None if moves_by.is_some_and(|time| now >= time) => self.call_roll_to_move(now, out),
             Step::None => {
                 let soon = config.checkpoint_every.min(config.timing.lull);
                 if epoch.pace(now, self.last_commit, if admitting { soon } else { config.checkpoint_every }) {
-                    let is_awaited = admitting || plan.may_announce(config);
+                    let is_awaited = admitting || moves_by.is_some() || plan.may_announce(config);
                     out.act(Action::Cut { is_awaited, after: epoch.cut });
                 }
             }
@@ -251,6 +316,11 @@ impl Leader {
                 }
                 if admitting || plan.caution.is_some_and(|caution| commit.time() >= caution.until) {
                     self.call_roll(now, out);
+                } else if moves_by.is_some() {
+                    self.call_roll_to_move(now, out);
+                } else if self.relief.recall(now) {
+                    out.announce(Announcement::Moving(Move::Recall));
+                    self.call_roll_to_move(now, out);
                 }
             }
         }

@@ -4,7 +4,7 @@
 //! are the caller's. A single machine runs the same node, with nobody else to talk to.
 //!
 //! ```text
-//!            any failure, or a host to admit
+//!            any failure, a host to admit, or work to move
 //!        ┌───────────────────────────────────────────────────────────────┐
 //!        ▼                                                               │
 //!    roll call ──► plan ──► work ──► cut ──► stored ──► recorded ──► settled
@@ -32,12 +32,13 @@ mod node;
 mod parting;
 mod plan;
 mod registry;
+mod relief;
 mod roll_call;
 mod vetting;
 
 pub use checkpoint::{CheckpointId, Commit, Label, Retention, Stock};
 pub use config::{Config, HostId, Timing};
-pub use conversation::{Action, Announcement, Ending, Input, Trouble};
+pub use conversation::{Action, Announcement, Ending, Input, Move, Trouble};
 pub use message::{Letter, Pids};
 pub use node::Node;
 pub use plan::{Caution, Origin, Plan, Round, Share};

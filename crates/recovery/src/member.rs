@@ -7,6 +7,7 @@ use std::time::Duration;
 use warpsim_model::Time;
 
 use crate::message::{Duty, Orders, Outbox, Past, Report, Settled, Status, Work};
+use crate::relief::Lag;
 use crate::{
     Action, Announcement, CheckpointId, Commit, Config, Council, HostId, Input, Pids, Plan, Registry, Round,
     Stock,
@@ -101,6 +102,7 @@ impl Member {
         match input {
             Input::Stock(round, stock) => self.answer_roll_call(round, stock, config),
             Input::Started(round, pids) => self.update(round, |work| work.pids = Some(pids)),
+            Input::Starved(round, lost) => self.update(round, |work| work.lag = Lag::of(lost)),
             Input::Stored(id, totals) => {
                 self.update(id.round, |work| _ = work.stored.insert(id.time, totals))
             }
@@ -145,8 +147,8 @@ impl Member {
         if self.book.keys().next_back().map(|id| id.time) > plan.latest.map(|commit| commit.time()) {
             return self.stand_down(out);
         }
-        let Plan { run, epoch, recoveries, is_cold, .. } = *plan;
-        self.last_epoch = Some(Past { run, epoch, recoveries, members: plan.members.len(), is_cold });
+        let Plan { run, epoch, recoveries, moves, is_cold, .. } = *plan;
+        self.last_epoch = Some(Past { run, epoch, recoveries, moves, members: plan.members.len(), is_cold });
         self.caught_up |= plan.quorate;
         self.setbacks += 1;
         // Work starts first, so that the records count as this plan's.
@@ -170,7 +172,7 @@ impl Member {
             ));
         } else if let Some(lost) = plan.lost() {
             out.announce(Announcement::Recomputing { from: plan.start(), to: lost.time() });
-        } else if plan.origin.is_some() || plan.recoveries > 0 {
+        } else if plan.origin.is_some() || plan.recoveries + plan.moves > 0 {
             out.announce(Announcement::Resumed(plan.start()));
         }
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 
+use crate::relief::{Lag, Legacy};
 use crate::{
     Action, Announcement, CheckpointId, Commit, Council, Ending, Epoch, HostId, Plan, Ports, Retention,
     Round, Stock, Trouble,
@@ -29,6 +30,8 @@ pub(crate) enum Message {
     Hail { has_majority: bool },
     /// "I don't lead; that host does."
     Try(HostId),
+    /// "I am too slow to lead; you do."
+    Succeed(Legacy),
     /// A follower's heartbeat.
     Status(Status),
     /// A leader's heartbeat.
@@ -67,6 +70,7 @@ pub(crate) struct Past {
     pub run: Round,
     pub epoch: Epoch,
     pub recoveries: u32,
+    pub moves: u32,
     pub members: usize,
     pub is_cold: bool,
 }
@@ -79,6 +83,7 @@ pub(crate) struct Work {
     pub stored: BTreeMap<Time, Totals>,
     pub recorded: Option<CheckpointId>,
     pub trouble: Option<Trouble>,
+    pub lag: Lag,
 }
 
 /// The processes of one host.

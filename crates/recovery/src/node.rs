@@ -152,10 +152,16 @@ impl Node {
                     self.lead(None);
                 }
             }
+            (Message::Succeed(legacy), Role::Following { leader, .. }) if from == *leader => {
+                self.member.stand_down(out);
+                self.role =
+                    Role::Leading(Box::new(Leader::succeed(*now, &legacy, out)), Canvass::new(Some(from)));
+            }
             (Message::Hail { .. } | Message::Status(_), Role::Following { leader, .. }) => {
                 out.send(from, Message::Try(*leader));
             }
-            (Message::Orders(_) | Message::Try(_) | Message::Collecting | Message::Farewell, _) => {}
+            (Message::Orders(_) | Message::Try(_) | Message::Succeed(_), _) => {}
+            (Message::Collecting | Message::Farewell, _) => {}
         }
     }
 
@@ -181,7 +187,7 @@ impl Node {
         let Self { role: Role::Leading(leader, canvass), member, config, out, now, .. } = self else {
             return;
         };
-        leader.forget_the_silent(*now, member.silence(config));
+        leader.forget_the_silent(*now, member.silence(config), out);
         loop {
             let status = member.status();
             leader.hear(*now, config.me, config.incarnation, status.clone());
@@ -195,6 +201,13 @@ impl Node {
             member.obey(leader.orders(config.me), config, out);
             if let Some(ending) = ending {
                 return self.end(ending);
+            }
+            if let Some((heir, legacy)) = leader.heir(config) {
+                out.send(heir, Message::Succeed(legacy));
+                let others = leader.followers().filter(|host| ![heir, config.me].contains(host));
+                others.for_each(|host| out.send(host, Message::Try(heir)));
+                self.role = Role::Following { leader: heir, heard: *now, told: None };
+                return;
             }
             if !has_news && member.status() == status {
                 break;

@@ -26,7 +26,7 @@ pub struct Plan {
     pub run: Round,
     /// Who made it, and will publish.
     pub leader: HostId,
-    /// Who works, by rank.
+    /// Who takes part, by rank.
     pub members: Vec<Share>,
     /// Whether the members are sure to know of every announced commit, which announcing more needs.
     pub quorate: bool,
@@ -43,6 +43,10 @@ pub struct Plan {
     pub caution: Option<Caution>,
     /// How many times the run has had to go back.
     pub recoveries: u32,
+    /// How many times work has been moved, with no failure.
+    pub moves: u32,
+    /// The hosts that have no work because they are slow.
+    pub relieved: Vec<HostId>,
 }
 
 /// One host's part in a [`Plan`].
@@ -52,7 +56,7 @@ pub struct Share {
     pub host: HostId,
     /// The first host on its machine.
     pub machine: HostId,
-    /// How many workers it runs.
+    /// How many workers it runs. With none, it is there only for the quorum and the copies.
     pub workers: u32,
 }
 
@@ -96,6 +100,27 @@ impl Plan {
     /// A host's place among the members.
     pub fn rank_of(&self, host: HostId) -> Option<usize> {
         self.members.binary_search_by_key(&host, |share| share.host).ok()
+    }
+
+    /// The members that run workers. Their places here are the ranks of partitions and parcels.
+    pub fn crews(&self) -> impl Iterator<Item = &Share> {
+        self.members.iter().filter(|share| share.workers > 0)
+    }
+
+    /// Takes the work from the hosts that are `relieved`, and leaves them out altogether if commits can do without.
+    pub(crate) fn spare(&mut self, relieved: Vec<HostId>, config: &Config) {
+        let slow = |host| relieved.contains(&host);
+        self.members.iter_mut().filter(|share| slow(share.host)).for_each(|share| share.workers = 0);
+        let mut without = Self { members: self.crews().copied().collect(), ..self.clone() };
+        if without.members.len() >= config.majority() && without.may_announce(config) {
+            for (_, holders) in without.origin.iter_mut().flat_map(|origin| &mut origin.parcels) {
+                if !holders.iter().all(|&holder| slow(holder)) {
+                    holders.retain(|&holder| !slow(holder));
+                }
+            }
+            *self = without;
+        }
+        self.relieved = relieved;
     }
 
     /// The time at which work begins.
@@ -168,6 +193,8 @@ mod tests {
             latest: None,
             caution: None,
             recoveries: 0,
+            moves: 0,
+            relieved: Vec::new(),
         }
     }
 

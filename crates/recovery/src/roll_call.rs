@@ -10,6 +10,8 @@ use crate::{Action, Commit, Config, Council, Entry, Epoch, HostId, Origin, Plan,
 pub(crate) struct RollCall {
     pub round: Round,
     pub began: Duration,
+    /// Whether it is called to move work, and not because of a failure.
+    pub is_move: bool,
     survey: Survey,
     complained: bool,
 }
@@ -38,7 +40,13 @@ pub(crate) enum Decision {
 
 impl RollCall {
     pub fn new(now: Duration, out: &mut Outbox) -> Self {
-        Self { round: Round(out.unique()), began: now, survey: Survey::NotAsked, complained: false }
+        Self {
+            round: Round(out.unique()),
+            began: now,
+            is_move: false,
+            survey: Survey::NotAsked,
+            complained: false,
+        }
     }
 
     pub fn surveyed(&mut self, stock: Stock) {
@@ -116,7 +124,10 @@ impl RollCall {
             quorate,
             is_informed: quorate || caught_up + config.majority() > hosts,
             is_cold: is_cold && !quorate,
-            recoveries: last.map_or(latest.is_some().into(), |last| last.recoveries + 1),
+            recoveries: last
+                .map_or(latest.is_some().into(), |last| last.recoveries + u32::from(!self.is_move)),
+            moves: last.map_or(0, |last| last.moves + u32::from(self.is_move)),
+            relieved: Vec::new(),
             origin,
             latest,
             caution: None,

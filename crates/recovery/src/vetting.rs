@@ -23,6 +23,9 @@ impl Message {
             Self::Status(Status::Working(_, work)) => {
                 !matches!(work.trouble, Some(Trouble::Runaway { time: Time::MAX, .. }))
             }
+            Self::Succeed(legacy) => {
+                legacy.working as usize <= config.hosts() && !legacy.resting.contains(&config.me)
+            }
             _ => true,
         }
     }
@@ -34,19 +37,22 @@ fn can_work_in(plan: &Plan, config: &Config) -> bool {
     let holders = parcels.flat_map(|(_, holders)| holders.iter().copied());
     members.clone().is_sorted_by(|a, b| a < b)
         && exist(members.chain(holders).chain([plan.leader]), config)
-        && plan.members.iter().all(|share| share.workers > 0)
-        && plan.rank_of(config.me).is_some_and(|rank| plan.members[rank].workers == config.workers)
+        && plan.crews().any(|share| share.host == plan.leader)
+        && plan
+            .rank_of(config.me)
+            .is_some_and(|rank| [0, config.workers].contains(&plan.members[rank].workers))
         && can_follow(Past {
             run: plan.run,
             epoch: plan.epoch,
             recoveries: plan.recoveries,
+            moves: plan.moves,
             members: 0,
             is_cold: false,
         })
 }
 
 fn can_follow(past: Past) -> bool {
-    past.epoch.0 < u64::MAX / 2 && past.recoveries < u32::MAX / 2
+    past.epoch.0 < u64::MAX / 2 && past.recoveries.max(past.moves) < u32::MAX / 2
 }
 
 fn can_sit(council: &Option<Council>, config: &Config) -> bool {
@@ -93,6 +99,8 @@ mod tests {
             latest: None,
             caution: None,
             recoveries: 0,
+            moves: 0,
+            relieved: Vec::new(),
         };
         let letter = |number, message| {
             Input::Letter(leader, Letter { incarnation: 7, number, age: Default::default(), message })

@@ -22,6 +22,7 @@ use warpsim_model::Time;
 use crate::control::{self, Dispatch, Orders, Post};
 use crate::gateway::{self, Doorstep};
 use crate::shared::Region;
+use crate::starvation;
 use crate::{Ailment, Job, Leash, Limits, Timesheet, Usage, WORKER_COMMAND, Watch};
 
 /// How long workers with cores of their own stay awake for news. Alone, a longer wait means that one of
@@ -52,6 +53,8 @@ pub struct Assignment {
 pub enum News {
     /// How far the whole run has got.
     Progress(Progress),
+    /// The wall time that this machine has cost the run lately, by keeping its workers from running.
+    Starved(Duration),
     /// This host's shards of a cut that all hosts have taken.
     Cut(Checkpoint),
     /// The run has met a real bug, at an LP of this host.
@@ -186,6 +189,7 @@ impl Crew {
             crew.workers.push(child.recv().map_err(io::Error::other)??);
         }
         if has_gateway {
+            crew.gauge_starvation(desk.clone())?;
             let Inlet(shared) = crew.inlet();
             thread::Builder::new().name("gateway".into()).spawn(move || {
                 let serve = || {
@@ -206,6 +210,15 @@ impl Crew {
             })?;
         }
         Ok(crew)
+    }
+
+    fn gauge_starvation(&self, desk: Arc<Desk>) -> io::Result<()> {
+        let (Inlet(shared), pids) = (self.inlet(), self.pids());
+        let gauge = move || {
+            let is_over = || shared.1.dismissed.load(Relaxed) || desk.with(|tally| tally.done.is_some());
+            starvation::gauge(&shared.0, &pids, is_over, |lost| desk.tell(News::Starved(lost)));
+        };
+        thread::Builder::new().name("gauge".into()).spawn(gauge).map(drop)
     }
 
     /// The workers' process ids.
@@ -308,8 +321,8 @@ struct Tally {
 }
 
 impl Desk {
-    fn with(&self, act: impl FnOnce(&mut Tally)) {
-        act(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner));
+    fn with<T>(&self, act: impl FnOnce(&mut Tally) -> T) -> T {
+        act(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     fn tell(&self, news: News) {

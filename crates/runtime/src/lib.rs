@@ -13,6 +13,7 @@ mod leash;
 mod port;
 mod shared;
 mod simulation;
+mod starvation;
 mod timesheet;
 mod usage;
 mod vigil;

@@ -153,7 +153,7 @@ impl<M: Model> Service<'_, M> {
     fn liaise(&mut self, run: &Report) -> io::Result<()> {
         let Some((region, due)) = &mut self.foreman else { return Ok(()) };
         if let Some(leash) = self.enlistment.orders.leash.as_ref().filter(|_| !self.is_cutting) {
-            leash.hold(run.gvt().time(), region.cut_request());
+            leash.hold(run.gvt().time(), region);
         }
         if region.cut_request().swap(0, Relaxed) != 0 {
             self.is_cutting = true;

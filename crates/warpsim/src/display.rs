@@ -13,7 +13,7 @@ use warpsim_cluster::{Item, Tidings};
 use warpsim_engine::Totals;
 use warpsim_links::Hosts;
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId, Move};
 use warpsim_runtime::Progress;
 
 use crate::failure::{Failure, While};
@@ -77,6 +77,7 @@ impl Display {
                 ));
             }
             Item::Announcement(Announcement::Commit(commit)) => self.commit(commit.time(), commit.totals),
+            Item::Announcement(Announcement::Moving(reason)) => self.moving(reason),
             Item::Announcement(Announcement::Notice(text)) => self.warn(&text),
             Item::Files(_) => {}
         }
@@ -85,6 +86,23 @@ impl Display {
     pub fn started(&mut self, leader: HostId, hosts: &[Process], workers: &[Process]) {
         self.baseline = None;
         self.json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
+    }
+
+    fn moving(&self, reason: Move) {
+        let (line, text) = match reason {
+            Move::Relieve(hosts) => (
+                json!({ "type": "moving", "reason": "slow", "hosts": hosts }),
+                format!(
+                    "moving work off {}, where it is kept from running",
+                    Vec::from_iter(hosts.iter().map(HostId::to_string)).join(", ")
+                ),
+            ),
+            Move::Recall => {
+                (json!({ "type": "moving", "reason": "retry" }), "trying a host that was slow again".into())
+            }
+        };
+        self.json(&line);
+        self.note(&text);
     }
 
     pub fn progress(&mut self, progress: Progress) {

@@ -8,6 +8,7 @@ use serde_json::json;
 use warpsim_cluster::{Outcome, Tally};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
+use warpsim_recovery::HostId;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
 use crate::failure::{Failure, While};
@@ -34,6 +35,10 @@ pub(crate) struct Account {
     pub memory_stalls: u64,
     pub checkpoints: u64,
     pub recoveries: u64,
+    /// How many times work was moved, off a slow host or to even it out.
+    pub moves: u64,
+    /// The hosts that had no work at the end, because they were slow.
+    pub relieved_hosts: Vec<HostId>,
     pub peak_worker_rss_bytes: u64,
     /// The workers' peaks added up, with shared memory counted in each.
     pub total_worker_rss_bytes: u64,
@@ -81,14 +86,33 @@ pub(crate) fn outcome(
     launch: Instant,
 ) -> Result<(), Failure> {
     let launch = tally.launch.map_or(launch, |first| first.min(launch));
-    let Tally { ending, hosts, workers, checkpoints, recoveries, traffic, .. } = tally;
+    let Tally {
+        ending,
+        hosts,
+        workers,
+        checkpoints,
+        recoveries,
+        moves,
+        relieved: relieved_hosts,
+        traffic,
+        ..
+    } = tally;
     let network_by_host: Vec<_> =
         traffic.iter().map(|&(host, bytes, messages)| Traffic { host: host.0, bytes, messages }).collect();
     let network_bytes = network_by_host.iter().map(|host| host.bytes).sum();
     let alone = Account::new(workers, ending.activity, ending.usage);
     let worker_time_s = Spending::new(ending.time, ending.activity);
-    let run =
-        Account { worker_time_s, hosts, checkpoints, recoveries, network_bytes, network_by_host, ..alone };
+    let run = Account {
+        worker_time_s,
+        hosts,
+        checkpoints,
+        recoveries,
+        moves,
+        relieved_hosts,
+        network_bytes,
+        network_by_host,
+        ..alone
+    };
     match outcome {
         Outcome::Ended => {
             let ledgers: Vec<_> = ending.ledgers.iter().map(|ledger| ledger.as_slice()).collect();

@@ -14,6 +14,8 @@ pub struct Machine {
     /// An image of the disk from earlier on.
     pub backup: Disk,
     pub paused_until: Duration,
+    /// Its workers get a quarter of the time that they want.
+    pub is_slow: bool,
     pub disk_hangs: bool,
     pub cannot_start_workers: bool,
 }
@@ -34,6 +36,8 @@ pub struct Shift {
     pub plan: Arc<Plan>,
     /// How much longer it will wait for a peer.
     pub patience: Duration,
+    /// The time that its machine has cost lately, by being slow.
+    pub lost: Duration,
     /// Parcels that have been cut, and are not yet on all their disks.
     pub copying: VecDeque<Label>,
 }

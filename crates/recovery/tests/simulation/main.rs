@@ -6,6 +6,7 @@
 mod faults;
 mod machine;
 mod promises;
+mod slowness;
 mod world;
 
 use std::time::Duration;
@@ -19,6 +20,13 @@ const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn no_faults_retract_a_commit_or_keep_the_run_from_ending() {
+    for_each_seed(|world| {
+        world.suffer(30 * SECOND);
+        world.finish(200 * SECOND);
+    });
+}
+
+fn for_each_seed(trial: fn(&mut World)) {
     let seeds = std::env::var("WARPSIM_SEEDS").unwrap_or("0..3000".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
     let seeds: std::ops::Range<u64> = first.parse().unwrap()..end.parse().unwrap();
@@ -30,8 +38,7 @@ fn no_faults_retract_a_commit_or_keep_the_run_from_ending() {
                 for seed in seeds.clone().skip(thread).step_by(threads) {
                     let mut world = World::new(seed, 1 + seed as usize % 7);
                     world.trace = seeds.end - seeds.start == 1;
-                    world.suffer(30 * SECOND);
-                    world.finish(200 * SECOND);
+                    trial(&mut world);
                 }
             });
         }
@@ -255,10 +262,7 @@ fn two_hosts_that_cannot_reach_each_other_do_not_stall_the_run() {
 
 #[test]
 fn failures_that_come_more_often_than_checkpoints_do_not_stop_the_run() {
-    let mut world = World::new(1, 3);
-    world.checkpoint_every = 5 * SECOND;
-    world.hosts().for_each(|host| world.crash(host));
-    world.hosts().for_each(|host| world.boot(host));
+    let mut world = World::checkpointing_every(5 * SECOND, 3);
     for _ in 0..5 {
         world.run_for(3 * SECOND);
         world.kill_worker(HostId(1));

@@ -53,7 +53,7 @@ impl Promises {
                 assert!(time > floor, "seed {seed}: {host} announced {time} after {floor} was");
                 let before = self.by_host.insert(host, time);
                 assert!(self.amnesia || before < Some(time), "seed {seed}: {host} went back to {time}");
-                for rank in 0..plan.members.len() as u32 {
+                for rank in 0..plan.crews().count() as u32 {
                     let copies = self.synced.get(&(commit.checkpoint, rank)).map_or(0, BTreeSet::len);
                     assert!(copies >= self.hosts.min(3), "seed {seed}: {time} has {copies} copies");
                 }

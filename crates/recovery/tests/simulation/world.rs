@@ -30,6 +30,8 @@ pub struct World {
     /// Nothing gets from the first host to the second.
     pub cuts: BTreeSet<(HostId, HostId)>,
     pub loss: f64,
+    /// The chance, at each step, that a machine turns slow or quick.
+    pub fickleness: f64,
     pub checkpoint_every: Duration,
     /// How long a host takes to fetch the published files.
     pub collecting_time: Duration,
@@ -52,6 +54,7 @@ impl World {
             machines: (0..hosts).map(|_| Machine::default()).collect(),
             cuts: BTreeSet::new(),
             loss: 0.0,
+            fickleness: 0.0,
             checkpoint_every: Duration::from_millis(700),
             collecting_time: Duration::ZERO,
             until: None,
@@ -65,6 +68,14 @@ impl World {
             etcd: BTreeMap::new(),
         };
         (world.promises.seed, world.promises.hosts) = (seed, hosts);
+        world.hosts().for_each(|host| world.boot(host));
+        world
+    }
+
+    pub fn checkpointing_every(interval: Duration, hosts: usize) -> Self {
+        let mut world = Self::new(1, hosts);
+        world.checkpoint_every = interval;
+        world.hosts().for_each(|host| world.crash(host));
         world.hosts().for_each(|host| world.boot(host));
         world
     }
@@ -118,6 +129,10 @@ impl World {
             let now = self.now;
             let due: Vec<_> = self.in_flight.extract_if(.., |(due, ..)| *due <= now).collect();
             due.into_iter().for_each(|(_, to, input)| self.tell(to, input));
+            if self.fickleness > 0.0 && self.random.chance(self.fickleness) {
+                let host = self.random.below(self.machines.len() as u64) as usize;
+                self.machines[host].is_slow = self.random.chance(0.4);
+            }
             for host in self.hosts() {
                 if self.is_awake(host) {
                     self.work(host);
@@ -203,7 +218,7 @@ impl World {
             Action::Collect(_, bytes) => {
                 self.in_flight.push((self.now + self.collecting_time, host, Input::Published(bytes)))
             }
-            Action::Announce(Announcement::Notice(_)) => {}
+            Action::Announce(Announcement::Notice(_) | Announcement::Moving(_)) => {}
             Action::Announce(announcement) => {
                 self.promises.check(host, &plan.expect("it works"), &announcement)
             }
@@ -264,7 +279,7 @@ impl World {
         let is_broken = self.machines[host.index()].cannot_start_workers;
         let process = self.process(host).expect("it is awake");
         process.has_worked = true;
-        process.shift = Some(Shift { plan, patience, copying: Default::default() });
+        process.shift = Some(Shift { plan, patience, lost: Duration::ZERO, copying: Default::default() });
         process.inbox.push_back(match loaded {
             _ if is_broken => Input::Trouble(round, Trouble::Fault("it can't start workers".into())),
             true => Input::Started(round, Pids { host: host.0, workers: vec![] }),
@@ -276,6 +291,11 @@ impl World {
         let Some(shift) = &self.machines[host.index()].process.as_ref().unwrap().shift else { return };
         let (plan, copying) = (shift.plan.clone(), shift.copying.front().copied());
         let round = plan.round;
+        if plan.crews().all(|share| share.host != host) {
+            return;
+        }
+        self.gauge(host, round);
+        // A member that only keeps copies is missed too, as it would be at the next checkpoint.
         let mut members = plan.members.iter().map(|share| share.host);
         let away = members
             .find(|&peer| !self.reaches(host, peer) || self.machines[peer.index()].shift_in(round).is_none());
@@ -299,8 +319,20 @@ impl World {
         }
     }
 
+    fn gauge(&mut self, host: HostId, round: Round) {
+        let machine = &mut self.machines[host.index()];
+        let (is_slow, shift) = (machine.is_slow, machine.shift_in(round).unwrap());
+        let lost = if is_slow { shift.lost + STEP * 3 / 4 } else { Duration::ZERO };
+        if std::mem::replace(&mut shift.lost, lost) != lost {
+            self.tell(host, Input::Starved(round, lost));
+        }
+    }
+
     /// One step of all the workers of a plan.
     fn simulate(&mut self, plan: &Plan) {
+        if plan.crews().any(|share| self.machines[share.host.index()].is_slow) && self.random.chance(0.75) {
+            return;
+        }
         let (round, stop) = (plan.round, plan.caution.map(|caution| caution.until));
         let progress = self.progress.get_mut(&round).unwrap();
         if progress.halted {
@@ -322,8 +354,8 @@ impl World {
             return;
         }
         progress.last_cut = time;
-        let (checkpoint, of) = (CheckpointId { time, round }, plan.members.len() as u32);
-        for (rank, host) in (0..).zip(plan.members.iter().map(|share| share.host)) {
+        let (checkpoint, of) = (CheckpointId { time, round }, plan.crews().count() as u32);
+        for (rank, host) in (0..).zip(plan.crews().map(|share| share.host)) {
             let label = Label { checkpoint, rank, of, first_lp: rank, end_lp: rank + 1 };
             self.machines[host.index()].shift_in(round).unwrap().copying.push_back(label);
             self.tell(host, Input::Storing(checkpoint));

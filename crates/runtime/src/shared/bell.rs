@@ -32,6 +32,11 @@ impl<'a> Bell<'a> {
         self.0.store(AWAKE, Relaxed);
     }
 
+    /// Whether the port sleeps, and has not been rung.
+    pub fn is_asleep(self) -> bool {
+        self.0.load(Relaxed) == ASLEEP
+    }
+
     /// Wakes the port, after the news has been written.
     pub fn ring(self) {
         fence(SeqCst);

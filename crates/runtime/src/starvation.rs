@@ -1,0 +1,108 @@
+//! Notices that this machine keeps the workers from running when they have something to do.
+//!
+//! A quota, busy neighbours, a paused VM and stop signals all look alike: a worker is awake, or has been
+//! rung, and yet uses no processor time. A host that merely has the hot LPs uses all that it asks for.
+
+use std::time::{Duration, Instant};
+
+use crate::shared::Region;
+
+/// Odd, so as not to keep step with a quota's period.
+const SAMPLE_EVERY: Duration = Duration::from_micros(9700);
+/// A sample that is later than this has found the whole host stopped.
+const LATE: Duration = Duration::from_millis(20);
+const WINDOW: Duration = Duration::from_millis(200);
+/// Workers starve if they run for less than this share of the time that they want to.
+const STARVED: f64 = 0.5;
+/// And it matters if that costs this share of the wall time.
+const COSTLY: f64 = 0.3;
+/// What one window can add, so that a single pause, however long, is no starvation.
+const MOST_AT_ONCE: Duration = Duration::from_millis(250);
+/// A debt below this is forgiven.
+const TRIFLE: Duration = Duration::from_millis(100);
+
+/// What the workers wanted and got in some span of time.
+#[derive(Clone, Copy, Debug, Default)]
+struct Window {
+    span: Duration,
+    /// The time in which any of them was awake, so that no round could close.
+    held: Duration,
+    /// The time for which they were awake, and for which they ran, added up.
+    wanted: Duration,
+    ran: Duration,
+}
+
+impl Window {
+    /// The wall time that has been lost lately, given that `debt` had been before this window.
+    fn settle(self, debt: Duration) -> Duration {
+        let speed = self.ran.div_duration_f64(self.wanted.max(Duration::from_nanos(1))).min(1.0);
+        let lost = self.held.mul_f64(1.0 - speed);
+        if speed < STARVED && lost >= self.span.mul_f64(COSTLY) {
+            return debt + lost.min(MOST_AT_ONCE);
+        }
+        Some(debt * 3 / 4).filter(|&rest| rest >= TRIFLE).unwrap_or_default()
+    }
+}
+
+/// Samples the workers until `is_over`, and tells of each change in the time that starvation has cost.
+pub(crate) fn gauge(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, tell: impl Fn(Duration)) {
+    let (mut window, mut debt) = (Window::default(), Duration::ZERO);
+    let Some(mut ran_before) = processor_time(pids) else { return };
+    let mut last = Instant::now();
+    while !is_over() {
+        std::thread::sleep(SAMPLE_EVERY);
+        let before = std::mem::replace(&mut last, Instant::now());
+        let span = last - before;
+        let awake = (0..pids.len()).filter(|&worker| span > LATE || !region.bell(worker).is_asleep()).count();
+        window.span += span;
+        window.held += span * awake.min(1) as u32;
+        window.wanted += span * awake as u32;
+        if window.span >= WINDOW {
+            let Some(ran) = processor_time(pids) else { return };
+            window.ran = ran.saturating_sub(std::mem::replace(&mut ran_before, ran));
+            let settled = std::mem::take(&mut window).settle(debt);
+            if std::mem::replace(&mut debt, settled) != settled {
+                tell(debt);
+            }
+        }
+    }
+}
+
+fn processor_time(pids: &[u32]) -> Option<Duration> {
+    let of = |pid| {
+        let accounts = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+        Some(Duration::from_nanos(accounts.split(' ').next()?.parse().ok()?))
+    };
+    pids.iter().map(of).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The debt in milliseconds after these windows, each as `[span, held, wanted, ran]`.
+    fn debt_after(windows: &[[u64; 4]]) -> u128 {
+        let window = |[span, held, wanted, ran]: [Duration; 4]| Window { span, held, wanted, ran };
+        let windows = windows.iter().map(|times| window(times.map(Duration::from_millis)));
+        windows.fold(Duration::ZERO, |debt, window| window.settle(debt)).as_millis()
+    }
+
+    #[test]
+    fn a_quarter_of_the_speed_costs_three_quarters_of_the_time() {
+        assert_eq!(debt_after(&[[200, 200, 1600, 400]; 4]), 600);
+    }
+
+    #[test]
+    fn hot_lps_and_mild_crowding_and_delays_that_hold_nobody_up_cost_nothing() {
+        for window in [[200, 200, 1600, 1590], [200, 200, 1600, 900], [200, 30, 100, 10], [200, 0, 0, 0]] {
+            assert_eq!(debt_after(&[window; 50]), 0);
+        }
+    }
+
+    #[test]
+    fn one_long_pause_counts_for_little_and_is_soon_forgotten() {
+        let (pause, calm) = ([5000, 5000, 40_000, 10], [200, 50, 300, 290]);
+        assert_eq!(debt_after(&[pause]), 250);
+        assert_eq!(debt_after(&[pause, calm, calm, calm, calm]), 0);
+    }
+}
