@@ -9,7 +9,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::worker::{Checkpoint, Optimism, Options, Tuning};
+use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_links::{Mesh, Outlet};
 use warpsim_recovery::{CheckpointId, Input, Label, Pids, Plan, Trouble};
 use warpsim_runtime::{Ailment, Assignment, Crew, Inlet, News};
@@ -145,7 +145,7 @@ impl Work {
     fn assignment(&self) -> Assignment {
         let (plan, settings) = (&self.plan, &self.context.settings);
         let crews = Vec::from_iter(plan.crews());
-        let mut options = Options { tuning: Tuning::for_hosts(crews.len()), ..settings.options.clone() };
+        let mut options = settings.options.clone();
         options.cut_at.extend(plan.lost().map(|lost| lost.time()));
         if let Some(caution) = plan.caution {
             options.optimism = Optimism::None;

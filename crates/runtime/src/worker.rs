@@ -126,7 +126,9 @@ impl<M: Model> Service<'_, M> {
             if !is_busy {
                 self.time.messaging += self.watch.lap();
                 self.port.wait(|| false);
-                self.time.idle += self.watch.lap();
+                let waited = self.watch.lap();
+                self.time.idle += waited;
+                self.worker.note_wait(waited);
             }
         }
     }

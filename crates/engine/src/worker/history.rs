@@ -14,10 +14,10 @@ use warpsim_model::{Effects, Envelope, Event, Key, Model};
 
 use super::Lp;
 use super::page::{Before, Fate, LINES, Mark, Page, Sent, Step, part};
-use crate::{Ledger, wire};
+use crate::Ledger;
 
-/// Saving or loading this many bytes of state takes about as long as running one event.
-const BYTES_PER_EVENT: usize = 32;
+/// Saving or loading this many bytes of state takes about as long as running one quick event.
+const BYTES_PER_EVENT: usize = 256;
 
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
@@ -90,7 +90,8 @@ impl<M: Model> History<M> {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
         let start = page.saved.len();
-        wire::append(&lp.process.state, &mut page.saved);
+        // Numbers of fixed width take three times the room of a checkpoint's, but much less time.
+        serde_bare::to_writer(&mut page.saved, &lp.process.state).expect("states must be serialisable");
         let work = (page.saved.len() - start) / BYTES_PER_EVENT;
         let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
         (Before { counters, snapshot, snapshot_page: page.number, shares: work as u32 }, work)
@@ -186,7 +187,7 @@ impl<M: Model> History<M> {
         };
         let saved = &self.pages[mark.slot()].saved[start..];
         lp.process.state =
-            postcard::from_bytes(saved).expect("an LP's state must survive a trip through serde");
+            serde_bare::from_slice(saved).expect("an LP's state must survive a trip through serde");
         lp.process.counters = before.counters;
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(model, envelope, scratch) {

@@ -29,6 +29,7 @@ mod window;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use calendar::Calendar;
 use fetch::Fetching;
@@ -278,7 +279,7 @@ impl<'m, M: Model> Worker<'m, M> {
         self.activity.gvt_rounds += 1;
         self.last_real = self.last_real.max(run.last_real);
         let further = run.gvt().time().saturating_sub(self.course.gvt().time());
-        self.window.adapt(further, self.history.open_steps(), self.is_short_of_memory());
+        self.window.adapt(run, further, self.history.open_steps(), self.is_short_of_memory());
         match self.course.decide(run) {
             Decision::Continue => None,
             Decision::Prepare(time) => {
@@ -364,6 +365,11 @@ impl<'m, M: Model> Worker<'m, M> {
     /// Tells the worker how many bytes of its batches are yet to be delivered. They count as memory.
     pub fn set_backlog(&mut self, bytes: usize) {
         self.backlog = bytes;
+    }
+
+    /// Tells the worker how long it has just waited. Time that it would wait anyway is its to waste.
+    pub fn note_wait(&mut self, time: Duration) {
+        self.window.note_wait(time);
     }
 
     /// What the worker has done so far.

@@ -27,7 +27,7 @@ impl Default for Options {
             memory: Bytes(64 << 20),
             until: None,
             cut_at: Vec::new(),
-            tuning: Tuning::for_hosts(1),
+            tuning: Tuning::default(),
         }
     }
 }
@@ -43,9 +43,9 @@ pub struct Tuning {
     pub speculative_stretch: usize,
     /// How much work to do in a round before reporting, if there is that much to do.
     pub round: usize,
-    /// How much work speculation may waste in a round before the window minds.
-    pub free_waste: u64,
-    /// With so many speculative events in hand, or a quarter as many safe ones, a round's cost is negligible.
+    /// The most work that a round's waiting can make up for, if speculation wastes it.
+    pub most_leisure: u64,
+    /// With so many speculative events in hand, or a quarter as many safe ones, a quick round is long enough.
     pub ample: usize,
 }
 
@@ -53,20 +53,19 @@ impl Tuning {
     /// The grain for workers that share cores, whose every wasted event takes time from another.
     #[must_use]
     pub fn for_shared_cores(self) -> Self {
-        Self { free_waste: 0, ..self }
+        Self { most_leisure: 0, ..self }
     }
+}
 
-    /// The grain for a run on so many hosts. Between hosts a round takes milliseconds, in which a lot
-    /// can be wasted for free.
-    pub fn for_hosts(hosts: usize) -> Self {
-        let (free_waste, ample) = if hosts > 1 { (4096, 16_384) } else { (16, 2048) };
+impl Default for Tuning {
+    fn default() -> Self {
         Self {
             block_weight: 8192,
             safe_stretch: 16_384,
             speculative_stretch: 256,
             round: 256,
-            free_waste,
-            ample,
+            most_leisure: 16_384,
+            ample: 2048,
         }
     }
 }

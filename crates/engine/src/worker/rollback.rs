@@ -49,7 +49,8 @@ impl<M: Model> Worker<'_, M> {
             }
         }
         self.stale.extend((undone > 0).then_some(id));
-        self.note_waste(undone);
+        self.pace.work += undone;
+        self.window.note_undone(undone);
     }
 
     /// Brings an LP's state into line with its rollbacks, if it has had any.

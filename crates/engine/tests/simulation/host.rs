@@ -1,5 +1,7 @@
 //! One simulated host: its workers and its gateway, each run a step at a time.
 
+use std::time::Duration;
+
 use warpsim_engine::gvt::Gateway;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Activity, Checkpoint, Outcome, Worker};
@@ -104,6 +106,7 @@ impl<'m> Host<'m> {
             // A runtime may ask for output as often or as seldom as it likes.
             if !(0..random.pick(&[0, 1, 1, 1, 1, 3])).all(|_| worker.advance()) {
                 *state = State::Asleep;
+                worker.note_wait(Duration::from_millis(1));
             }
             let report = worker.poll_output(|to, batch| self.switchboard.send(me, to, batch));
             self.finish_step(me, report.map(Part::Worker), random);

@@ -71,7 +71,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             safe_stretch: random.size(64),
             speculative_stretch: random.size(16),
             round: random.size(32) - 1,
-            free_waste: random.pick(&[0, 16, 4096]),
+            most_leisure: random.pick(&[0, 16, 4096]),
             ample: 2048,
         },
     }
