@@ -30,7 +30,7 @@ impl<M: Model> Worker<'_, M> {
         let midpoint = Key::at(Time(self.horizon.time().0.midpoint(furthest.time().0))).max(self.horizon);
         if self.earliest_pending() < midpoint {
             self.roll_all_back(midpoint);
-            self.cancel_sends();
+            self.cancel_doubts();
             self.collect_fossils();
         }
     }

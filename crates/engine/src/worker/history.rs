@@ -13,11 +13,14 @@
 use warpsim_model::{Effects, Envelope, Event, Key, Model};
 
 use super::Lp;
-use super::page::{Before, Fate, LINES, Mark, Page, Sent, Step, part};
+use super::page::{Before, Fate, LINES, Mark, Page, Step, part};
 use crate::Ledger;
 
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
 const BYTES_PER_EVENT: usize = 256;
+
+/// A step's event, what its fate was, and what it sent.
+type Undone<'a, E> = (Envelope<E>, Fate, &'a [Envelope<E>]);
 
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
@@ -110,15 +113,13 @@ impl<M: Model> History<M> {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
         let (sends, observations) = (page.sends.len() as u32, page.observations.len() as u32);
-        for sent in &effects.sends {
-            page.sends.push(Sent { key: sent.key, to: sent.to, real: !sent.event.is_maintenance() });
-        }
+        page.sends.extend_from_slice(&effects.sends);
         effects.observations.drain(..).for_each(|observation| page.observations.push(observation));
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
         page.steps.push(Step {
             envelope,
             fate,
-            previous,
+            previous: if previous == Mark::NOWHERE { Mark::BEGINNING } else { previous },
             before,
             sends: sends..page.sends.len() as u32,
             observations: observations..page.observations.len() as u32,
@@ -153,24 +154,17 @@ impl<M: Model> History<M> {
         self.current = None;
     }
 
-    /// Undoes an LP's last step if it is at or after `key`. Returns its event and what its fate was, and
-    /// adds what it sent to `cancelled`. The state catches up later, in [`Self::refresh`].
-    pub fn undo_from(
-        &mut self,
-        key: Key,
-        lp: &mut Lp<M>,
-        cancelled: &mut Vec<Sent>,
-    ) -> Option<(Envelope<M::Event>, Fate)> {
+    /// Undoes an LP's last step if it is at or after `key`. The state catches up later, in [`Self::refresh`].
+    pub fn undo_from(&mut self, key: Key, lp: &mut Lp<M>) -> Option<Undone<'_, M::Event>> {
         let mark = self.latest(lp);
         let page = self.pages.get_mut(mark.slot())?;
         let line = page.line(mark)?;
         let step = Some(&mut page.steps[line]).filter(|step| step.envelope.key >= key)?;
         let fate = std::mem::replace(&mut step.fate, Fate::Undone);
         assert!(fate.is_open(), "the committed event at {:?} was rolled back", step.envelope.key);
-        cancelled.extend(part(&page.sends, &step.sends).iter().rev());
         lp.mark = if fate == Fate::Deferred { step.previous } else { mark };
         page.open -= 1;
-        Some((step.envelope, fate))
+        Some((step.envelope, fate, part(&page.sends, &step.sends)))
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.

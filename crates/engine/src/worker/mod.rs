@@ -13,6 +13,7 @@
 //! history of what it does. A straggler or an anti-message rolls one LP back.
 
 mod calendar;
+mod cancellation;
 mod days;
 mod fetch;
 mod fossil;
@@ -32,10 +33,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use calendar::Calendar;
+use cancellation::Doubts;
 use fetch::Fetching;
 use history::History;
 pub use options::{Activity, Options, Tuning};
-use page::{Mark, Sent};
+use page::Mark;
 use reach::Reach;
 use safe::Sieve;
 pub use shard::{Checkpoint, Damaged, Shard};
@@ -64,8 +66,7 @@ pub struct Worker<'m, M: Model> {
     history: History<M>,
     /// The LPs that have been rolled back since fossils were last collected.
     stale: Vec<LpId>,
-    /// Sent events that are yet to be cancelled, in the rollback under way.
-    cancelled: Vec<Sent>,
+    doubts: Doubts<M::Event>,
     /// The suspended LPs, by their triggers.
     suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
     window: Window,
@@ -95,7 +96,7 @@ impl<M: Model> Lp<M> {
         Self { process, mark: Mark::NOWHERE }
     }
 
-    /// Whether it has speculated since its last safe event.
+    /// Whether its next safe event must look at its history, or at sends that are in doubt.
     #[inline]
     fn has_history(&self) -> bool {
         self.mark != Mark::NOWHERE
@@ -225,7 +226,7 @@ impl<'m, M: Model> Worker<'m, M> {
             ledger: Ledger::default(),
             history: History::new(),
             stale: Vec::new(),
-            cancelled: Vec::new(),
+            doubts: Doubts::new(),
             suspended: BTreeMap::new(),
             window: Window::new(options.optimism, options.tuning, plan.far),
             backlog: 0,
@@ -284,7 +285,7 @@ impl<'m, M: Model> Worker<'m, M> {
             Decision::Continue => None,
             Decision::Prepare(time) => {
                 self.roll_all_back(Key::at(time));
-                self.cancel_sends();
+                self.cancel_doubts();
                 None
             }
             Decision::Cut(time) => {

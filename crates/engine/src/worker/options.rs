@@ -45,7 +45,7 @@ pub struct Tuning {
     pub round: usize,
     /// The most work that a round's waiting can make up for, if speculation wastes it.
     pub most_leisure: u64,
-    /// With so many speculative events in hand, or a quarter as many safe ones, a quick round is long enough.
+    /// With so many speculative events in hand, or an eighth as many safe ones, a quick round is long enough.
     pub ample: usize,
 }
 
@@ -65,7 +65,7 @@ impl Default for Tuning {
             speculative_stretch: 256,
             round: 256,
             most_leisure: 16_384,
-            ample: 2048,
+            ample: 4096,
         }
     }
 }
@@ -99,7 +99,9 @@ counts! {
     rolled_back,
     /// Sent events that were cancelled, within a worker or between two.
     anti_messages,
-    /// Rollbacks that an anti-message caused, and that cancelled more events in turn.
+    /// Sends of undone events that were repeated, and so needed no anti-message.
+    spared,
+    /// Anti-messages that cancelled more events in turn.
     cascades,
     /// Impossible states met.
     suspensions,

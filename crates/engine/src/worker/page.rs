@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Counters, Envelope, Event, Key, LpId, Model};
+use warpsim_model::{Counters, Envelope, Event, Key, Model};
 
 use crate::Ledger;
 
@@ -11,7 +11,7 @@ pub(super) const LINES: u32 = 32;
 
 pub(super) struct Page<M: Model> {
     pub steps: Vec<Step<M::Event>>,
-    pub sends: Vec<Sent>,
+    pub sends: Vec<Envelope<M::Event>>,
     pub observations: Vec<M::Observation>,
     pub saved: Vec<u8>,
     /// How many steps are open, and a key that none of those is before.
@@ -68,16 +68,11 @@ pub(super) struct Before {
     pub shares: u32,
 }
 
-/// Enough of a sent event to cancel it.
-#[derive(Clone, Copy)]
-pub(super) struct Sent {
-    pub key: Key,
-    pub to: LpId,
-    pub real: bool,
-}
-
 impl Mark {
+    /// That of an LP that has not speculated, or of whose speculation nothing is left.
     pub const NOWHERE: Self = Self { place: u32::MAX, edition: 0 };
+    /// That of an LP with no steps, whose sends may still be in doubt.
+    pub const BEGINNING: Self = Self { place: u32::MAX, edition: 1 };
 
     #[inline]
     pub fn slot(self) -> usize {
@@ -135,7 +130,8 @@ impl<M: Model> Page<M> {
             step.fate = Fate::Committed;
             self.open -= 1;
             ledger.totals.count(&step.envelope);
-            let real_sends = part(&self.sends, &step.sends).iter().filter(|sent| sent.real);
+            let real_sends =
+                part(&self.sends, &step.sends).iter().filter(|sent| !sent.event.is_maintenance());
             *last_real = real_sends.fold(key.max(*last_real), |last, sent| last.max(sent.key));
             for &observation in part(&self.observations, &step.observations) {
                 model.tally(observation, &mut ledger.output);
@@ -148,7 +144,7 @@ impl<M: Model> Page<M> {
     #[inline]
     pub fn footprint(&self) -> usize {
         size_of_val(&self.steps[..])
-            + self.sends.len() * (size_of::<Sent>() + size_of::<Envelope<M::Event>>())
+            + 2 * size_of_val(&self.sends[..])
             + size_of_val(&self.observations[..])
             + self.saved.len()
     }

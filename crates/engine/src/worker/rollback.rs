@@ -1,10 +1,9 @@
-//! Undoing events, and cancelling what they sent.
+//! Undoing events.
 
 use warpsim_model::{Key, LpId, Model};
 
-use super::page::{Fate, Sent};
+use super::page::Fate;
 use super::{Place, Worker};
-use crate::Malformed;
 
 /// Why an LP is rolled back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,27 +17,12 @@ pub(super) enum Cause {
 }
 
 impl<M: Model> Worker<'_, M> {
-    pub(super) fn handle_anti_message(&mut self, block: usize, to: LpId, key: Key) -> Result<(), Malformed> {
-        let found = self.annihilate(block, to, key);
-        self.cancel_sends();
-        if found { Ok(()) } else { Err(Malformed::Unmatched(key)) }
-    }
-
-    /// Removes an event, undoing it first if it has run. Returns false if there is none.
-    fn annihilate(&mut self, block: usize, to: LpId, key: Key) -> bool {
-        self.blocks[block].calendar.remove(key) || {
-            let cancelled = self.cancelled.len();
-            self.roll_back(block, to, key, Cause::AntiMessage);
-            self.activity.cascades += u64::from(self.cancelled.len() > cancelled);
-            self.blocks[block].calendar.remove(key)
-        }
-    }
-
     /// Undoes an LP's events from `key` on, and makes them pending again. If its suspension is among
-    /// them, the LP wakes. What they sent is left for [`Self::cancel_sends`].
+    /// them, the LP wakes. What they sent is left [in doubt](super::cancellation).
     pub(super) fn roll_back(&mut self, block: usize, id: LpId, key: Key, cause: Cause) {
         let (lp, mut undone) = (&mut self.lps[self.reach.index(id)], 0);
-        while let Some((envelope, fate)) = self.history.undo_from(key, lp, &mut self.cancelled) {
+        while let Some((envelope, fate, sends)) = self.history.undo_from(key, lp) {
+            self.doubts.cast(&envelope, sends);
             self.blocks[block].calendar.push(envelope);
             undone += 1;
             self.activity.rolled_back += u64::from(fate != Fate::Deferred);
@@ -57,25 +41,6 @@ impl<M: Model> Worker<'_, M> {
     pub(super) fn refresh(&mut self, id: LpId) {
         let work = self.history.refresh(self.model, &mut self.lps[self.reach.index(id)], &mut self.effects);
         self.note_waste(work);
-    }
-
-    /// Cancels what undone events sent, and follows the cascade through this worker's LPs. The earliest
-    /// sends go first, so that a receiver rolls back once and finds the rest still pending.
-    pub(super) fn cancel_sends(&mut self) {
-        while let Some(Sent { key, to, .. }) = self.cancelled.pop() {
-            self.activity.anti_messages += 1;
-            match self.directory.find(to) {
-                Place::Block(block) => {
-                    let found = self.annihilate(block as usize, to, key);
-                    assert!(found, "the anti-message for {key:?} found no event");
-                }
-                Place::Port(port) => {
-                    self.outbox.push_anti(port as usize, to, key);
-                    self.sent.note(key, !self.reach.host.contains(&to.0));
-                    self.pace.should_flush = true;
-                }
-            }
-        }
     }
 
     /// [Rolls back](Self::roll_back) every event from `key` on.

@@ -107,7 +107,9 @@ impl<M: Model> Worker<'_, M> {
         match self.execute(block, &envelope) {
             Ok(()) => {
                 self.ledger.totals.count(&envelope);
-                self.commit_effects(block);
+                self.tally_effects();
+                self.resolve_doubts(&envelope);
+                self.dispatch(block);
             }
             Err(reason) => self.suspend(envelope, reason),
         }
@@ -130,6 +132,12 @@ impl<M: Model> Worker<'_, M> {
     /// Sends and tallies what committed events did.
     #[inline]
     pub(super) fn commit_effects(&mut self, block: usize) {
+        self.tally_effects();
+        self.dispatch(block);
+    }
+
+    #[inline]
+    fn tally_effects(&mut self) {
         for observation in self.effects.observations.drain(..) {
             self.model.tally(observation, &mut self.ledger.output);
         }
@@ -138,7 +146,6 @@ impl<M: Model> Worker<'_, M> {
                 self.last_real = self.last_real.max(sent.key);
             }
         }
-        self.dispatch(block);
     }
 
     /// Puts what handlers in `block` sent on its way.

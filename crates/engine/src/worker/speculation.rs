@@ -91,7 +91,8 @@ impl<M: Model> Worker<'_, M> {
     pub(super) fn settle(&mut self, block: usize, envelope: Envelope<M::Event>) -> bool {
         let may_run = self.make_way(block, envelope);
         if may_run {
-            self.lps[self.reach.index(envelope.to)].mark = Mark::NOWHERE;
+            let mark = if self.doubts.concern(envelope.to) { Mark::BEGINNING } else { Mark::NOWHERE };
+            self.lps[self.reach.index(envelope.to)].mark = mark;
         }
         may_run
     }
@@ -110,7 +111,6 @@ impl<M: Model> Worker<'_, M> {
     #[inline(never)]
     fn turn_back(&mut self, block: usize, envelope: Envelope<M::Event>) -> bool {
         self.roll_back(block, envelope.to, envelope.key, Cause::Straggler);
-        self.cancel_sends();
         self.refresh(envelope.to);
         let last = self.history.step(self.lps[self.reach.index(envelope.to)].mark);
         let is_suspended = last.is_some_and(|last| matches!(last.fate, Fate::Failed | Fate::Deferred));
@@ -141,6 +141,7 @@ impl<M: Model> Worker<'_, M> {
     fn record(&mut self, envelope: Envelope<M::Event>, fate: Fate, before: Option<Before>) {
         let lp = &mut self.lps[self.reach.index(envelope.to)];
         self.history.record(lp, envelope, fate, before, &mut self.effects);
+        self.resolve_doubts(&envelope);
     }
 
     /// Counts work that a sequential run would not have done.

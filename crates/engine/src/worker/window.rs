@@ -206,7 +206,7 @@ impl Window {
     fn is_ample(&self, further: Time, speculative: usize) -> bool {
         let safe_share = self.lookahead.0 as f64 / further.max(self.lookahead).0.max(1) as f64;
         let safe_alone = (self.events as f64 * safe_share) as usize;
-        speculative.max(4 * safe_alone) > self.tuning.ample.max(self.leisure as usize)
+        speculative.max(8 * safe_alone) > self.tuning.ample.max(self.leisure as usize)
     }
 }
 

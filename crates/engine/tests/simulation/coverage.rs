@@ -11,6 +11,8 @@ const ENOUGH: u64 = 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Situation {
     RollbackCascade,
+    /// An event that ran again sent what it had sent before.
+    RepeatedSend,
     WokenByAntiMessage,
     WokenByStraggler,
     /// A server rolled back, and its client had the acknowledgement again.
@@ -43,6 +45,7 @@ impl Coverage {
 
     pub fn note_activity(&mut self, activity: &Activity) {
         self.note(Situation::RollbackCascade, activity.cascades > 0);
+        self.note(Situation::RepeatedSend, activity.spared > 0);
         self.note(Situation::WokenByAntiMessage, activity.woken_by_anti_message > 0);
         self.note(Situation::WokenByStraggler, activity.woken_by_straggler > 0);
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
