@@ -10,7 +10,7 @@
 //! until the state is needed, since one rollback is often followed by a deeper one. Until then the LP is
 //! *stale*: its mark is that of the earliest step that was undone.
 
-use warpsim_model::{Effects, Envelope, Event, Key, Model};
+use warpsim_model::{Effects, Envelope, Key, Model};
 
 use super::Lp;
 use super::page::{Before, Fate, LINES, Mark, Page, Step, part};

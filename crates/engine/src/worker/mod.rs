@@ -332,8 +332,9 @@ impl<'m, M: Model> Worker<'m, M> {
     /// the round, if that is due.
     pub fn poll_output(&mut self, send: impl FnMut(usize, &[u8])) -> Option<Report> {
         let pace = &mut self.pace;
-        let is_due =
-            !pace.reported && !pace.sweeping && (pace.idle || pace.work >= self.options.tuning.round);
+        let is_due = !pace.reported
+            && !pace.sweeping
+            && (pace.idle || pace.work >= self.window.ration(self.options.tuning.round));
         // Safe events can wait for a full batch. Others are racing their receivers' speculation.
         if std::mem::take(&mut pace.should_flush) || is_due {
             self.outbox.flush(send);

@@ -17,7 +17,7 @@ impl<M: Model> Worker<'_, M> {
             return false;
         }
         let limit = self.window.limit(self.course.gvt(), self.horizon).min(self.course.barrier());
-        let (start, stretch) = (self.pace.work, self.options.tuning.speculative_stretch);
+        let (start, stretch) = (self.pace.work, self.window.ration(self.options.tuning.speculative_stretch));
         for _ in 0..self.blocks.len() {
             let block = self.pace.turn;
             self.pace.turn = (block + 1) % self.blocks.len();

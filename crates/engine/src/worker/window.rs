@@ -131,6 +131,13 @@ impl Window {
         }
     }
 
+    /// How much of a full `stretch` of speculation to do before the round has its turn. Until speculation
+    /// makes GVT's stride longer, it must not make rounds slower.
+    pub fn ration(&self, stretch: usize) -> usize {
+        let pays = self.optimism != Optimism::Auto || self.stride / 2 >= self.lookahead.0;
+        if pays || !self.are_rounds_quick() { stretch } else { stretch.div_ceil(16) }
+    }
+
     #[inline]
     pub fn note_safe(&mut self, events: usize) {
         self.events += events;
@@ -195,10 +202,14 @@ impl Window {
         );
     }
 
+    fn are_rounds_quick(&self) -> bool {
+        self.leisure <= self.tuning.ample as u64
+    }
+
     /// Whether the run undoes more than one event in so many, and has no time for that. A worker can't go
     /// by its own rollbacks alone: one that is far ahead causes them in those that are behind.
     fn is_worse_than(&self, one_in: u64) -> bool {
-        self.leisure <= self.tuning.ample as u64 && self.rolled_back.recent > self.processed.recent / one_in
+        self.are_rounds_quick() && self.rolled_back.recent > self.processed.recent / one_in
     }
 
     /// Whether rounds are long enough, or lookahead alone would make them so. Even speculation that is
