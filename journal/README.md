@@ -7,6 +7,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [GVT, and the end of a run](gvt.md)
 - [How state comes back](state-saving.md)
 - [How far to run ahead](window.md)
+- [Cancelling lazily, and sending at once](cancellation.md)
 - [What suspension saves](suspension.md)
 - [The seeded simulation test](simulation-test.md)
 - [How few events a packet can cost](router-events.md)
