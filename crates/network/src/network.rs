@@ -114,13 +114,11 @@ impl Model for Network {
 
     #[inline]
     fn anticipate(&self, device: &Device, event: &Event) {
-        let (router, port) = match (device, *event) {
-            (Device::Router(router), Event::Arrival(packet)) => (router, packet.input),
-            (Device::Router(router), Event::Credit { port, .. }) => (router, port),
-            (Device::Router(_), _) | (_, Event::Credit { .. }) => return,
-            (Device::Endpoint(endpoint), _) => return endpoint.prefetch(),
-        };
-        router.ports().get(port.index()).inspect(|port| warpsim_model::prefetch_one(*port));
+        match (device, event) {
+            (Device::Router(router), _) => router.anticipate(event, self),
+            (Device::Endpoint(_), Event::Credit { .. }) => {}
+            (Device::Endpoint(endpoint), _) => endpoint.prefetch(),
+        }
     }
 
     #[inline]

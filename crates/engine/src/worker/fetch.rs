@@ -6,6 +6,8 @@ use super::{Lp, Worker};
 
 /// With this many events for each LP in a turn, it is cheaper to stream the whole block in.
 const BUSY: usize = 8;
+/// A block whose LPs take more bytes than this would push itself out of the cache.
+const ROOM: usize = 512 << 10;
 /// How many events ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
 const AHEAD: usize = 4;
 
@@ -38,7 +40,8 @@ impl<M: Model> Worker<'_, M> {
     #[inline(never)]
     pub(super) fn begin_turn(&mut self, block: usize) -> Fetching {
         let block = &mut self.blocks[block];
-        if std::mem::take(&mut block.turn_events) < BUSY * block.lps.len() {
+        let is_busy = std::mem::take(&mut block.turn_events) >= BUSY * block.lps.len();
+        if !is_busy || block.lps.len() * size_of::<Lp<M>>() > ROOM {
             return Fetching::EventByEvent;
         }
         let lps = &self.lps[self.reach.index(LpId(block.lps.start))..][..block.lps.len()];

@@ -14,7 +14,7 @@ mod voq;
 use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Invalid, Time};
+use warpsim_model::{Bytes, Impossible, Invalid, Time, prefetch_one};
 
 use self::fifo::Fifos;
 use self::hello::Greeter;
@@ -30,6 +30,7 @@ use crate::port::{Far, Port};
 use crate::report::Observation;
 use crate::routing::Junction;
 use crate::scenario::{self, Queueing};
+use crate::topology::Trip;
 use crate::{Context, Network};
 
 const LARGEST_BUFFER: Bytes = Bytes(1 << 30);
@@ -173,6 +174,26 @@ impl Router {
         }
         let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
         self.ports.return_credit(packet.input, channel, bytes, gone_at, network, cx);
+    }
+
+    /// Prefetches the ports that an event will probably use.
+    #[inline]
+    pub fn anticipate(&self, event: &Event, network: &Network) {
+        let fetch = |port: u16| self.ports.all.get(usize::from(port)).map_or((), prefetch_one);
+        match *event {
+            Event::Credit { port, .. } => fetch(port.0),
+            Event::Arrival(packet) => {
+                fetch(packet.input.0);
+                match network.placement.home(packet.destination) {
+                    (goal, place) if goal == self.id => fetch(self.first_endpoint_port + place as u16),
+                    (to, _) => {
+                        let trip = Trip { at: self.id, to, salt: 0 };
+                        network.topology.next_hops(trip, &mut |ports| fetch(ports.start));
+                    }
+                }
+            }
+            _ => {}
+        }
     }
 
     pub fn ports(&self) -> &[Port] {
