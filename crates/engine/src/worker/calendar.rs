@@ -1,54 +1,29 @@
-//! A block's pending events, in a binary heap. The next few are taken out together, to run as a streak.
+//! A block's pending events, in a B-tree. The next few are taken out together, to run as a streak.
 
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use warpsim_model::{Envelope, Key, Time};
 
-struct Later<E>(BinaryHeap<Earliest<E>>);
-
-struct Earliest<E>(Envelope<E>);
-
-impl<E> Ord for Earliest<E> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        other.0.key.cmp(&self.0.key)
-    }
-}
-
-impl<E> PartialOrd for Earliest<E> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl<E> PartialEq for Earliest<E> {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.key == other.0.key
-    }
-}
-
-impl<E> Eq for Earliest<E> {}
+struct Later<E>(BTreeMap<Key, Envelope<E>>);
 
 impl<E> Later<E> {
     fn push(&mut self, envelope: Envelope<E>) {
-        self.0.push(Earliest(envelope));
+        self.0.insert(envelope.key, envelope);
     }
 
     fn pop(&mut self) -> Option<Envelope<E>> {
-        self.0.pop().map(|first| first.0)
+        self.0.pop_first().map(|first| first.1)
     }
 
     fn first(&self) -> Key {
-        self.0.peek().map_or(Key::MAX, |first| first.0.key)
+        self.0.first_key_value().map_or(Key::MAX, |first| *first.0)
     }
 
     fn remove(&mut self, key: Key) -> bool {
-        let before = self.0.len();
-        self.0.retain(|other| other.0.key != key);
-        self.0.len() < before
+        self.0.remove(&key).is_some()
     }
 
     fn iter(&self) -> impl Iterator<Item = &Envelope<E>> {
-        self.0.iter().map(|event| &event.0)
+        self.0.values()
     }
 }
 
