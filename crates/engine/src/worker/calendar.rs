@@ -1,118 +1,291 @@
-//! A block's pending events, in a B-tree. The next few are taken out together, to run as a streak.
+//! A block's pending events: a calendar queue that tunes itself.
+//!
+//! The coming stretch of time is cut into [`DAYS`] equal days. An event is dropped unsorted into its
+//! day, and a day is sorted, in about linear time, when it becomes *today*. Whatever falls outside the
+//! calendar, far ahead or in the past after a rollback, goes to a B-tree, so no pattern of times costs
+//! more than a logarithm.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+
 use warpsim_model::{Envelope, Key, Time};
 
-struct Later<E>(BTreeMap<Key, Envelope<E>>);
+use super::days::{DAYS, Days};
+use super::sorting::Sorter;
 
-impl<E> Later<E> {
-    fn push(&mut self, envelope: Envelope<E>) {
-        self.0.insert(envelope.key, envelope);
-    }
-
-    fn pop(&mut self) -> Option<Envelope<E>> {
-        self.0.pop_first().map(|first| first.1)
-    }
-
-    fn first(&self) -> Key {
-        self.0.first_key_value().map_or(Key::MAX, |first| *first.0)
-    }
-
-    fn remove(&mut self, key: Key) -> bool {
-        self.0.remove(&key).is_some()
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &Envelope<E>> {
-        self.0.values()
-    }
-}
-
-const STREAK: usize = 64;
+/// The most events that one insertion or removal may move or look through.
+const REACH: usize = 64;
+const SEARCH: usize = 1024;
 
 pub(super) struct Calendar<E> {
-    /// Sorted, with the earliest last, and all before those in `later` and `post`.
+    /// Events before `tomorrow`, sorted, with the earliest last.
     today: Vec<Envelope<E>>,
-    later: Later<E>,
+    /// The first day that `days` holds.
+    tomorrow: u64,
+    /// A day is `1 << shift` picoseconds long.
+    shift: u32,
+    days: Days<E>,
+    outliers: BTreeMap<Key, Envelope<E>>,
+    first_outlier: Key,
+    /// Events that are yet to be filed, none of them before tomorrow.
     post: Vec<Envelope<E>>,
     first_in_post: Key,
+    /// The time of the last event taken.
+    now: u64,
+    census: Census,
+    /// Room for sorting a day.
+    sorter: Sorter,
+}
+
+/// How far ahead events have lately been scheduled.
+struct Census {
+    /// By the number of bits in the delay.
+    delays: [u32; 65],
+    /// How many fell before tomorrow.
+    early: u32,
+    /// How many more to count before the length of a day is reconsidered.
+    remaining: usize,
+}
+
+impl Census {
+    /// A census long enough to pay for refiling `events`.
+    fn new(events: usize) -> Self {
+        Self { delays: [0; 65], early: 0, remaining: 1024 + 2 * events }
+    }
 }
 
 impl<E: Copy + 'static> Calendar<E> {
-    pub fn new(_: Time) -> Self {
+    pub fn new(now: Time) -> Self {
+        let shift = 10;
         Self {
             today: Vec::new(),
-            later: Later(Default::default()),
+            tomorrow: now.0 >> shift,
+            shift,
+            days: Days::new(),
+            outliers: BTreeMap::new(),
+            first_outlier: Key::MAX,
             post: Vec::new(),
             first_in_post: Key::MAX,
+            now: now.0,
+            census: Census::new(0),
+            sorter: Sorter::default(),
         }
     }
 
     #[inline]
     pub fn push(&mut self, envelope: Envelope<E>) {
-        if self.today.first().is_some_and(|last| envelope.key < last.key) {
-            self.today.insert(self.today.partition_point(|other| other.key > envelope.key), envelope);
-        } else {
-            self.later.push(envelope);
+        self.extend([&envelope].into_iter());
+    }
+
+    #[inline(always)]
+    pub fn extend<'e>(&mut self, envelopes: impl ExactSizeIterator<Item = &'e Envelope<E>> + Clone) {
+        // Of many, a sample will do. A prime step does not fall in with what handlers send by turns.
+        let step = if envelopes.len() < 32 { 1 } else { 7 };
+        for envelope in envelopes.clone().step_by(step) {
+            let delay = envelope.key.time().0.saturating_sub(self.now);
+            self.census.delays[(u64::BITS - delay.leading_zeros()) as usize] += step as u32;
         }
+        self.census.remaining = self.census.remaining.saturating_sub(envelopes.len());
+        self.file(envelopes);
     }
 
-    pub fn extend<'e>(&mut self, envelopes: impl Iterator<Item = &'e Envelope<E>>) {
-        envelopes.for_each(|envelope| self.push(*envelope));
-    }
-
+    /// Adds an event from another block. This one is probably not in the cache, so unless the event may
+    /// be due today it waits in a pile, to be filed when the block has its turn.
+    #[inline]
     pub fn post(&mut self, envelope: Envelope<E>) {
-        if self.today.first().is_some_and(|last| envelope.key < last.key) {
+        if self.day_of(envelope.key) < self.tomorrow {
             return self.push(envelope);
         }
         self.first_in_post = self.first_in_post.min(envelope.key);
         self.post.push(envelope);
     }
 
+    #[inline]
     fn file_post(&mut self) {
-        self.post.drain(..).for_each(|envelope| self.later.push(envelope));
-        self.first_in_post = Key::MAX;
-    }
-
-    pub fn has_before(&mut self, limit: Key) -> bool {
-        if self.today.is_empty() {
-            self.file_post();
-            while self.today.len() < STREAK && self.later.first() < limit {
-                self.today.extend(self.later.pop());
-            }
-            self.today.reverse();
+        if !self.post.is_empty() {
+            let mut post = std::mem::take(&mut self.post);
+            self.extend(post.iter());
+            post.clear();
+            (self.post, self.first_in_post) = (post, Key::MAX);
         }
-        self.today.last().is_some_and(|first| first.key < limit)
     }
 
+    #[inline(always)]
+    fn file<'e>(&mut self, envelopes: impl Iterator<Item = &'e Envelope<E>>) {
+        let (shift, held) = (self.shift, self.held());
+        for envelope in envelopes {
+            let day = envelope.key.time().0 >> shift;
+            if held.contains(&day) { self.days.push(day, envelope) } else { self.file_outside(*envelope) }
+        }
+    }
+
+    #[inline(never)]
+    fn file_outside(&mut self, envelope: Envelope<E>) {
+        if self.day_of(envelope.key) < self.tomorrow {
+            self.census.early += 1;
+            let reach = self.today.len().saturating_sub(REACH);
+            let place = reach + self.today[reach..].partition_point(|other| other.key > envelope.key);
+            if place > reach || self.today.len() < REACH {
+                return self.today.insert(place, envelope);
+            }
+        }
+        self.first_outlier = self.first_outlier.min(envelope.key);
+        self.outliers.insert(envelope.key, envelope);
+    }
+
+    /// Takes the earliest event, if it is before `limit`.
+    #[inline]
     pub fn pop_before(&mut self, limit: Key) -> Option<Envelope<E>> {
-        if self.has_before(limit) { self.today.pop() } else { None }
+        if !self.has_before(limit) {
+            return None;
+        }
+        self.today.pop().inspect(|envelope| self.now = envelope.key.time().0)
     }
 
+    /// Whether there is an event before `limit`.
+    #[inline]
+    pub fn has_before(&mut self, limit: Key) -> bool {
+        self.is_ready(limit) || self.turn_page(limit)
+    }
+
+    /// The next few events before `limit`, the earliest last. There is one at least, if
+    /// [`Self::has_before`] has just said so.
+    #[inline]
     pub fn due(&self, limit: Key) -> &[Envelope<E>] {
-        &self.today[self.today.partition_point(|envelope| envelope.key >= limit)..]
+        let limit = limit.min(self.first_outlier);
+        match self.today.first() {
+            Some(last) if last.key < limit => &self.today,
+            _ => &self.today[self.today.partition_point(|envelope| envelope.key >= limit)..],
+        }
     }
 
+    /// Takes so many of the events that are [due](Self::due).
+    #[inline]
     pub fn consume(&mut self, events: usize) {
-        self.today.truncate(self.today.len() - events);
+        let left = self.today.len() - events;
+        // What they sent is yet to be pushed, and the census measures its delays from here.
+        self.now = self.today.get(left + events / 2).map_or(self.now, |middle| middle.key.time().0);
+        self.today.truncate(left);
     }
 
+    /// Whether today's first event is the earliest of all, and before `limit`.
+    #[inline]
+    fn is_ready(&self, limit: Key) -> bool {
+        self.today.last().is_some_and(|first| first.key < limit.min(self.first_outlier))
+    }
+
+    /// Puts the earliest event first in today, if it is before `limit`.
+    #[inline(never)]
+    fn turn_page(&mut self, limit: Key) -> bool {
+        self.file_post();
+        if self.census.remaining == 0 {
+            self.tune();
+        }
+        // A day is opened only when it is needed, since what arrives for it later is slower to file.
+        if self.today.is_empty()
+            && let Some(day) = self.days.first_from(self.tomorrow)
+            && Key::at(Time(day << self.shift)) < limit.min(self.first_outlier.next())
+        {
+            self.open(day);
+        }
+        let key = self.first_outlier;
+        if key < limit && !self.is_ready(limit) {
+            self.tomorrow = self.tomorrow.max(self.day_of(key) + 1);
+            let outlier = self.remove_outlier(key);
+            self.today.extend(outlier);
+        }
+        self.is_ready(limit)
+    }
+
+    /// Makes `day` today.
+    fn open(&mut self, day: u64) {
+        self.tomorrow = day + 1;
+        self.sorter.sort(&mut self.days, day, self.shift, &mut self.today);
+    }
+
+    /// The key of the earliest event.
     pub fn earliest(&self) -> Key {
-        self.today.last().map_or(self.later.first().min(self.first_in_post), |first| first.key)
+        let filed = self.today.last().map(|envelope| envelope.key).or_else(|| {
+            let day = self.days.first_from(self.tomorrow)?;
+            self.days.events(day).map(|envelope| envelope.key).min()
+        });
+        filed.unwrap_or(Key::MAX).min(self.first_outlier).min(self.first_in_post)
     }
 
+    /// Removes the event at `key`, and says whether there was one.
     pub fn remove(&mut self, key: Key) -> bool {
         self.file_post();
-        match self.today.binary_search_by(|other| key.cmp(&other.key)) {
-            Ok(place) => {
-                self.today.remove(place);
-                true
+        let day = self.day_of(key);
+        let mut crowd = Vec::new();
+        if self.held().contains(&day) {
+            if self.days.size(day) > SEARCH {
+                self.days.take(day, |_, page| crowd.extend_from_slice(page));
+            } else if self.days.remove(day, key) {
+                return true;
             }
-            Err(_) => self.later.remove(key),
+        } else if let Ok(place) = self.today.binary_search_by(|other| key.cmp(&other.key)) {
+            if self.today.len() - place <= SEARCH {
+                self.today.remove(place);
+                return true;
+            }
+            crowd.append(&mut self.today);
         }
+        // Searching a crowd once for each of its events would take quadratic time.
+        self.outliers.extend(crowd.into_iter().map(|envelope| (envelope.key, envelope)));
+        self.remove_outlier(key).is_some()
     }
 
+    fn remove_outlier(&mut self, key: Key) -> Option<Envelope<E>> {
+        let envelope = self.outliers.remove(&key);
+        self.first_outlier = self.outliers.first_key_value().map_or(Key::MAX, |(&key, _)| key);
+        envelope
+    }
+
+    /// All the events, in no order.
     pub fn events(&self) -> impl Iterator<Item = &Envelope<E>> {
-        self.today.iter().chain(&self.post).chain(self.later.iter())
+        self.today
+            .iter()
+            .chain(&self.post)
+            .chain((0..DAYS).flat_map(|day| self.days.events(day)))
+            .chain(self.outliers.values())
+    }
+
+    /// Chooses the longest day with which nearly as many delays as possible land in the calendar.
+    #[cold]
+    fn tune(&mut self) {
+        let events =
+            self.today.len() + (0..DAYS).map(|day| self.days.size(day)).sum::<usize>() + self.outliers.len();
+        let Census { delays, early, .. } = std::mem::replace(&mut self.census, Census::new(events));
+        let hits = |shift: u32| delays[shift as usize + 1..][..DAYS.ilog2() as usize].iter().sum::<u32>();
+        let shifts = 0..=u64::BITS - DAYS.ilog2();
+        let (all, most) = (delays.iter().sum::<u32>(), shifts.clone().map(hits).max().unwrap_or(0));
+        let best =
+            shifts.rev().find(|&shift| most > 0 && hits(shift) + all / 32 >= most).unwrap_or(self.shift);
+
+        let good_enough = self.shift.abs_diff(best) <= 1 && hits(self.shift) + all / 16 >= most;
+        let left_behind = early > all / 4 && self.tomorrow > (self.now >> self.shift) + 1;
+        if good_enough && !left_behind {
+            return;
+        }
+        let events: Vec<_> = self.events().copied().collect();
+        let now = Time(self.now).min(self.earliest().time());
+        *self = Self {
+            shift: best,
+            tomorrow: now.0 >> best,
+            census: Census::new(events.len()),
+            ..Self::new(now)
+        };
+        self.file(events.iter());
+    }
+
+    #[inline]
+    fn day_of(&self, key: Key) -> u64 {
+        key.time().0 >> self.shift
+    }
+
+    #[inline]
+    fn held(&self) -> Range<u64> {
+        self.tomorrow..self.tomorrow.saturating_add(DAYS)
     }
 }
 

@@ -13,6 +13,7 @@
 //! history of what it does. A straggler or an anti-message rolls one LP back.
 
 mod calendar;
+mod days;
 mod fetch;
 mod fossil;
 mod history;
@@ -22,6 +23,7 @@ mod reach;
 mod rollback;
 mod safe;
 mod shard;
+mod sorting;
 mod speculation;
 mod window;
 
