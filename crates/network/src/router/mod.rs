@@ -159,10 +159,15 @@ impl Router {
                 return Ok(());
             }
         }
-        let buffered = Buffered { packet, bytes, input_channel, output, channel };
+        // Made anew for each use, so that the usual way need not store it.
+        let buffered = || Buffered { packet, bytes, input_channel, output, channel };
         match &mut self.queues {
-            Queues::Voq(queues) => queues.admit(buffered, &mut self.ports, network, cx),
-            Queues::Fifo(fifos) => fifos.admit(buffered, &mut self.ports, network, cx),
+            Queues::Voq(queues) if queues.let_through(&buffered(), &mut self.ports, network) => {
+                self.ports.forward(&buffered(), network, cx);
+                Ok(())
+            }
+            Queues::Voq(queues) => queues.enqueue(buffered(), &mut self.ports, network, cx.now()),
+            Queues::Fifo(fifos) => fifos.admit(buffered(), &mut self.ports, network, cx),
         }
     }
 

@@ -18,27 +18,16 @@ use crate::{Context, Network};
 pub struct OutputQueues(PerChannel<VecDeque<Buffered>>);
 
 impl OutputQueues {
+    /// Whether a packet that has just come can be forwarded at once.
     #[inline(always)]
-    pub fn admit(
-        &mut self,
-        buffered: Buffered,
-        ports: &mut Ports,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Result<(), Impossible> {
-        let Buffered { output, channel, .. } = buffered;
-        let is_first =
-            ports[output].waiting == 0 || self.0.get(output, channel).is_none_or(VecDeque::is_empty);
-        if is_first && ports.has_credit(&buffered, network) {
-            ports.forward(&buffered, network, cx);
-            Ok(())
-        } else {
-            self.enqueue(buffered, ports, network, cx.now())
-        }
+    pub fn let_through(&self, buffered: &Buffered, ports: &mut Ports, network: &Network) -> bool {
+        let &Buffered { output, channel, .. } = buffered;
+        let is_first = ports[output].waiting == 0 || self.0.get(output, channel).is_none_or(VecDeque::is_empty);
+        is_first && ports.has_credit(buffered, network)
     }
 
     #[inline(never)]
-    fn enqueue(
+    pub fn enqueue(
         &mut self,
         buffered: Buffered,
         ports: &mut Ports,
