@@ -9,6 +9,7 @@
 pub mod breadcrumb;
 pub mod check;
 mod execution;
+mod fetch;
 pub mod gvt;
 mod ledger;
 pub mod partition;

@@ -1,11 +1,12 @@
 //! The reference: one queue, no speculation. What this engine does is what a scenario means.
 
-use std::cmp::Ordering;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use warpsim_model::{Effects, Envelope, Event, Impossible, LpId, Model, Time};
+use warpsim_model::{Effects, Envelope, Event, Impossible, Key, LpId, Model, Time};
 
 use crate::execution::{Process, count_lps, silence_handler_panics};
+use crate::fetch::fetch_ahead;
 use crate::{Diagnostic, Ledger, Totals};
 
 /// A sequential run.
@@ -44,7 +45,12 @@ impl<'m, M: Model> Sequential<'m, M> {
         let mut run = Self {
             model,
             lps: Vec::with_capacity(lps as usize),
-            queue: Queue { slice: 0, soon: BinaryHeap::new(), later: BTreeMap::new() },
+            queue: Queue {
+                nanosecond: 0,
+                sorted: Vec::new(),
+                since: BTreeMap::new(),
+                later: BTreeMap::new(),
+            },
             real_events_pending: 0,
             effects: Effects::new(lps),
             ledger: Ledger::default(),
@@ -77,6 +83,7 @@ impl<'m, M: Model> Sequential<'m, M> {
                 return Ok(if now >= until { Pause::Reached } else { Pause::Spent(now) });
             }
             budget -= 1;
+            fetch_ahead(self.model, &self.queue.sorted, &self.lps, 0);
             let lp = &mut self.lps[envelope.to.index()];
             if let Err(reason) = handle(lp, &envelope, &mut self.effects) {
                 return Err(Box::new(Diagnostic::new(self.model, &envelope, &lp.state, &reason)));
@@ -112,53 +119,33 @@ impl<'m, M: Model> Sequential<'m, M> {
     }
 }
 
-/// A priority queue. Only the current nanosecond is kept as a heap, because a heap of millions of
-/// events misses the cache at every level.
+/// A priority queue. A heap of millions of events would miss the cache at every level, so they wait
+/// unsorted until their nanosecond comes.
 struct Queue<E> {
-    slice: u64,
-    soon: BinaryHeap<Earliest<E>>,
-    later: BTreeMap<u64, Vec<Earliest<E>>>,
+    nanosecond: u64,
+    /// What had come for this nanosecond when it began, the earliest last; and what has come since.
+    sorted: Vec<Envelope<E>>,
+    since: BTreeMap<Key, Envelope<E>>,
+    later: BTreeMap<u64, Vec<Envelope<E>>>,
 }
 
 impl<E> Queue<E> {
     fn push(&mut self, envelope: Envelope<E>) {
-        let slice = envelope.key.time().0 / 1000;
-        if slice == self.slice {
-            self.soon.push(Earliest(envelope));
+        let nanosecond = envelope.key.time().0 / 1000;
+        if nanosecond == self.nanosecond {
+            self.since.insert(envelope.key, envelope);
         } else {
-            assert!(slice > self.slice, "time went backwards");
-            self.later.entry(slice).or_default().push(Earliest(envelope));
+            assert!(nanosecond > self.nanosecond, "time went backwards");
+            self.later.entry(nanosecond).or_default().push(envelope);
         }
     }
 
     fn pop(&mut self) -> Option<Envelope<E>> {
-        if self.soon.is_empty() {
-            let (slice, events) = self.later.pop_first()?;
-            (self.slice, self.soon) = (slice, events.into());
+        if self.sorted.is_empty() && self.since.is_empty() {
+            (self.nanosecond, self.sorted) = self.later.pop_first()?;
+            self.sorted.sort_unstable_by_key(|envelope| Reverse(envelope.key));
         }
-        self.soon.pop().map(|Earliest(envelope)| envelope)
+        let rival = self.since.first_key_value().map_or(Key::MAX, |(&key, _)| key);
+        self.sorted.pop_if(|first| first.key < rival).or_else(|| Some(self.since.pop_first()?.1))
     }
 }
-
-/// Orders events so that the earliest is the greatest, as `BinaryHeap` wants.
-struct Earliest<E>(Envelope<E>);
-
-impl<E> Ord for Earliest<E> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        other.0.key.cmp(&self.0.key)
-    }
-}
-
-impl<E> PartialOrd for Earliest<E> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl<E> PartialEq for Earliest<E> {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.key == other.0.key
-    }
-}
-
-impl<E> Eq for Earliest<E> {}

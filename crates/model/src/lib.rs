@@ -86,7 +86,7 @@ pub use histogram::Histogram;
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
 pub use output::{Cell, Column, ColumnKind, Output, Statistics, Summary, Table, TableId};
-pub use prefetch::{prefetch, prefetch_one, warm};
+pub use prefetch::{prefetch, prefetch_one};
 pub use random::{Random, mix};
 pub use scenario::{FromScenario, Inputs, Invalid};
 pub use units::{Bandwidth, Bytes, Time};

@@ -33,12 +33,7 @@ pub trait Model: Sized + Send + Sync + 'static {
     fn handle(&self, lp: &mut Self::Lp, event: Self::Event, cx: &mut Context<Self>)
     -> Result<(), Impossible>;
 
-    /// For speed only: [prefetches](crate::prefetch) what an LP's next events are likely to touch on the
-    /// heap. An engine calls it for many LPs in a row, just before it runs many of their events.
-    #[inline]
-    fn prefetch(&self, _lp: &Self::Lp) {}
-
-    /// For speed only: prefetches what `event` will touch on the heap. It is a few events away.
+    /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away.
     #[inline]
     fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}
 

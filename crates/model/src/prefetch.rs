@@ -34,15 +34,3 @@ fn fetch_line(address: *const i8) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn fetch_line(_: *const i8) {}
-
-/// Reads a byte of each of a list's cache lines. For long lists this beats [`prefetch`], since
-/// processors drop prefetches that come in a burst, and never drop a read.
-#[expect(unsafe_code)]
-#[inline]
-pub fn warm<T>(list: &[T]) {
-    let start = list.as_ptr().cast::<std::mem::MaybeUninit<u8>>();
-    for offset in (0..size_of_val(list)).step_by(CACHE_LINE) {
-        // SAFETY: the byte is inside the list, and is not assumed to be initialised.
-        unsafe { start.add(offset).read_volatile() };
-    }
-}

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Time, warm};
+use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Time};
 
 use crate::Context;
 use crate::endpoint::{Endpoint, Transport};
@@ -105,19 +105,10 @@ impl Model for Network {
     }
 
     #[inline]
-    fn prefetch(&self, device: &Device) {
-        match device {
-            Device::Router(router) => warm(router.ports()),
-            Device::Endpoint(endpoint) => endpoint.prefetch(),
-        }
-    }
-
-    #[inline]
     fn anticipate(&self, device: &Device, event: &Event) {
-        match (device, event) {
-            (Device::Router(router), _) => router.anticipate(event, self),
-            (Device::Endpoint(_), Event::Credit { .. }) => {}
-            (Device::Endpoint(endpoint), _) => endpoint.prefetch(),
+        match device {
+            Device::Router(router) => router.anticipate(event, self),
+            Device::Endpoint(endpoint) => endpoint.anticipate(event),
         }
     }
 

@@ -14,7 +14,6 @@
 
 mod calendar;
 mod days;
-mod fetch;
 mod fossil;
 mod history;
 mod options;
@@ -27,11 +26,11 @@ mod sorting;
 mod speculation;
 mod window;
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use calendar::Calendar;
-use fetch::Fetching;
 use history::History;
 pub use options::{Activity, Options, Tuning};
 use page::{Mark, Sent};
@@ -104,14 +103,18 @@ impl<M: Model> Lp<M> {
 /// The event that an LP found impossible, and why.
 type Suspension<E> = (Envelope<E>, Impossible);
 
-/// LPs that share a queue, and whose state fits in the cache together.
+impl<M: Model> Borrow<Process<M>> for Lp<M> {
+    fn borrow(&self) -> &Process<M> {
+        &self.process
+    }
+}
+
+/// LPs that share a queue, and are few enough that their turn finds much of their state in the cache.
 struct Block<M: Model> {
     lps: Range<u32>,
     calendar: Calendar<M::Event>,
     /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
     doubtful: Key,
-    /// How many safe events it has run since its turn in the last sweep began.
-    turn_events: usize,
 }
 
 /// Where an LP is.
@@ -146,7 +149,6 @@ struct Pace {
     sweeping: bool,
     /// How many blocks have been swept for safe events.
     swept: usize,
-    fetching: Fetching,
     /// The next block to speculate in.
     turn: usize,
     /// Work done since the round began, in events.
@@ -199,12 +201,8 @@ impl<'m, M: Model> Worker<'m, M> {
 
     fn without_lps(model: &'m M, plan: &HostPlan, me: usize, mut options: Options, now: Time) -> Self {
         silence_handler_panics();
-        let block = |ends: &[u32]| Block {
-            lps: ends[0]..ends[1],
-            calendar: Calendar::new(now),
-            doubtful: Key::ZERO,
-            turn_events: 0,
-        };
+        let block =
+            |ends: &[u32]| Block { lps: ends[0]..ends[1], calendar: Calendar::new(now), doubtful: Key::ZERO };
         // A run that is asked to stop in its past stops where it is.
         options.until = options.until.map(|until| until.max(now));
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > now).chain(options.until).collect();
@@ -310,7 +308,6 @@ impl<'m, M: Model> Worker<'m, M> {
             Task::SafeEvents => {
                 if self.run_safe_events(self.pace.swept) {
                     self.pace.swept += 1;
-                    self.pace.fetching = Fetching::Undecided;
                 }
             }
             Task::Fossils => {

@@ -61,7 +61,7 @@ impl Tuning {
     pub fn for_hosts(hosts: usize) -> Self {
         let (free_waste, ample) = if hosts > 1 { (4096, 16_384) } else { (16, 2048) };
         Self {
-            block_weight: 8192,
+            block_weight: 32_768,
             safe_stretch: 16_384,
             speculative_stretch: 256,
             round: 256,

@@ -6,9 +6,9 @@
 
 use warpsim_model::{Envelope, Event, Impossible, Model, Time};
 
-use super::fetch::{Fetching, fetch_ahead};
 use super::reach::holds;
 use super::{Place, Worker};
+use crate::fetch::fetch_ahead;
 
 /// Why a streak ended.
 enum Break {
@@ -30,12 +30,9 @@ impl<M: Model> Worker<'_, M> {
             if !self.blocks[block].calendar.has_before(self.horizon) {
                 return true;
             }
-            if self.pace.fetching == Fetching::Undecided {
-                self.pace.fetching = self.begin_turn(block);
-            }
             let (events, end) = self.run_streak(block, budget);
             self.activity.processed += events as u64;
-            self.note_safe(block, events);
+            self.note_safe(events);
             self.commit_effects(block);
             budget = budget.saturating_sub(events.max(1));
             match end {
@@ -71,9 +68,7 @@ impl<M: Model> Worker<'_, M> {
                 }
                 self.last_real = envelope.key;
             }
-            if self.pace.fetching == Fetching::EventByEvent {
-                fetch_ahead(*model, later, |lp| &lps[reach.index(lp)]);
-            }
+            fetch_ahead(*model, later, lps, reach.first);
             let lp = &mut lps[reach.index(envelope.to)];
             if lp.has_history() {
                 break Break::History;
@@ -100,7 +95,7 @@ impl<M: Model> Worker<'_, M> {
     /// Runs a block's next event, once its LP is rid of its history.
     fn run_after_history(&mut self, block: usize) {
         let Some(envelope) = self.blocks[block].calendar.pop_before(self.horizon) else { return };
-        self.note_safe(block, 1);
+        self.note_safe(1);
         if !self.settle(block, envelope) {
             return;
         }
@@ -121,9 +116,8 @@ impl<M: Model> Worker<'_, M> {
         self.reach.vet(self.model, &self.blocks[block].lps, envelope, &self.effects.sends).map(drop)
     }
 
-    fn note_safe(&mut self, block: usize, events: usize) {
+    fn note_safe(&mut self, events: usize) {
         self.pace.work += events;
-        self.blocks[block].turn_events += events;
         self.window.note_safe(events);
     }
 

@@ -122,11 +122,19 @@ impl Endpoint {
         )
     }
 
+    /// Prefetches the lists that an event will probably use.
     #[inline]
-    pub fn prefetch(&self) {
-        self.interface.prefetch();
-        self.inbox.prefetch();
-        prefetch(&self.roles);
+    pub fn anticipate(&self, event: &Event) {
+        match event {
+            Event::Credit { .. } => {}
+            Event::Arrival(packet) if !packet.is_ack() => self.inbox.prefetch(),
+            Event::Manifest(_) => self.inbox.prefetch(),
+            Event::Traffic { .. } => {
+                prefetch(&self.roles);
+                self.interface.prefetch();
+            }
+            _ => self.interface.prefetch(),
+        }
     }
 
     /// The messages that it knows to be incomplete. Each is known to just one endpoint.

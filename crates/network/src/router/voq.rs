@@ -22,7 +22,8 @@ impl OutputQueues {
     #[inline(always)]
     pub fn let_through(&self, buffered: &Buffered, ports: &mut Ports, network: &Network) -> bool {
         let &Buffered { output, channel, .. } = buffered;
-        let is_first = ports[output].waiting == 0 || self.0.get(output, channel).is_none_or(VecDeque::is_empty);
+        let is_first =
+            ports[output].waiting == 0 || self.0.get(output, channel).is_none_or(VecDeque::is_empty);
         is_first && ports.has_credit(buffered, network)
     }
 

@@ -1,0 +1,36 @@
+//! Getting LPs into the cache just before their events run.
+
+use std::borrow::Borrow;
+
+use warpsim_model::{Envelope, Model, prefetch_one};
+
+use crate::execution::Process;
+
+/// LPs that take no more bytes than this stay in the cache, with what they point to.
+const ROOM: usize = 256 << 10;
+/// How many events ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
+const AHEAD: usize = 4;
+
+/// Fetches for the events that are a few places away among those `later`, whose earliest is last.
+/// The engine has `lps`, from the one that is numbered `first` on.
+#[inline(always)]
+pub(crate) fn fetch_ahead<M: Model>(
+    model: &M,
+    later: &[Envelope<M::Event>],
+    lps: &[impl Borrow<Process<M>>],
+    first: u32,
+) {
+    if size_of_val(lps) <= ROOM {
+        return;
+    }
+    let ahead = |places: usize| {
+        let envelope = later.get(later.len().wrapping_sub(places))?;
+        Some((lps.get(envelope.to.0.wrapping_sub(first) as usize)?, &envelope.event))
+    };
+    if let Some((far, _)) = ahead(2 * AHEAD) {
+        prefetch_one(far);
+    }
+    if let Some((near, event)) = ahead(AHEAD) {
+        model.anticipate(&near.borrow().state, event);
+    }
+}
