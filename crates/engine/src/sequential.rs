@@ -133,7 +133,7 @@ impl<E> Queue<E> {
     fn push(&mut self, envelope: Envelope<E>) {
         let nanosecond = envelope.key.time().0 / 1000;
         if nanosecond == self.nanosecond {
-            self.since.insert(envelope.key, envelope);
+            assert!(self.since.insert(envelope.key, envelope).is_none(), "two events have one key");
         } else {
             assert!(nanosecond > self.nanosecond, "time went backwards");
             self.later.entry(nanosecond).or_default().push(envelope);
