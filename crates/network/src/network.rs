@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Time, warm};
+use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Time};
 
 use crate::Context;
 use crate::endpoint::{Endpoint, Transport};
@@ -105,22 +105,11 @@ impl Model for Network {
     }
 
     #[inline]
-    fn prefetch(&self, device: &Device) {
-        match device {
-            Device::Router(router) => warm(router.ports()),
-            Device::Endpoint(endpoint) => endpoint.prefetch(),
-        }
-    }
-
-    #[inline]
     fn anticipate(&self, device: &Device, event: &Event) {
-        let (router, port) = match (device, *event) {
-            (Device::Router(router), Event::Arrival(packet)) => (router, packet.input),
-            (Device::Router(router), Event::Credit { port, .. }) => (router, port),
-            (Device::Router(_), _) | (_, Event::Credit { .. }) => return,
-            (Device::Endpoint(endpoint), _) => return endpoint.prefetch(),
-        };
-        router.ports().get(port.index()).inspect(|port| warpsim_model::prefetch_one(*port));
+        match device {
+            Device::Router(router) => router.anticipate(event, self),
+            Device::Endpoint(endpoint) => endpoint.anticipate(event),
+        }
     }
 
     #[inline]
