@@ -66,6 +66,43 @@ There were three faults.
 The constants are not delicate. Halving or doubling the eighth and the six, or allowing a third of the waste, moved the first three workloads by 7% or less,
 except for 14% with twelve strides on the quiet torus.
 
+## Where optimism wins, and where it does not
+
+Seconds on a quiet 32-core machine, with the chosen rule and lazy cancellation: medians of three runs, or one run if it took over 1.5 s. Each gave the
+sequential digest. There are 32 workers unless the row says otherwise, and hosts are on that one machine. A figure marked † is from `b499f67`, when the machine was less quiet.
+
+| | lookahead | `none` | adaptive | `unbounded` |
+| --- | --- | --- | --- | --- |
+| `phold-remote` to 200 µs | 1 ns | | **0.75** | 2.31 |
+| the same, 8 workers | 1 ns | over 3 | **2.21** | over 4 † |
+| the same to 100 µs | 0 | a round for each event | **0.40** | 1.21 |
+| `phold-local` to 200 µs | 1 ns | over 4 † | **0.61** | 0.75 |
+| `phold-local` to 400 µs | 100 ns | **0.62** | **0.63** | 0.87 |
+| the same to 50 µs, messages delayed by up to 1 ms | 100 ns | 0.65 | **0.31** | **0.32** |
+| the same to 50 µs, 24 workers on 4 hosts | 100 ns | 0.43 | 0.44 | **0.32** |
+| 5 ns dragonfly | 5 ns | 1.75 | **0.48** | 0.67 |
+| the same, 8 workers | 5 ns | 0.91 | **0.59** | **0.58** |
+| quiet torus | 3 ns | 1.15 | **0.72** | 1.20 |
+| the same, 8 workers | 3 ns | 0.83 | **0.75** | |
+| busy torus | 3 ns | 0.92 | **0.85** | 1.18 |
+| hot spots | 100 ns | **0.50** | 0.63 | 1.58 |
+| busy dragonfly | 500 ns | 0.69 | **0.63** | 0.82 |
+| `corvane-1k` | 50 ns | **0.37** | **0.36** | 0.47 |
+| the same, messages delayed by up to 1 ms | 50 ns | 5.66 | 1.21 | **1.14** |
+| the same, 24 workers on 4 hosts | 500 ns between hosts | **0.61** | 0.75 | 2.88 |
+| thin tail, messages delayed by up to 1 ms | 500 ns | 0.88 | **0.49** | 0.58 |
+| thin tail, 24 workers on 4 hosts | 500 ns | **0.56** | **0.56** | 1.09 |
+
+Optimism wins where one link delay holds less work than a round costs: with short links, light traffic, many workers or slow messages. It gains nothing
+once lookahead gives each worker some hundreds of events a round, and it can't help a worker that is simply overloaded.
+
+**The adaptive window still loses in three rows.** Round hot spots it is a quarter slower than `none` (it was 0.92 s before its stretches were rationed),
+probably because LPs with long backlogs are dear to save even once. On four hosts it is too bold with `corvane-1k` and too shy with PHOLD.
+
+**At full size there is one run of each, and it is not settled.** The main job took 27.0 s in 725 rounds, against 23.7 s in 982 with `none`, while the
+machine's host was short of processors. `torus-short-links` took 31.6 s in 17,121 rounds, against 25.9 s in 22,201, with equal digests. Only 0.5% and 0.3% of
+their events speculated, which seems too few to cost that much, and repeats of the main job differed by more that day. The new rule has not been timed on a real cluster.
+
 ## Keep-alives under unbounded optimism
 
 Random small scenarios showed one more storm. A worker with nothing real to do ran greetings until its memory was full, the
