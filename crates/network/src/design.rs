@@ -47,7 +47,7 @@ impl FromScenario for Network {
         }
         let entries = given.traffic.iter().enumerate();
         network.traffic = entries
-            .map(|(number, entry)| traffic::build(number, entry, &network))
+            .map(|(number, entry)| traffic::build(number, entry, &network, inputs))
             .collect::<Result<_, _>>()?;
         Ok(network)
     }

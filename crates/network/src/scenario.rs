@@ -1,7 +1,11 @@
 //! A scenario as it is written. Keys that only some kinds need are optional here, and are checked by
 //! the part of the model that uses them.
 
-use serde::Deserialize;
+use std::fmt;
+
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{self, IntoDeserializer};
+use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
 /// A scenario with `model = "network"`.
@@ -144,15 +148,15 @@ pub struct Traffic {
     #[serde(default)]
     pub endpoints: Selection,
     pub messages: Option<u64>,
-    pub size: Option<Bytes>,
+    pub size: Option<Size>,
     pub load: Option<f64>,
     pub by: Option<i64>,
     pub exponent: Option<f64>,
     pub to: Option<Vec<u64>>,
     pub servers: Option<Selection>,
     pub requests: Option<u64>,
-    pub request_size: Option<Bytes>,
-    pub response_size: Option<Bytes>,
+    pub request_size: Option<Size>,
+    pub response_size: Option<Size>,
     #[serde(default)]
     pub service_time: Time,
     #[serde(default)]
@@ -163,6 +167,54 @@ pub struct Traffic {
     pub iterations: Option<u64>,
     #[serde(default)]
     pub compute: Time,
+    /// `trace`: a GOAL schedule (`.goal`), an htsim connection matrix (`.cm`), or CSV with the columns
+    /// `time_ps,source,destination,bytes`. Rank i is the i-th of `endpoints`.
+    pub file: Option<String>,
+    /// `trace`: the unit of the file's times, such as `"us"` or `"2.5ns"`. Default: `"ns"` for GOAL and
+    /// `"ps"` for a connection matrix. CSV is always in picoseconds.
+    pub time_unit: Option<String>,
+    /// `trace`: a GOAL send of up to this size finishes at once, and a larger one only when a receive has
+    /// taken its message. Default: `"65535B"`, as in LogGOPSim.
+    pub eager_limit: Option<Bytes>,
+}
+
+/// The size of messages: a quantity such as `"64KiB"`, or `{ cdf = "FILE" }` to draw each one's from a
+/// measured distribution.
+#[derive(Clone, Debug)]
+pub enum Size {
+    Fixed(Bytes),
+    Measured(Distribution),
+}
+
+/// A measured distribution of sizes.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Distribution {
+    /// A file with lines of bytes and cumulative share, ascending to 1 or to 100.
+    pub cdf: String,
+}
+
+/// An untagged enum would swallow the complaints about units and keys.
+impl<'de> Deserialize<'de> for Size {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Either;
+        impl<'de> de::Visitor<'de> for Either {
+            type Value = Size;
+
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("a size in quotes, such as \"64KiB\", or { cdf = \"FILE\" }")
+            }
+
+            fn visit_str<E: de::Error>(self, text: &str) -> Result<Size, E> {
+                Bytes::deserialize(text.into_deserializer()).map(Size::Fixed)
+            }
+
+            fn visit_map<A: de::MapAccess<'de>>(self, table: A) -> Result<Size, A::Error> {
+                Distribution::deserialize(MapAccessDeserializer::new(table)).map(Size::Measured)
+            }
+        }
+        deserializer.deserialize_any(Either)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -176,6 +228,8 @@ pub enum TrafficKind {
     Rpc,
     Allreduce,
     Alltoall,
+    /// The messages of a `file`, with their dependencies.
+    Trace,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -2,9 +2,10 @@
 //! its messages, and waits for those that are sent to it in that step.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Invalid, Time, ensure};
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, ensure};
 
 use super::members::Members;
+use super::sizes::Sizes;
 use super::{Entry, Host, Pattern, Role, Volume, miscast};
 use crate::ids::EndpointId;
 use crate::scenario::{Algorithm, TrafficKind};
@@ -14,7 +15,7 @@ pub struct Collective {
     members: Members,
     start: Time,
     schedule: Schedule,
-    size: Bytes,
+    sizes: Sizes,
     group_size: u32,
     steps_per_iteration: u32,
     steps: u32,
@@ -42,9 +43,16 @@ pub struct Rank {
 }
 
 impl Collective {
-    pub(super) fn new(entry: &Entry) -> Result<Self, Invalid> {
+    pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let &Entry { given, keys, members, start, .. } = entry;
-        let size = entry.size("size", given.size)?;
+        let sizes = Sizes::new("size", &given.size, entry, inputs)?;
+        if given.kind == TrafficKind::Allreduce && matches!(sizes, Sizes::Measured(_)) {
+            return Err(keys.invalid(
+                "size",
+                "all ranks of an allreduce have the same vector",
+                "give one size, such as \"1MiB\"",
+            ));
+        }
         let whole = u64::from(members.count);
         let group_size =
             keys.within("group_size", given.group_size.or(Some(whole)), 2..=whole.max(2))? as u32;
@@ -69,14 +77,19 @@ impl Collective {
         let compute = keys.delay("compute", Some(given.compute))?;
         let (steps, volume) = (iterations.saturating_mul(steps_per_iteration), Volume::default());
         let mut this =
-            Self { members, start, schedule, size, group_size, steps_per_iteration, steps, compute, volume };
+            Self { members, start, schedule, sizes, group_size, steps_per_iteration, steps, compute, volume };
         // Only halving and doubling has steps of different sizes, and it has few.
         let distinct = if schedule == Schedule::Ring { 1 } else { steps_per_iteration };
         let repeats =
             f64::from(iterations) * f64::from(this.fan_out()) * f64::from(steps_per_iteration / distinct);
-        let sizes = || (0..distinct).map(|step| this.size_in(step));
-        let packets = repeats * sizes().map(|size| entry.packets(size)).sum::<f64>();
-        let sending = repeats * sizes().map(|size| entry.wire_time(size)).sum::<f64>();
+        let costs = || {
+            (0..distinct).map(|step| match this.sizes {
+                Sizes::Fixed(size) => entry.cost(this.part_in(step, size)),
+                Sizes::Measured(_) => this.sizes.cost(entry),
+            })
+        };
+        let packets = repeats * costs().map(|cost| cost.packets).sum::<f64>();
+        let sending = repeats * costs().map(|cost| cost.wire_time).sum::<f64>();
         this.volume = Volume {
             messages: whole as f64 * repeats * f64::from(distinct),
             packets: whole as f64 * packets,
@@ -97,8 +110,8 @@ impl Collective {
         (step + 1).min(self.steps_per_iteration - step)
     }
 
-    fn size_in(&self, step: u32) -> Bytes {
-        Bytes(self.size.0.div_ceil(match self.schedule {
+    fn part_in(&self, step: u32, size: Bytes) -> Bytes {
+        Bytes(size.0.div_ceil(match self.schedule {
             Schedule::Ring => self.group_size.into(),
             Schedule::HalvingDoubling => 1 << self.halvings(step),
             Schedule::AllToAll => 1,
@@ -112,7 +125,8 @@ impl Collective {
                 Schedule::HalvingDoubling => place ^ self.group_size >> self.halvings(step),
                 Schedule::Ring | Schedule::AllToAll => (place + ahead) % self.group_size,
             };
-            host.send(self.members.at(rank - place + partner), self.size_in(step), step)
+            let size = self.part_in(step, self.sizes.draw(host.cx.random()));
+            host.send(self.members.at(rank - place + partner), size, step)
         })
     }
 

@@ -7,13 +7,15 @@ mod collective;
 mod members;
 mod rpc;
 mod shuffle;
+mod sizes;
 mod stream;
 mod zipf;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Invalid, Random, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, Time, impossible};
 
 use self::members::Members;
+use self::sizes::Cost;
 use crate::endpoint::Interface;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
@@ -108,18 +110,30 @@ struct Entry<'a> {
 }
 
 impl Entry<'_> {
-    fn size(&self, key: &str, size: Option<Bytes>) -> Result<Bytes, Invalid> {
-        self.keys.within(key, size, Bytes(1)..=Bytes(self.network.transport.mtu.into()) * (1 << 31))
+    fn largest_message(&self) -> Bytes {
+        Bytes(self.network.transport.mtu.into()) * (1 << 31)
     }
 
-    fn packets(&self, size: Bytes) -> f64 {
-        self.network.transport.packets(size) as f64
+    fn cost(&self, size: Bytes) -> Cost {
+        self.cost_of(size.0 as f64, self.network.transport.packets(size) as f64)
     }
 
-    /// How long a message takes to leave an endpoint, in picoseconds.
-    fn wire_time(&self, size: Bytes) -> f64 {
-        let bytes = size.0 as f64 + self.packets(size) * f64::from(self.network.transport.header);
-        bytes * 8e12 / self.network.links.given.bandwidth.0 as f64
+    fn cost_of(&self, payload: f64, packets: f64) -> Cost {
+        let bytes = payload + packets * f64::from(self.network.transport.header);
+        Cost { packets, wire_time: bytes * 8e12 / self.network.links.given.bandwidth.0 as f64 }
+    }
+
+    /// The text of the file that `key` names.
+    fn read(&self, key: &str, path: &str, inputs: &mut dyn Inputs) -> Result<String, Invalid> {
+        let mut text = inputs.read(path).map_err(|error| {
+            let fix = "give the path of a text file, relative to the scenario";
+            self.keys.invalid(key, format!("can't read {path}: {error}"), fix)
+        })?;
+        // Spreadsheets begin their files with a byte order mark.
+        if text.starts_with('\u{feff}') {
+            text.remove(0);
+        }
+        Ok(text)
     }
 
     /// The end of the pattern, if one endpoint can send so many packets and go on for so many picoseconds.
@@ -140,6 +154,7 @@ pub fn build(
     number: usize,
     given: &scenario::Traffic,
     network: &Network,
+    inputs: &mut dyn Inputs,
 ) -> Result<Box<dyn Pattern>, Invalid> {
     let path = format!("traffic.{number}");
     let keys = Keys(&path);
@@ -161,8 +176,15 @@ pub fn build(
         | TrafficKind::Permutation
         | TrafficKind::Shift
         | TrafficKind::Zipf
-        | TrafficKind::Incast => Box::new(stream::Stream::new(entry)?),
-        TrafficKind::Rpc => Box::new(rpc::Rpc::new(&entry)?),
-        TrafficKind::Allreduce | TrafficKind::Alltoall => Box::new(collective::Collective::new(&entry)?),
+        | TrafficKind::Incast => Box::new(stream::Stream::new(entry, inputs)?),
+        TrafficKind::Rpc => Box::new(rpc::Rpc::new(&entry, inputs)?),
+        TrafficKind::Allreduce | TrafficKind::Alltoall => {
+            Box::new(collective::Collective::new(&entry, inputs)?)
+        }
+        TrafficKind::Trace => {
+            let problem =
+                format!("{:?} can't be replayed yet", (&given.file, &given.time_unit, given.eager_limit));
+            return Err(keys.invalid("kind", problem, "use another kind"));
+        }
     })
 }

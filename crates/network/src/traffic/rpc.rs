@@ -1,9 +1,10 @@
 //! Closed-loop traffic: each client asks a server, waits for the response, thinks, and asks again.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Invalid, Time, ensure};
+use warpsim_model::{Impossible, Inputs, Invalid, Time, ensure};
 
 use super::members::Members;
+use super::sizes::Sizes;
 use super::zipf::Zipf;
 use super::{Entry, Host, Pattern, Role, Volume, miscast};
 use crate::ids::EndpointId;
@@ -20,8 +21,8 @@ pub struct Rpc {
     popularity: Zipf,
     start: Time,
     requests: u32,
-    request_size: Bytes,
-    response_size: Bytes,
+    request_size: Sizes,
+    response_size: Sizes,
     service_time: Time,
     think_time: Time,
     volume: Volume,
@@ -36,19 +37,19 @@ pub struct Party {
 }
 
 impl Rpc {
-    pub(super) fn new(entry: &Entry) -> Result<Self, Invalid> {
+    pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let &Entry { given, keys, members: clients, start, network, .. } = entry;
         let servers = Members::new(keys.required("servers", given.servers)?, keys, "servers", network)?;
         let requests = keys.repeats("requests", given.requests)?;
-        let request_size = entry.size("request_size", given.request_size)?;
-        let response_size = entry.size("response_size", given.response_size)?;
+        let request_size = Sizes::new("request_size", &given.request_size, entry, inputs)?;
+        let response_size = Sizes::new("response_size", &given.response_size, entry, inputs)?;
+        let (request, response) = (request_size.cost(entry), response_size.cost(entry));
         let service_time = keys.delay("service_time", Some(given.service_time))?;
         let think_time = keys.delay("think_time", Some(given.think_time))?;
         let (each, all) = (f64::from(requests), f64::from(requests) * f64::from(clients.count));
-        let serving =
-            all / f64::from(servers.count) * entry.wire_time(response_size).max(service_time.0 as f64);
-        let asking = each * (think_time.0 as f64 + entry.wire_time(request_size));
-        let packets = entry.packets(request_size) + entry.packets(response_size);
+        let serving = all / f64::from(servers.count) * response.wire_time.max(service_time.0 as f64);
+        let asking = each * (think_time.0 as f64 + request.wire_time);
+        let packets = request.packets + response.packets;
         let end = entry.end("requests", each * packets, serving.max(asking))?;
         let volume =
             Volume { messages: 2.0 * all, packets: all * packets, at_once: clients.count.into(), end };
@@ -84,12 +85,14 @@ impl Pattern for Rpc {
     fn on_timer(&self, role: &mut Role, tag: u32, host: &mut Host) -> Result<(), Impossible> {
         let Role::Rpc(party) = role else { return Err(miscast(role)) };
         if tag != THOUGHT {
-            return host.send(EndpointId(tag), self.response_size, RESPONSE);
+            let size = self.response_size.draw(host.cx.random());
+            return host.send(EndpointId(tag), size, RESPONSE);
         }
         let server = self.servers.at(self.popularity.draw(None, host.cx.random()));
         party.requests_left -= 1;
         party.awaits = Some(server);
-        host.send(server, self.request_size, REQUEST)
+        let size = self.request_size.draw(host.cx.random());
+        host.send(server, size, REQUEST)
     }
 
     fn on_message(

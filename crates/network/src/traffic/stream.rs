@@ -1,9 +1,10 @@
 //! Open-loop traffic: each endpoint sends a Poisson stream of messages, whatever the network does.
 
-use warpsim_model::{Bytes, Impossible, Invalid, Time};
+use warpsim_model::{Impossible, Inputs, Invalid, Time};
 
 use super::members::Members;
 use super::shuffle::Shuffle;
+use super::sizes::Sizes;
 use super::zipf::Zipf;
 use super::{Entry, Host, Pattern, Role, Volume, miscast};
 use crate::ids::EndpointId;
@@ -13,7 +14,7 @@ pub struct Stream {
     members: Members,
     start: Time,
     messages: u32,
-    size: Bytes,
+    sizes: Sizes,
     /// The mean gap between messages, times the bandwidth of the endpoint's link.
     bit_picoseconds: f64,
     destinations: Destinations,
@@ -30,10 +31,11 @@ enum Destinations {
 }
 
 impl Stream {
-    pub(super) fn new(mut entry: Entry) -> Result<Self, Invalid> {
+    pub(super) fn new(mut entry: Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let Entry { given, keys, members, start, network, .. } = entry;
         let messages = keys.repeats("messages", given.messages)?;
-        let size = entry.size("size", given.size)?;
+        let sizes = Sizes::new("size", &given.size, &entry, inputs)?;
+        let cost = sizes.cost(&entry);
         let load = keys.within("load", given.load, 1e-9..=1.0)?;
         let shuffle = Shuffle::new(members.count, &mut entry.random);
         let destinations = match given.kind {
@@ -58,12 +60,12 @@ impl Stream {
             TrafficKind::Zipf => Destinations::Zipf(Zipf::new(members.count, &entry)?, shuffle),
             _ => Destinations::Uniform,
         };
-        let (gap, each) = (entry.wire_time(size) / load, f64::from(messages));
+        let (gap, each) = (cost.wire_time / load, f64::from(messages));
         let all = each * f64::from(members.count);
-        let end = entry.end("messages", each * entry.packets(size), each * gap)?;
-        let volume = Volume { messages: all, packets: all * entry.packets(size), at_once: 0.0, end };
+        let end = entry.end("messages", each * cost.packets, each * gap)?;
+        let volume = Volume { messages: all, packets: all * cost.packets, at_once: 0.0, end };
         let bit_picoseconds = gap * network.links.given.bandwidth.0 as f64;
-        Ok(Self { members, start, messages, size, bit_picoseconds, destinations, volume })
+        Ok(Self { members, start, messages, sizes, bit_picoseconds, destinations, volume })
     }
 
     fn destination(&self, rank: u32, host: &mut Host) -> EndpointId {
@@ -107,7 +109,8 @@ impl Pattern for Stream {
             self.await_next(Time::ZERO, rank, host);
         }
         let to = self.destination(rank, host);
-        host.send(to, self.size, 0)
+        let size = self.sizes.draw(host.cx.random());
+        host.send(to, size, 0)
     }
 
     fn reacts(&self) -> bool {
