@@ -43,6 +43,7 @@ impl Host {
             machines: (0..HOSTS).map(HostId).collect(),
             incarnation: u64::from(me) << 8,
             workers: 1,
+            layout: Default::default(),
             registry: Registry::Own(Ports { client: 1, peer: 2 }),
             shared_store: false,
             checkpoint_every: STEP,

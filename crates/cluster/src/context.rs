@@ -7,6 +7,7 @@ use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use warpsim_links::{DialError, Lobby, Network};
+use warpsim_model::Segment;
 use warpsim_recovery::{Announcement, HostId, Input, Round};
 use warpsim_runtime::{Progress, Simulation};
 use warpsim_store::Store;
@@ -58,6 +59,7 @@ pub(crate) struct Context {
     pub me: HostId,
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
+    pub layout: Arc<[Segment]>,
     pub disk: Store,
     pub shared: Option<Store>,
     /// A lone host has none.

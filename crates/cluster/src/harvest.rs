@@ -59,7 +59,7 @@ pub(crate) struct Harvest {
 
 impl Harvest {
     pub fn new(context: &Context, mut ending: Ending, diagnostic: Option<Diagnostic>) -> Self {
-        ending.usage.cpu += Usage::own().cpu;
+        ending.usage.cpu += Usage::own().cpu + Usage::of_past_children();
         Self {
             ending,
             diagnostic,
@@ -80,6 +80,8 @@ impl Harvest {
 /// The leader's harvests of one epoch.
 pub(crate) struct Barn {
     pub plan: Arc<Plan>,
+    /// The events of the epochs before it that ended only to move work.
+    pub carried: u64,
     pub harvests: BTreeMap<HostId, Box<Harvest>>,
 }
 
@@ -103,6 +105,7 @@ impl Barn {
             launch,
             ..Tally::default()
         };
+        tally.ending.activity.processed = self.carried;
         for (host, harvest) in std::mem::take(&mut self.harvests) {
             let Harvest { ending, diagnostic, traffic: (bytes, messages) } = *harvest;
             outcome = diagnostic.map_or(outcome, Outcome::Halted);

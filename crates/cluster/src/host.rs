@@ -56,6 +56,8 @@ struct Supervisor {
     voice: Voice,
     /// The harvests of the last epoch that this host led.
     barn: Option<Barn>,
+    /// The last plan, and the events that moves of work have carried into it.
+    past: Option<(Arc<Plan>, u64)>,
     checkpoints: u64,
     /// When the run began, as far as the node knows.
     launch: Option<Instant>,
@@ -111,6 +113,7 @@ impl Host {
         let context = Arc::new(Context {
             me,
             settings,
+            layout: simulation.layout().into(),
             simulation,
             disk,
             shared,
@@ -127,6 +130,7 @@ impl Host {
             incarnation: warpsim_links::random(),
             workers: settings.workers_of(me, &machines),
             machines,
+            layout: context.layout.clone(),
             registry: peers.as_ref().map_or(Registry::None, |peers| peers.etcd.registry()),
             shared_store: settings.store.is_some(),
             checkpoint_every: settings.checkpoint_every,
@@ -152,6 +156,7 @@ impl Host {
             shift: None,
             voice: Voice::Follower,
             barn: None,
+            past: None,
             checkpoints: 0,
             launch: None,
             publisher,
@@ -263,7 +268,12 @@ impl Supervisor {
             (false, _) => Voice::Follower,
         };
         self.context.network.iter().filter(|_| plan.quorate).for_each(|network| network.establish());
-        self.barn = leads.then(|| Barn { plan: plan.clone(), harvests: Default::default() });
+        let moved_from = self.past.take().filter(|(last, _)| last.recoveries == plan.recoveries);
+        let carried = moved_from.map_or(0, |(last, carried)| {
+            carried + plan.events_at_start().saturating_sub(last.events_at_start())
+        });
+        self.past = Some((plan.clone(), carried));
+        self.barn = leads.then(|| Barn { plan: plan.clone(), carried, harvests: Default::default() });
         self.shift = Some(Shift::start(self.context.clone(), plan, silence));
     }
 

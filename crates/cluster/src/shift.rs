@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::Partition;
 use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_links::{Mesh, Outlet};
 use warpsim_recovery::{CheckpointId, Input, Label, Pids, Plan, Trouble};
@@ -99,10 +99,14 @@ impl Work {
                     if let Some(ailment) = crew.examine(context.settings.limits) {
                         return Err(diagnose(&context, ailment));
                     }
+                    if context.network.is_none() && context.settings.workers.is_none() {
+                        crew.count_free_cores().into_iter().for_each(|free| context.tell(Input::FreeCores(plan.round, free)));
+                    }
                 }
                 Some(errand) = self.errands.join_next() => errand.map_err(|panic| Trouble::Fault(panic.to_string()))??,
                 Some(item) = news.recv() => match item {
                     News::Progress(progress) => context.raise(Event::Show(Item::Progress(progress))),
+                    News::Loads(loads) => context.tell(Input::Loads(plan.round, loads.into())),
                     News::Starved(lost) => context.tell(Input::Starved(plan.round, lost)),
                     News::Cut(cut) => _ = cuts.send(cut),
                     News::Halted(found) => diagnostic = Some(found),
@@ -151,8 +155,10 @@ impl Work {
             options.optimism = Optimism::None;
             options.until = Some(options.until.map_or(caution.until, |until| until.min(caution.until)));
         }
-        let shape = Shape { workers: crews.iter().map(|share| share.workers as usize).collect() };
-        let partition = Partition::new(&self.context.simulation.layout(), &shape);
+        let partition = match &plan.profile {
+            Some(profile) => Partition::by_load(&self.context.layout, &plan.shape(), profile),
+            None => Partition::new(&self.context.layout, &plan.shape()),
+        };
         let neighbours = crews.iter().filter(|share| share.machine == crews[self.rank].machine);
         Assignment {
             job: settings.job.clone(),

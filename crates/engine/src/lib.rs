@@ -13,10 +13,12 @@ mod fetch;
 pub mod gvt;
 mod ledger;
 pub mod partition;
+mod profile;
 pub mod sequential;
 mod wire;
 pub mod worker;
 
 pub use execution::{Diagnostic, count_lps};
 pub use ledger::{Digest, Ledger, Totals};
+pub use profile::{Load, Profile};
 pub use wire::{BATCH_BYTES, Malformed};

@@ -8,11 +8,16 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{LpId, Segment, Time};
 
+use crate::Profile;
+
 /// How much worse than the fairest split a host's share may be, for the sake of longer lookahead.
 /// Rounds between hosts take milliseconds, so a lot of balance is worth giving up for fewer.
 const HOST_SLACK: f64 = 2.0;
 /// The same for a worker's share. Rounds within a host take microseconds.
 const WORKER_SLACK: f64 = 1.3;
+/// How much the model's own weights still count beside a measured load. Quiet LPs must be built and
+/// saved like any others, and may not stay quiet.
+const PRIOR: f64 = 0.2;
 
 /// The processes of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,8 +69,27 @@ impl Partition {
     /// Divides the layout among the hosts, in proportion to their workers.
     pub fn new(layout: &[Segment], shape: &Shape) -> Self {
         let seams = Seams::new(layout);
-        let cuts = seams.split(0..layout.len(), &shape.workers, HOST_SLACK);
+        let cuts = seams.split(0..layout.len(), &shape.workers, HOST_SLACK, Time::ZERO);
         Self { shape: shape.clone(), seams, cuts }
+    }
+
+    /// Divides it by a measured load. No balance is worth shorter lookahead between hosts, so they keep theirs.
+    pub fn by_load(layout: &[Segment], shape: &Shape, profile: &Profile) -> Self {
+        let Self { shape, mut seams, cuts } = Self::new(layout, shape);
+        let least = seams.least_lookahead(&cuts).unwrap_or(Time::ZERO);
+        seams.weigh(profile);
+        Self { cuts: seams.split(0..layout.len(), &shape.workers, HOST_SLACK, least), shape, seams }
+    }
+
+    /// Where the LPs of each worker end, host after host.
+    pub fn worker_ends(&self) -> Vec<u32> {
+        let cuts = (0..self.shape.hosts()).flat_map(|rank| self.worker_cuts(rank).split_off(1));
+        cuts.map(|cut| self.seams.lps[cut]).collect()
+    }
+
+    fn worker_cuts(&self, rank: usize) -> Vec<usize> {
+        let shares = vec![1; self.shape.workers[rank]];
+        self.seams.split(self.cuts[rank]..self.cuts[rank + 1], &shares, WORKER_SLACK, Time::ZERO)
     }
 
     /// The LPs of one host.
@@ -77,7 +101,7 @@ impl Partition {
     pub fn plan(&self, rank: usize, block_weight: u64) -> HostPlan {
         let seams = &self.seams;
         let mine = self.cuts[rank]..self.cuts[rank + 1];
-        let workers = seams.split(mine.clone(), &vec![1; self.shape.workers[rank]], WORKER_SLACK);
+        let workers = self.worker_cuts(rank);
         let longest = || interior(&mine).map(|seam| seams.lookahead[seam]).max();
         let near = seams.least_lookahead(&workers).or_else(longest);
         let far = match self.shape.hosts() {
@@ -119,7 +143,9 @@ impl HostPlan {
 /// A layout as running totals. Seam `i` lies before segment `i`, so the two ends are seams too.
 struct Seams {
     lps: Vec<u32>,
+    /// The model's weights, which blocks are cut by, and the load, which shares are.
     weight: Vec<u64>,
+    load: Vec<u64>,
     lookahead: Vec<Time>,
 }
 
@@ -129,13 +155,24 @@ fn interior(segments: &Range<usize>) -> Range<usize> {
 
 impl Seams {
     fn new(layout: &[Segment]) -> Self {
-        let mut seams = Self { lps: vec![0], weight: vec![0], lookahead: vec![Time::MAX] };
+        let mut seams = Self { lps: vec![0], weight: vec![0], load: Vec::new(), lookahead: vec![Time::MAX] };
         for (i, segment) in layout.iter().enumerate() {
             seams.lps.push(seams.lps[i] + segment.lps);
             seams.weight.push(seams.weight[i] + u64::from(segment.weight.max(1)));
             seams.lookahead.push(segment.lookahead);
         }
-        seams
+        Self { load: seams.weight.clone(), ..seams }
+    }
+
+    fn weigh(&mut self, profile: &Profile) {
+        let all = self.weight[self.weight.len() - 1] as f64;
+        let scale = all * (1.0 - PRIOR) / profile.total().max(1) as f64;
+        let mut measured = 0.0;
+        for (seam, load) in profile.loads_up_to(&self.lps).into_iter().enumerate() {
+            measured += load.max(0.0) * scale;
+            // Weights may be as small as one, which is too coarse to take a part of.
+            self.load[seam] = (1024.0 * (measured + self.weight[seam] as f64 * PRIOR)) as u64;
+        }
     }
 
     fn longest_finite(&self) -> Time {
@@ -148,13 +185,14 @@ impl Seams {
         cuts.iter().filter(|cut| inside.contains(cut)).map(|&cut| self.lookahead[cut]).min()
     }
 
-    /// Cuts `segments` in proportion to `shares`, at the longest seams that `slack` allows.
-    fn split(&self, segments: Range<usize>, shares: &[usize], slack: f64) -> Vec<usize> {
+    /// Cuts `segments` in proportion to `shares`, at the longest seams that `slack` allows, and at none
+    /// shorter than `least`.
+    fn split(&self, segments: Range<usize>, shares: &[usize], slack: f64, least: Time) -> Vec<usize> {
         let heaviest = |cuts: &[usize]| {
-            let load = |i: usize| (self.weight[cuts[i + 1]] - self.weight[cuts[i]]) as f64 / shares[i] as f64;
+            let load = |i: usize| (self.load[cuts[i + 1]] - self.load[cuts[i]]) as f64 / shares[i] as f64;
             (0..shares.len()).map(load).fold(0.0, f64::max)
         };
-        let mut best = self.split_at(&segments, shares, Time::ZERO);
+        let mut best = self.split_at(&segments, shares, least);
         let tolerable = heaviest(&best) * slack;
         // Each step leaves out the shortest seam in use, and those not much longer than it.
         while let Some(least) = self.least_lookahead(&best).filter(|&least| least < Time::MAX) {
@@ -170,16 +208,16 @@ impl Seams {
     fn split_at(&self, segments: &Range<usize>, shares: &[usize], lookahead: Time) -> Vec<usize> {
         let eligible = interior(segments).filter(|&seam| self.lookahead[seam] >= lookahead);
         let seams: Vec<_> = [segments.start].into_iter().chain(eligible).chain([segments.end]).collect();
-        let (first, last) = (self.weight[segments.start], self.weight[segments.end]);
+        let (first, last) = (self.load[segments.start], self.load[segments.end]);
         let total = shares.iter().sum::<usize>() as u128;
         let mut cuts = vec![segments.start];
         let mut dealt = 0;
         for &share in shares {
             dealt += share as u128;
             let ideal = first + (u128::from(last - first) * dealt / total) as u64;
-            let after = seams.partition_point(|&seam| self.weight[seam] < ideal);
+            let after = seams.partition_point(|&seam| self.load[seam] < ideal);
             let around = seams[after.saturating_sub(1)..=after].iter().copied();
-            cuts.extend(around.min_by_key(|&seam| self.weight[seam].abs_diff(ideal)));
+            cuts.extend(around.min_by_key(|&seam| self.load[seam].abs_diff(ideal)));
         }
         cuts
     }
@@ -254,6 +292,15 @@ mod tests {
         let plan = Partition::new(&dragonfly(), &Shape::even(100, 800)).plan(0, 8000);
         assert_eq!((plan.near, plan.far), (LOCAL, GLOBAL));
         assert!((0..8).all(|worker| plan.worker_lps(worker).len() == 340));
+    }
+
+    #[test]
+    fn a_busy_tenth_is_spread_over_most_workers_but_hosts_keep_whole_groups() {
+        let loads = Vec::from_iter((0..460 * 32 * 17).map(|lp| u32::from(lp < 46 * 32 * 17)));
+        let by_load = |shape| Partition::by_load(&dragonfly(), &shape, &Profile::of_lps(&loads, 1000));
+        let ends = by_load(Shape::even(1, 32)).worker_ends();
+        assert_eq!(ends.partition_point(|&end| end <= 46 * 32 * 17), 26);
+        assert_eq!(by_load(Shape::even(100, 800)).plan(0, 8000).far, GLOBAL);
     }
 
     #[test]

@@ -88,6 +88,11 @@ impl Counters {
     pub fn new(seed: u64, lp: LpId) -> Self {
         Self { random: Random::new(seed, lp.0.into()), sent: 0 }
     }
+
+    /// How many events the LP has sent. The count wraps round.
+    pub fn sent(&self) -> u32 {
+        self.sent
+    }
 }
 
 /// For engines: what a handler did besides changing its state.

@@ -1,10 +1,11 @@
 //! What a host knows before it has talked to any other.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Time;
+use warpsim_model::{Segment, Time};
 
 use crate::Registry;
 use crate::plan::COPIES;
@@ -37,6 +38,8 @@ pub struct Config {
     pub incarnation: u64,
     /// How many workers this host runs.
     pub workers: u32,
+    /// The model's LPs, as they may be divided.
+    pub layout: Arc<[Segment]>,
     /// Where epochs and commits are registered.
     pub registry: Registry,
     /// Whether checkpoints go to one store that all hosts reach, and not to the hosts' disks.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::Totals;
+use warpsim_engine::{Load, Totals};
 use warpsim_model::Time;
 
 use crate::{
@@ -26,6 +26,10 @@ pub enum Input {
     Surveyed(Round, Stock),
     /// Answers [`Action::Start`]: the workers are running.
     Started(Round, Pids),
+    /// What each of this host's workers has had to do lately.
+    Loads(Round, Arc<[Load]>),
+    /// Other programs have lately left so many cores free. Only for a lone host that may choose its workers.
+    FreeCores(Round, u32),
     /// This machine has lately cost the run so much time, by keeping its workers from running.
     Starved(Round, Duration),
     /// The workers have cut a checkpoint, and this host is storing its parcel.
@@ -119,6 +123,10 @@ pub enum Move {
     Relieve(Vec<HostId>),
     /// A host that was relieved is tried again.
     Recall,
+    /// Some workers have far more of it than others.
+    Uneven,
+    /// Other programs now leave cores for this many workers.
+    Resize(u32),
 }
 
 /// Why a round can't go on.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 
+use crate::departure::Departure;
 use crate::message::{Duty, Outbox, Settled, Status, Work};
 use crate::plan::COPIES;
 use crate::{
@@ -29,10 +30,7 @@ pub(crate) struct Running {
     pub began: Duration,
     /// When a checkpoint was last asked for, in this epoch.
     asked_to_cut: Option<Duration>,
-    /// When the workers were at the last checkpoint that was settled, or at the origin.
-    durable: Duration,
-    /// Set once work is to be moved: how long to wait for a checkpoint to move it at.
-    pub moves_by: Option<Duration>,
+    pub departure: Departure,
     /// The time of the latest checkpoint that this host's workers have cut.
     pub cut: Option<Time>,
     /// The commit that members are recording.
@@ -58,8 +56,15 @@ pub(crate) enum Step {
 }
 
 impl Running {
-    pub fn new(plan: Plan, council: Option<Council>, candidates: Vec<Seat>, now: Duration) -> Self {
+    pub fn new(
+        plan: Plan,
+        council: Option<Council>,
+        candidates: Vec<Seat>,
+        now: Duration,
+        config: &Config,
+    ) -> Self {
         Self {
+            departure: Departure::new(now, &plan, config),
             cut: None,
             previous: plan.origin.as_ref().map(|origin| origin.commit.checkpoint),
             plan: Arc::new(plan),
@@ -68,8 +73,6 @@ impl Running {
             roster: None,
             began: now,
             asked_to_cut: None,
-            durable: now,
-            moves_by: None,
             pending: None,
             registering: None,
             registered: None,
@@ -98,7 +101,7 @@ impl Running {
     /// interval runs on through recoveries, or failures that came more often would stop all progress.
     pub fn pace(&mut self, now: Duration, last_commit: Duration, interval: Duration) -> bool {
         let first = (last_commit + interval).max(self.began + interval.min(LEAST_WORK));
-        let is_urgent = self.moves_by.is_some() && self.asked_to_cut <= Some(self.durable);
+        let is_urgent = self.departure.needs_cut(self.asked_to_cut);
         let due = if is_urgent { now } else { self.asked_to_cut.map_or(first, |asked| asked + interval) };
         let is_due = self.roster.is_some() && self.cut <= self.settled_time() && now >= due;
         if is_due {
@@ -107,15 +110,10 @@ impl Running {
         is_due
     }
 
-    /// How long the workers have run since the checkpoint that a new epoch would load.
-    pub fn at_stake(&self, now: Duration) -> Duration {
-        now - self.durable
-    }
-
     /// Whether work may be moved: the epoch is under way, and has nothing to replay or to finish.
     pub fn is_routine(&self) -> bool {
         let is_replaying = self.plan.lost().is_some_and(|lost| Some(lost.time()) > self.settled_time());
-        self.roster.is_some() && self.plan.caution.is_none() && !is_replaying && self.moves_by.is_none()
+        self.roster.is_some() && self.plan.caution.is_none() && !is_replaying && !self.departure.is_planned()
     }
 
     /// Those of the members' `works` that come from a crew.
@@ -125,7 +123,7 @@ impl Running {
     }
 
     /// Takes one step, given the work of every member, by rank.
-    pub fn step(&mut self, works: &[&Work], config: &Config, out: &mut Outbox) -> Step {
+    pub fn step(&mut self, now: Duration, works: &[&Work], config: &Config, out: &mut Outbox) -> Step {
         if self.roster.is_none() {
             let hosts = self.plan.members.iter().map(|share| share.host);
             if works.iter().any(|work| work.pids.is_none()) {
@@ -167,7 +165,7 @@ impl Running {
             spare.extend(self.registered.as_ref().and_then(|entry| entry.commit).map(|last| last.checkpoint));
         }
         (self.pending, self.skip_etcd) = (None, false);
-        self.durable = self.asked_to_cut.unwrap_or(self.durable);
+        self.departure.note_checkpoint(now, self.asked_to_cut);
         Step::Settled(Settled { commit, announce, retention: Retention { from: commit.time(), spare } })
     }
 

@@ -1,8 +1,10 @@
 //! The leader: it keeps track of its followers, and meets every failure with a new roll call.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use warpsim_engine::Profile;
 use warpsim_model::Time;
 
 use crate::epoch::{Running, Step};
@@ -17,8 +19,6 @@ use crate::{
 const FAULT_LIMIT: u32 = 5;
 /// And how many killed workers: a machine that is short of memory would kill them for ever.
 const KILL_LIMIT: u32 = 100;
-/// It is quicker to do this much work again than to take a checkpoint with a slow host.
-const SLOW_CHECKPOINT: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Leader {
     /// This host is one of them.
@@ -30,6 +30,10 @@ pub(crate) struct Leader {
     registered: Option<Entry>,
     suspect: Option<Suspect>,
     relief: Relief,
+    /// The load that work was last moved for.
+    profile: Option<Arc<Profile>>,
+    /// How many workers a lone host has room for, if that has changed.
+    room: Option<u32>,
     /// How many hosts the leader before this one has sent over to work.
     bequeathed: usize,
     faults: u32,
@@ -76,6 +80,8 @@ impl Leader {
             registered: None,
             suspect: None,
             relief: Relief::default(),
+            profile: None,
+            room: None,
             bequeathed: 0,
             faults: 0,
             kills: 0,
@@ -222,6 +228,8 @@ impl Leader {
         if is_anyone_late && (plan.lost().is_some() || !plan.may_announce(config)) {
             return None;
         }
+        plan.profile = self.profile.clone();
+        plan.members[0].workers = self.room.unwrap_or(plan.members[0].workers);
         plan.spare(self.relief.resting().filter(|&host| is_spared(host)).collect(), config);
         if let Some(last) = plan.latest.filter(|last| config.until.is_some_and(|until| last.time() >= until))
         {
@@ -241,7 +249,7 @@ impl Leader {
         let seats = here.reports.iter().filter_map(|(&host, report)| {
             Some(Seat { host, incarnation: self.followers[&host].incarnation, ports: report.ports? })
         });
-        let mut epoch = Running::new(plan, here.sitting_council(), seats.collect(), now);
+        let mut epoch = Running::new(plan, here.sitting_council(), seats.collect(), now, config);
         epoch.claim(config, out);
         for (&host, follower) in &mut self.followers {
             if epoch.plan.rank_of(host).is_none() && !is_spared(host) && follower.benched_until <= now {
@@ -276,11 +284,17 @@ impl Leader {
         }
 
         if epoch.is_routine() {
-            let slow = self.relief.review(now, &plan, &epoch.of_crews(&works));
+            let crews = epoch.of_crews(&works);
+            let slow = self.relief.review(now, &plan, &crews);
             if !slow.is_empty() {
                 out.announce(Announcement::Moving(Move::Relieve(slow)));
-                let is_worth_saving = epoch.at_stake(now) > SLOW_CHECKPOINT;
-                epoch.moves_by = Some(now + epoch.at_stake(now) * u32::from(is_worth_saving));
+                epoch.departure.leave_slow_hosts(now);
+            } else if let Some(profile) = epoch.departure.leave_if_uneven(now, &crews, &plan, config) {
+                out.announce(Announcement::Moving(Move::Uneven));
+                self.profile = Some(Arc::new(profile));
+            } else if let Some(workers) = epoch.departure.leave_if_crowded(now, crews[0], &plan, config) {
+                out.announce(Announcement::Moving(Move::Resize(workers)));
+                self.room = Some(workers);
             }
         }
 
@@ -290,13 +304,13 @@ impl Leader {
             && self.followers.iter().any(|(&host, follower)| {
                 follower.benched_until <= now && plan.rank_of(host).is_none() && is_wanted(host)
             });
-        let moves_by = epoch.moves_by;
-        match epoch.step(&works, config, out) {
-            Step::None if moves_by.is_some_and(|time| now >= time) => self.call_roll_to_move(now, out),
+        let is_moving = epoch.departure.is_planned();
+        match epoch.step(now, &works, config, out) {
+            Step::None if epoch.departure.is_due(now) => self.call_roll_to_move(now, out),
             Step::None => {
                 let soon = config.checkpoint_every.min(config.timing.lull);
                 if epoch.pace(now, self.last_commit, if admitting { soon } else { config.checkpoint_every }) {
-                    let is_awaited = admitting || moves_by.is_some() || plan.may_announce(config);
+                    let is_awaited = admitting || is_moving || plan.may_announce(config);
                     out.act(Action::Cut { is_awaited, after: epoch.cut });
                 }
             }
@@ -316,7 +330,7 @@ impl Leader {
                 }
                 if admitting || plan.caution.is_some_and(|caution| commit.time() >= caution.until) {
                     self.call_roll(now, out);
-                } else if moves_by.is_some() {
+                } else if is_moving {
                     self.call_roll_to_move(now, out);
                 } else if self.relief.recall(now) {
                     out.announce(Announcement::Moving(Move::Recall));

@@ -20,9 +20,12 @@
 //! Messages carry state, not changes of state, and are repeated as heartbeats. So any of them may
 //! be lost, and nothing is ever retried by a rule of its own.
 
+mod balance;
 mod checkpoint;
 mod config;
 mod conversation;
+mod crowding;
+mod departure;
 mod election;
 mod epoch;
 mod leader;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::Totals;
+use warpsim_engine::{Load, Totals};
 use warpsim_model::Time;
 
 use crate::relief::{Lag, Legacy};
@@ -51,6 +51,16 @@ pub(crate) enum Status {
     Working(Round, Work),
 }
 
+impl Status {
+    /// What can't wait for the next heartbeat, if it changes.
+    pub fn gist(&self) -> Self {
+        match self {
+            Self::Working(round, work) => Self::Working(*round, Work { loads: None, ..work.clone() }),
+            other => other.clone(),
+        }
+    }
+}
+
 /// An answer to a roll call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -84,6 +94,8 @@ pub(crate) struct Work {
     pub recorded: Option<CheckpointId>,
     pub trouble: Option<Trouble>,
     pub lag: Lag,
+    pub free_cores: Option<u32>,
+    pub loads: Option<Arc<[Load]>>,
 }
 
 /// The processes of one host.

@@ -177,8 +177,7 @@ impl Node {
             return self.lead(Some(leader));
         }
         let status = self.member.status();
-        if beat || told.as_ref() != Some(&status) {
-            *told = Some(status.clone());
+        if told.replace(status.gist()) != *told || beat {
             self.out.send(leader, Message::Status(status));
         }
     }

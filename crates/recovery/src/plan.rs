@@ -1,8 +1,11 @@
 //! An epoch's plan: who works, from which checkpoint, and where copies go.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use warpsim_engine::Profile;
+use warpsim_engine::partition::Shape;
 use warpsim_model::Time;
 
 use crate::{Commit, Config, Epoch, HostId, Label, Stock};
@@ -47,6 +50,8 @@ pub struct Plan {
     pub moves: u32,
     /// The hosts that have no work because they are slow.
     pub relieved: Vec<HostId>,
+    /// The measured load to divide the LPs by, in place of the model's own weights.
+    pub profile: Option<Arc<Profile>>,
 }
 
 /// One host's part in a [`Plan`].
@@ -107,6 +112,11 @@ impl Plan {
         self.members.iter().filter(|share| share.workers > 0)
     }
 
+    /// How many workers each crew has.
+    pub fn shape(&self) -> Shape {
+        Shape { workers: self.crews().map(|share| share.workers as usize).collect() }
+    }
+
     /// Takes the work from the hosts that are `relieved`, and leaves them out altogether if commits can do without.
     pub(crate) fn spare(&mut self, relieved: Vec<HostId>, config: &Config) {
         let slow = |host| relieved.contains(&host);
@@ -126,6 +136,11 @@ impl Plan {
     /// The time at which work begins.
     pub fn start(&self) -> Time {
         self.origin.as_ref().map_or(Time::ZERO, |origin| origin.commit.time())
+    }
+
+    /// How many events had happened by then.
+    pub fn events_at_start(&self) -> u64 {
+        self.origin.as_ref().map_or(0, |origin| origin.commit.totals.events())
     }
 
     /// The commit whose checkpoint is lost. The workers must cut one at its time, to be compared.
@@ -195,6 +210,7 @@ mod tests {
             recoveries: 0,
             moves: 0,
             relieved: Vec::new(),
+            profile: None,
         }
     }
 

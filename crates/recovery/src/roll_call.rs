@@ -128,6 +128,7 @@ impl RollCall {
                 .map_or(latest.is_some().into(), |last| last.recoveries + u32::from(!self.is_move)),
             moves: last.map_or(0, |last| last.moves + u32::from(self.is_move)),
             relieved: Vec::new(),
+            profile: None,
             origin,
             latest,
             caution: None,

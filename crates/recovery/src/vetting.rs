@@ -79,6 +79,7 @@ mod tests {
             machines: (0..3).map(HostId).collect(),
             incarnation: 1,
             workers: 1,
+            layout: Default::default(),
             registry: Registry::Site,
             shared_store: false,
             checkpoint_every: Duration::MAX,
@@ -101,6 +102,7 @@ mod tests {
             recoveries: 0,
             moves: 0,
             relieved: Vec::new(),
+            profile: None,
         };
         let letter = |number, message| {
             Input::Letter(leader, Letter { incarnation: 7, number, age: Default::default(), message })

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use warpsim_engine::Diagnostic;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Options};
+use warpsim_engine::{Diagnostic, Load};
 
 use crate::{Ending, Job, Leash, Progress};
 
@@ -31,6 +31,7 @@ pub(crate) type Post = (usize, Option<Checkpoint>);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Dispatch {
     Progress(Progress),
+    Load(Load),
     Cut(Checkpoint),
     Halted(Diagnostic),
     /// Its last word.

@@ -13,14 +13,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_engine::Diagnostic;
 use warpsim_engine::gvt::Report;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Activity, Checkpoint, Options, Shard};
+use warpsim_engine::{Diagnostic, Load};
 use warpsim_model::Time;
 
 use crate::control::{self, Dispatch, Orders, Post};
 use crate::gateway::{self, Doorstep};
+use crate::neighbours::Census;
 use crate::shared::Region;
 use crate::starvation;
 use crate::{Ailment, Job, Leash, Limits, Timesheet, Usage, WORKER_COMMAND, Watch};
@@ -53,6 +54,8 @@ pub struct Assignment {
 pub enum News {
     /// How far the whole run has got.
     Progress(Progress),
+    /// What each worker has had to do since the last such news.
+    Loads(Vec<Load>),
     /// The wall time that this machine has cost the run lately, by keeping its workers from running.
     Starved(Duration),
     /// This host's shards of a cut that all hosts have taken.
@@ -119,6 +122,7 @@ impl Ending {
 pub struct Crew {
     workers: Vec<Child>,
     watches: Vec<Watch>,
+    census: Option<Census>,
     inlet: Inlet,
 }
 
@@ -159,12 +163,13 @@ impl Crew {
         let desk = Arc::new(Desk(Mutex::new(Tally {
             workers,
             tell: Box::new(tell),
+            loads: BTreeMap::new(),
             cuts: BTreeMap::new(),
             done: None,
         })));
         let inlet = Inlet(Arc::new((region, Doorstep::default())));
         let watches = (0..workers).map(|_| Watch::default()).collect();
-        let mut crew = Self { workers: Vec::new(), watches, inlet };
+        let mut crew = Self { workers: Vec::new(), watches, census: None, inlet };
 
         let checkpoint = Arc::new(checkpoint);
         for worker in 0..workers {
@@ -240,6 +245,13 @@ impl Crew {
         })
     }
 
+    /// How many cores other programs have left free since the last call.
+    pub fn count_free_cores(&mut self) -> Option<u32> {
+        let census = Census::take(&self.pids());
+        let before = std::mem::replace(&mut self.census, census)?;
+        Some(self.census.as_ref()?.free_since(&before))
+    }
+
     /// Why the worker that [`News::Failed`] named died.
     pub fn post_mortem(&mut self, worker: usize) -> Ailment {
         // Its socket may close a moment before it exits, and a kill would hide its own reason.
@@ -295,11 +307,13 @@ fn mind(socket: &UnixStream, orders: &Orders, post: Post, desk: &Desk) -> io::Re
     control::read::<()>(socket)?;
     control::write(socket, orders)?;
     control::write(socket, &post)?;
+    let (worker, _) = post;
     drop(post);
     loop {
         match control::read(socket)? {
             Dispatch::Progress(progress) => desk.tell(News::Progress(progress)),
             Dispatch::Halted(diagnostic) => desk.tell(News::Halted(diagnostic)),
+            Dispatch::Load(load) => desk.with(|tally| tally.add_load(worker, load)),
             Dispatch::Cut(part) => desk.with(|tally| tally.add_cut(part)),
             Dispatch::Done(ending) => {
                 desk.with(|tally| tally.add_ending(ending));
@@ -315,6 +329,7 @@ struct Desk(Mutex<Tally>);
 struct Tally {
     workers: usize,
     tell: Box<dyn FnMut(News) + Send>,
+    loads: BTreeMap<usize, Load>,
     /// What has come so far, and from how many workers.
     cuts: BTreeMap<Time, (usize, Vec<Shard>)>,
     done: Option<(usize, Ending)>,
@@ -331,6 +346,13 @@ impl Desk {
 }
 
 impl Tally {
+    fn add_load(&mut self, worker: usize, load: Load) {
+        self.loads.insert(worker, load);
+        if self.loads.len() == self.workers {
+            (self.tell)(News::Loads(std::mem::take(&mut self.loads).into_values().collect()));
+        }
+    }
+
     fn add_cut(&mut self, Checkpoint { time, shards: part }: Checkpoint) {
         let (heard, shards) = self.cuts.entry(time).or_default();
         *heard += 1;

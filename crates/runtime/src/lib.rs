@@ -10,6 +10,8 @@ mod gateway;
 mod guard;
 mod job;
 mod leash;
+mod meter;
+mod neighbours;
 mod port;
 mod shared;
 mod simulation;

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use crate::shared::Region;
+use crate::usage::processor_time;
 
 /// Odd, so as not to keep step with a quota's period.
 const SAMPLE_EVERY: Duration = Duration::from_micros(9700);
@@ -66,14 +67,6 @@ pub(crate) fn gauge(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, t
             }
         }
     }
-}
-
-fn processor_time(pids: &[u32]) -> Option<Duration> {
-    let of = |pid| {
-        let accounts = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
-        Some(Duration::from_nanos(accounts.split(' ').next()?.parse().ok()?))
-    };
-    pids.iter().map(of).sum()
 }
 
 #[cfg(test)]

@@ -28,10 +28,32 @@ impl Usage {
         Self { cpu, peak_rss, total_rss: peak_rss }
     }
 
+    /// The processor time of this process's children that are gone, such as the workers of earlier epochs.
+    pub fn of_past_children() -> Duration {
+        let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+        // Fields 16 and 17 of proc(5). The second is a name, which may hold anything.
+        let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+        from_ticks(fields.skip(16 - 3).take(2).flat_map(str::parse::<u64>).sum())
+    }
+
     /// Adds that of other processes.
     pub fn merge(&mut self, other: Self) {
         self.cpu += other.cpu;
         self.peak_rss = self.peak_rss.max(other.peak_rss);
         self.total_rss += other.total_rss;
     }
+}
+
+/// The processor time of these processes' main threads, to the nanosecond.
+pub(crate) fn processor_time(pids: &[u32]) -> Option<Duration> {
+    let of = |pid| {
+        let accounts = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+        Some(Duration::from_nanos(accounts.split(' ').next()?.parse().ok()?))
+    };
+    pids.iter().map(of).sum()
+}
+
+/// The kernel's clock ticks, as a time.
+pub(crate) fn from_ticks(ticks: u64) -> Duration {
+    Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
 }

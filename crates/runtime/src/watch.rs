@@ -8,6 +8,8 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::breadcrumb::Call;
 
+use crate::usage::from_ticks;
+
 /// How much memory one call may be seen to take.
 const GROWTH_LIMIT: u64 = 1 << 30;
 
@@ -83,9 +85,7 @@ impl Vitals {
         let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
         Some(Self {
             is_stopped: fields.first() == Some(&"T"),
-            cpu: Duration::from_millis(
-                (field(14)? + field(15)?) * 1000 / rustix::param::clock_ticks_per_second(),
-            ),
+            cpu: from_ticks(field(14)? + field(15)?),
             resident: field(24)? * rustix::param::page_size() as u64,
         })
     }

@@ -14,6 +14,7 @@ use warpsim_engine::worker::{Outcome, Worker};
 use warpsim_model::Model;
 
 use crate::control::{self, Dispatch, Orders, Post};
+use crate::meter::Meter;
 use crate::port::Port;
 use crate::shared::Region;
 use crate::timesheet::{Stopwatch, Timesheet};
@@ -62,6 +63,7 @@ impl Enlistment {
         };
         let mut service = Service {
             enlistment: &self,
+            meter: Meter::new(plan, worker.sent_by_lp()),
             worker,
             port: Port::new(region, me, *delay, *vigil),
             foreman: (me == 0).then(|| (region, Instant::now())),
@@ -86,6 +88,7 @@ struct Service<'a, M: Model> {
     foreman: Option<(&'a Region, Instant)>,
     /// Whether this worker has passed on a request for a checkpoint that is yet to be cut.
     is_cutting: bool,
+    meter: Meter,
     watch: Stopwatch,
     time: Timesheet,
 }
@@ -153,6 +156,9 @@ impl<M: Model> Service<'_, M> {
     }
 
     fn liaise(&mut self, run: &Report) -> io::Result<()> {
+        if let Some(load) = self.meter.read(self.time.safe, self.worker.sent_by_lp()) {
+            control::write(&self.enlistment.host, &Dispatch::Load(load))?;
+        }
         let Some((region, due)) = &mut self.foreman else { return Ok(()) };
         if let Some(leash) = self.enlistment.orders.leash.as_ref().filter(|_| !self.is_cutting) {
             leash.hold(run.gvt().time(), region);

@@ -1,6 +1,8 @@
 //! One host's shards of one checkpoint, compressed and sealed.
 
 use std::ops::Range;
+use std::panic::resume_unwind;
+use std::thread;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -8,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_recovery::Label;
 
 use crate::seal::{self, Damaged};
+
+/// Fewer are not worth a thread.
+const SHARDS_PER_THREAD: usize = 4;
 
 /// A file that is known to be intact. It is the same on every disk and on the wire.
 #[derive(Clone)]
@@ -25,12 +30,15 @@ struct Packed {
 
 impl Parcel {
     /// Packs shards, each with the LPs that it holds.
-    pub fn pack<S: Serialize>(label: Label, shards: impl IntoIterator<Item = (Range<u32>, S)>) -> Self {
-        let pack = |(lps, shard)| {
-            let plain = postcard::to_stdvec(&shard).expect("a shard is plain data");
-            Packed { lps, compressed: lz4_flex::block::compress_prepend_size(&plain).into() }
+    pub fn pack<S: Serialize + Sync>(
+        label: Label,
+        shards: impl IntoIterator<Item = (Range<u32>, S)>,
+    ) -> Self {
+        let pack = |(lps, shard): &(Range<u32>, S)| {
+            let plain = postcard::to_stdvec(shard).expect("a shard is plain data");
+            Packed { lps: lps.clone(), compressed: lz4_flex::block::compress_prepend_size(&plain).into() }
         };
-        Self { label, file: seal::seal(&(label, shards.into_iter().map(pack).collect::<Vec<_>>())) }
+        Self { label, file: seal::seal(&(label, side_by_side(&Vec::from_iter(shards), pack))) }
     }
 
     /// Checks that a file is intact, and is the parcel that it is said to be.
@@ -51,11 +59,11 @@ impl Parcel {
     }
 
     /// The shards that hold any of these LPs.
-    pub fn unpack<S: DeserializeOwned>(&self, lps: &Range<u32>) -> Result<Vec<S>, Damaged> {
+    pub fn unpack<S: DeserializeOwned + Send>(&self, lps: &Range<u32>) -> Result<Vec<S>, Damaged> {
         let unpack = |shard: &Packed| {
             postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(&shard.compressed).ok()?).ok()
         };
-        self.shards_of(lps)?.iter().map(|shard| unpack(shard).ok_or(Damaged)).collect()
+        side_by_side(&self.shards_of(lps)?, unpack).into_iter().collect::<Option<_>>().ok_or(Damaged)
     }
 
     /// Its name.
@@ -67,4 +75,18 @@ impl Parcel {
     pub fn file(&self) -> &Bytes {
         &self.file
     }
+}
+
+/// Maps shards on several cores, since a new epoch waits for it.
+fn side_by_side<A: Sync, B: Send>(shards: &[A], work: impl Fn(&A) -> B + Sync) -> Vec<B> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let parts = shards.chunks(shards.len().div_ceil(cores).max(SHARDS_PER_THREAD));
+    thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(parts.map(|part| scope.spawn(|| Vec::from_iter(part.iter().map(&work)))));
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            .collect()
+    })
 }

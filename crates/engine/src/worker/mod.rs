@@ -371,6 +371,11 @@ impl<'m, M: Model> Worker<'m, M> {
         self.window.note_wait(time);
     }
 
+    /// How many events each of its LPs has sent, as a measure of their load. The counts wrap round.
+    pub fn sent_by_lp(&self) -> impl Iterator<Item = u32> {
+        self.lps.iter().map(|lp| lp.process.counters.sent())
+    }
+
     /// What the worker has done so far.
     pub fn activity(&self) -> Activity {
         self.activity

@@ -36,6 +36,7 @@ pub struct Shift {
     pub plan: Arc<Plan>,
     /// How much longer it will wait for a peer.
     pub patience: Duration,
+    pub age: Duration,
     /// The time that its machine has cost lately, by being slow.
     pub lost: Duration,
     /// Parcels that have been cut, and are not yet on all their disks.

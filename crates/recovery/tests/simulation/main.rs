@@ -5,8 +5,10 @@
 
 mod faults;
 mod machine;
+mod measurements;
 mod promises;
 mod slowness;
+mod unevenness;
 mod world;
 
 use std::time::Duration;

@@ -1,10 +1,11 @@
 //! The network, the workers and etcd, reduced to what the protocol can see of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_model::{Random, Time};
+use warpsim_model::{Random, Segment, Time};
 use warpsim_recovery::{
     Action, Announcement, CheckpointId, Config, Council, Ending, Entry, HostId, Input, Label, Node, Pids,
     Plan, Ports, Registry, Round, Timing, Trouble, Verdict,
@@ -13,9 +14,11 @@ use warpsim_recovery::{
 use crate::machine::{Chore, Machine, Process, Progress, Shift};
 use crate::promises::{Promises, totals};
 
-const STEP: Duration = Duration::from_millis(20);
+pub const STEP: Duration = Duration::from_millis(20);
 /// Workers gain a picosecond a step, so an undisturbed run takes 20 s.
 pub const END: Time = Time(1000);
+const SEGMENTS: usize = 100;
+const SEGMENT_LPS: u32 = 10;
 
 #[derive(Clone, Copy)]
 pub struct Runaway {
@@ -30,8 +33,11 @@ pub struct World {
     /// Nothing gets from the first host to the second.
     pub cuts: BTreeSet<(HostId, HostId)>,
     pub loss: f64,
-    /// The chance, at each step, that a machine turns slow or quick.
+    /// The chance, at each step, that conditions change.
     pub fickleness: f64,
+    pub layout: Arc<[Segment]>,
+    /// The LPs that have nearly all the load.
+    pub hot_spot: Option<Range<u32>>,
     pub checkpoint_every: Duration,
     /// How long a host takes to fetch the published files.
     pub collecting_time: Duration,
@@ -55,6 +61,8 @@ impl World {
             cuts: BTreeSet::new(),
             loss: 0.0,
             fickleness: 0.0,
+            layout: [Segment { lps: SEGMENT_LPS, weight: 1, lookahead: Time(1) }; SEGMENTS].into(),
+            hot_spot: None,
             checkpoint_every: Duration::from_millis(700),
             collecting_time: Duration::ZERO,
             until: None,
@@ -97,6 +105,7 @@ impl World {
             machines: self.hosts().collect(),
             incarnation: self.random.bits(),
             workers: 1,
+            layout: self.layout.clone(),
             registry: match self.machines.len() {
                 1 => Registry::None,
                 _ if self.promises.seed.is_multiple_of(4) => Registry::Site,
@@ -130,8 +139,7 @@ impl World {
             let due: Vec<_> = self.in_flight.extract_if(.., |(due, ..)| *due <= now).collect();
             due.into_iter().for_each(|(_, to, input)| self.tell(to, input));
             if self.fickleness > 0.0 && self.random.chance(self.fickleness) {
-                let host = self.random.below(self.machines.len() as u64) as usize;
-                self.machines[host].is_slow = self.random.chance(0.4);
+                self.change_conditions();
             }
             for host in self.hosts() {
                 if self.is_awake(host) {
@@ -146,7 +154,7 @@ impl World {
         self.machines[host.index()].process.as_mut()
     }
 
-    fn tell(&mut self, host: HostId, input: Input) {
+    pub fn tell(&mut self, host: HostId, input: Input) {
         self.process(host).into_iter().for_each(|process| process.inbox.push_back(input.clone()));
     }
 
@@ -279,7 +287,13 @@ impl World {
         let is_broken = self.machines[host.index()].cannot_start_workers;
         let process = self.process(host).expect("it is awake");
         process.has_worked = true;
-        process.shift = Some(Shift { plan, patience, lost: Duration::ZERO, copying: Default::default() });
+        process.shift = Some(Shift {
+            plan,
+            patience,
+            age: Duration::ZERO,
+            lost: Duration::ZERO,
+            copying: Default::default(),
+        });
         process.inbox.push_back(match loaded {
             _ if is_broken => Input::Trouble(round, Trouble::Fault("it can't start workers".into())),
             true => Input::Started(round, Pids { host: host.0, workers: vec![] }),
@@ -294,7 +308,7 @@ impl World {
         if plan.crews().all(|share| share.host != host) {
             return;
         }
-        self.gauge(host, round);
+        self.measure(host, &plan);
         // A member that only keeps copies is missed too, as it would be at the next checkpoint.
         let mut members = plan.members.iter().map(|share| share.host);
         let away = members
@@ -316,15 +330,6 @@ impl World {
             self.tell(host, Input::Stored(checkpoint, totals(checkpoint.time, rank, of)));
         } else if host == plan.leader {
             self.simulate(&plan);
-        }
-    }
-
-    fn gauge(&mut self, host: HostId, round: Round) {
-        let machine = &mut self.machines[host.index()];
-        let (is_slow, shift) = (machine.is_slow, machine.shift_in(round).unwrap());
-        let lost = if is_slow { shift.lost + STEP * 3 / 4 } else { Duration::ZERO };
-        if std::mem::replace(&mut shift.lost, lost) != lost {
-            self.tell(host, Input::Starved(round, lost));
         }
     }
 
