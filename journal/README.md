@@ -19,3 +19,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [What the fault campaigns found](fault-findings.md)
 - [Fuzzing, strangers and the ends of time](fuzzing.md)
 - [The first work on speed](speed.md)
+- [Moving work: slow hosts, uneven load and busy neighbours](balance.md)

@@ -57,4 +57,4 @@ Each column has another winner, so the rule has three cases: 5 ms if no worker i
 combined rule has been timed only on a free machine.
 
 One crowded VM among 100 slowed the main job fivefold under the first rule, because a round between hosts holds a dozen rounds within each, and each
-of those lost a time slice. Sleeping will not be enough: such a host must be left out at a checkpoint, which is not built.
+of those lost a time slice. Sleeping will not be enough: such a host must be left out at a checkpoint, which [is now built](balance.md).

@@ -107,7 +107,9 @@ impl Work {
                 Some(item) = news.recv() => match item {
                     News::Progress(progress) => context.raise(Event::Show(Item::Progress(progress))),
                     News::Loads(loads) => context.tell(Input::Loads(plan.round, loads.into())),
-                    News::Starved(lost) => context.tell(Input::Starved(plan.round, lost)),
+                    News::Starved(state) => {
+                        context.tell(Input::Starved(plan.round, state.is_strained().then_some(state.debt)));
+                    }
                     News::Cut(cut) => _ = cuts.send(cut),
                     News::Halted(found) => diagnostic = Some(found),
                     News::Done(ending) => {

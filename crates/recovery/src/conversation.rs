@@ -30,8 +30,8 @@ pub enum Input {
     Loads(Round, Arc<[Load]>),
     /// Other programs have lately left so many cores free. Only for a lone host that may choose its workers.
     FreeCores(Round, u32),
-    /// This machine has lately cost the run so much time, by keeping its workers from running.
-    Starved(Round, Duration),
+    /// Whether this machine has lately kept its workers from running, and if so, what that has cost the run.
+    Starved(Round, Option<Duration>),
     /// The workers have cut a checkpoint, and this host is storing its parcel.
     Storing(CheckpointId),
     /// The parcel, with these totals, is synced here and on all [`Plan::replicas`].

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::Work;
 use crate::{HostId, Plan};
 
-/// The loss at which a [`Lag`] begins.
+/// Half of the loss at which a [`Lag`] takes its second step. The first is any starvation at all.
 const FIRST_STEP: Duration = Duration::from_millis(150);
 /// A host is relieved at this lag: 0.6 s, or about what a new epoch costs.
 const INTOLERABLE: u8 = 3;
@@ -27,8 +27,8 @@ const RELAPSE: Duration = Duration::from_secs(10);
 pub(crate) struct Lag(u8);
 
 impl Lag {
-    pub fn of(lost: Duration) -> Self {
-        let steps = (lost.as_millis() / FIRST_STEP.as_millis()).checked_ilog2().map_or(0, |log| log + 1);
+    pub fn of(lost: Option<Duration>) -> Self {
+        let steps = lost.map_or(0, |lost| (lost.as_millis() / FIRST_STEP.as_millis()).max(1).ilog2() + 1);
         Self((steps as u8).min(INTOLERABLE + MOST_DOUBLINGS))
     }
 }

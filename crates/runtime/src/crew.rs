@@ -23,7 +23,7 @@ use crate::control::{self, Dispatch, Orders, Post};
 use crate::gateway::{self, Doorstep};
 use crate::neighbours::Census;
 use crate::shared::Region;
-use crate::starvation;
+use crate::starvation::{self, Starvation};
 use crate::{Ailment, Job, Leash, Limits, Timesheet, Usage, WORKER_COMMAND, Watch};
 
 /// How long workers with cores of their own stay awake for news. Alone, a longer wait means that one of
@@ -56,8 +56,8 @@ pub enum News {
     Progress(Progress),
     /// What each worker has had to do since the last such news.
     Loads(Vec<Load>),
-    /// The wall time that this machine has cost the run lately, by keeping its workers from running.
-    Starved(Duration),
+    /// This machine has begun or ceased to keep its workers from running.
+    Starved(Starvation),
     /// This host's shards of a cut that all hosts have taken.
     Cut(Checkpoint),
     /// The run has met a real bug, at an LP of this host.
@@ -221,7 +221,7 @@ impl Crew {
         let (Inlet(shared), pids) = (self.inlet(), self.pids());
         let gauge = move || {
             let is_over = || shared.1.dismissed.load(Relaxed) || desk.with(|tally| tally.done.is_some());
-            starvation::gauge(&shared.0, &pids, is_over, |lost| desk.tell(News::Starved(lost)));
+            starvation::gauge(&shared.0, &pids, is_over, |state| desk.tell(News::Starved(state)));
         };
         thread::Builder::new().name("gauge".into()).spawn(gauge).map(drop)
     }

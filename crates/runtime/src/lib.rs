@@ -27,6 +27,7 @@ pub use guard::guard;
 pub use job::Job;
 pub use leash::Leash;
 pub use simulation::{Conclusion, Replay, Simulation};
+pub use starvation::Starvation;
 pub use timesheet::Timesheet;
 pub use usage::Usage;
 pub use watch::{Ailment, Limits, Watch};

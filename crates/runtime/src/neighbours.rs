@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::usage::{from_ticks, processor_time};
+use crate::usage::{from_ticks, ran_and_waited};
 
 /// A program that uses less of a core than this is no trouble.
 const TOLERATED: f64 = 0.6;
@@ -38,7 +38,7 @@ impl Census {
             taken: Instant::now(),
             cores,
             spare: from_ticks(ticks),
-            ours: own + processor_time(workers)?,
+            ours: own + ran_and_waited(workers)?.0,
         })
     }
 

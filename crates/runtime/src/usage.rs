@@ -44,13 +44,13 @@ impl Usage {
     }
 }
 
-/// The processor time of these processes' main threads, to the nanosecond.
-pub(crate) fn processor_time(pids: &[u32]) -> Option<Duration> {
-    let of = |pid| {
+/// How long these processes' main threads have run, and how long they have waited for a core.
+pub(crate) fn ran_and_waited(pids: &[u32]) -> Option<(Duration, Duration)> {
+    pids.iter().try_fold(Default::default(), |(ran, waited): (Duration, Duration), pid| {
         let accounts = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
-        Some(Duration::from_nanos(accounts.split(' ').next()?.parse().ok()?))
-    };
-    pids.iter().map(of).sum()
+        let mut times = accounts.split(' ').flat_map(str::parse).map(Duration::from_nanos);
+        Some((ran + times.next()?, waited + times.next()?))
+    })
 }
 
 /// The kernel's clock ticks, as a time.

@@ -29,7 +29,7 @@ impl World {
         shift.age += STEP;
         let is_due = shift.age.as_millis().is_multiple_of(LOADS_EVERY.as_millis());
         if std::mem::replace(&mut shift.lost, lost) != lost {
-            self.tell(host, Input::Starved(plan.round, lost));
+            self.tell(host, Input::Starved(plan.round, is_slow.then_some(lost)));
         }
         if let Some(hot) = self.hot_spot.as_ref().filter(|_| is_due) {
             let partition =
