@@ -37,7 +37,20 @@ Moving won. The fixed partition is still how every run starts, so there is no lo
 LPs count what they send in any case, for their keys. Each worker reads those counts five times a second, so events pay nothing. The leader
 keeps a better partition ready, tries each *new* measurement on it, and moves when the time that it would have saved exceeds the price of moving.
 
-@TABLE@
+One quiet 32-core machine, one run each, with the same digest both ways. The first three are on the main job's dragonfly, with uniform traffic
+of 16 KiB messages at a load of 0.4.
+
+| traffic | fixed | moving | moves |
+| --- | --- | --- | --- |
+| among the first tenth of the endpoints, 80 messages each | 28.2 s | 7.4 s | 1, at 0.7 s |
+| 3 messages from all, and then 80 among a tenth in the middle | 29.5 s | 11.1 s | 1 |
+| four different tenths in turn, 20 messages each | 10.6 s | **12.6 s** | 3 |
+| among the first tenth of a fat tree of radix 48 | 8.4 s | 2.7 s | 1 |
+| `fat-tree-collectives` at radix 64 | 10.7 s | **12.0 s** | 2 |
+| `hyperx-hot-spots` at 15 × 15 × 15 | 5.9 s | 5.9 s | 0 |
+| the main job | | 19.4 s | 0 |
+
+So it wins threefold or more on a lasting imbalance, and loses up to a fifth on one that shifts every few seconds.
 
 **Wrong guesses.**
 
@@ -45,6 +58,8 @@ keeps a better partition ready, tries each *new* measurement on it, and moves wh
   was followed 2 s late. They are now smoothed as shares, and the old ones fade as fast as they foretell badly.
 - The price was the same for every move. The collectives on a fat tree then moved four times in their last 6 s, and took 15.5 s in place of 14.3. It now doubles with each.
 - A checkpoint was guessed to cost what the start did. The main job starts in 0.1 s and takes 1.6 s for one, so the guess is now by the model's weight.
+- Going back to zero was priced as if the new partition suited all the work before it. In the third row above that threw 3.6 s away. Going back over
+  a change of load now counts threefold; the table is from before that.
 
 It can't help where one router is the hot spot, or where rounds and not events take the time.
 
@@ -54,6 +69,12 @@ Moving LPs off a crowded worker is no use, because the kernel moves workers betw
 run goes on with fewer workers, unless `--workers` was given. On eight cores, the first 100 µs of `corvane-19k` took 2.7 s alone, 4.1 s beside
 one busy program, and 3.0 s beside it with seven workers. With two programs it was 4.2 s against 3.7, so past three tenths of the cores it is better to share.
 
-@CROWD@
+| 32 cores, one run each | alone | busy programs | all workers | fewer |
+| --- | --- | --- | --- | --- |
+| the main job | 19.4 s | 4 | 23.9 s | 22.9 s, with 28 |
+| `corvane-19k` | | 4 | 2.2 s | 2.0 s, with 28 |
+| `corvane-19k` | | 1 | 1.8 s | 1.8 s, with 31 |
+
+The gain is small, because sharing costs the main job less than the half that the rule assumes.
 
 Counting the workers' waits as the others' unmet demand was a mistake: four programs were taken for five or six.

@@ -29,18 +29,21 @@ pub(crate) struct Balance {
     regret: Duration,
     /// The share of the wall time that the last one would have.
     pub gain: f64,
+    /// How many reviews have begun with no regret, as the first two must.
+    content: u32,
 }
 
 impl Balance {
     /// Takes the latest load of every worker, in the order of their LPs.
     pub fn review(&mut self, now: Duration, loads: &[&Load], plan: &Plan, config: &Config) {
         let span = now - self.reviewed.replace(now).unwrap_or(now);
+        self.content = self.content.saturating_add(self.regret.is_zero().into());
         let totals = || loads.iter().map(|load| load.profile.total() as f64);
         let Some(heaviest) = loads.iter().max_by_key(|load| load.profile.total()) else { return };
         let most = totals().fold(1.0, f64::max);
         let mean = totals().sum::<f64>() / loads.len() as f64;
         if mean > most * (1.0 - MARGIN) {
-            *self = Self { reviewed: self.reviewed, ..Self::default() };
+            *self = Self { reviewed: self.reviewed, content: self.content, ..Self::default() };
             return;
         }
 
@@ -58,6 +61,11 @@ impl Balance {
         profile = recent.blend(&profile, fading, GRAIN);
         let ends = Partition::by_load(&config.layout, &plan.shape(), &profile).worker_ends();
         self.proposal = Some((profile, ends));
+    }
+
+    /// Whether the load has changed within the epoch, so that the proposal does not suit its beginning.
+    pub fn is_new(&self) -> bool {
+        self.content > 2
     }
 
     /// The load to divide by, if the regret has come to `price`.

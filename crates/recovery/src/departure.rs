@@ -14,6 +14,8 @@ use crate::{Config, Plan};
 const SLOW_CHECKPOINT: Duration = Duration::from_millis(2500);
 /// What a checkpoint is taken to cost before one has been timed: in any case, and for each unit of a host's weight.
 const CHECKPOINT_GUESS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_nanos(300));
+/// How much longer work takes when it is done again with a partition that was made for another load.
+const MISFIT: f64 = 3.0;
 /// Each move doubles the price of the next, up to so many times. A load that has shifted once tends to go on.
 const MOST_DOUBLINGS: u32 = 3;
 
@@ -80,7 +82,8 @@ impl Departure {
         self.balance.review(now, &Vec::from_iter(loads.into_iter().flatten()), plan, config);
 
         self.start_took.get_or_insert(now - self.began);
-        let redoing = (now - self.durable).mul_f64((1.0 - self.balance.gain).clamp(0.0, 1.0));
+        let pace = if self.balance.is_new() { MISFIT } else { (1.0 - self.balance.gain).clamp(0.0, 1.0) };
+        let redoing = (now - self.durable).mul_f64(pace);
         let profile = self.balance.verdict(self.price(redoing, plan)?)?.clone();
         self.leave(now, redoing, self.checkpoint);
         Some(profile)
