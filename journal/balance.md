@@ -1,6 +1,6 @@
 # Moving work
 
-Every round waits for its slowest worker. Three things make one slow: its machine, its LPs, and its neighbours on the core. All three are
+Every round waits for its slowest worker. Three things make one slow: its machine, its LPs, and its neighbours on the core. The first two are
 met in the same way, by a new epoch, since that needs no code that a failure does not need too. The question is only when.
 
 ## A slow machine
@@ -65,8 +65,8 @@ It can't help where one router is the hot spot, or where rounds and not events t
 
 ## Busy programs on one machine
 
-Moving LPs off a crowded worker is no use, because the kernel moves workers between cores, and because a worker with no LPs still holds up each round. So the
-run goes on with fewer workers, unless `--workers` was given. On eight cores, the first 100 µs of `corvane-19k` took 2.7 s alone, 4.1 s beside
+Moving LPs off a crowded worker is no use, because the kernel moves workers between cores, and because a worker with no LPs still holds up each round. So in `e198561` the
+run went on with fewer workers, unless `--workers` was given. On eight cores, the first 100 µs of `corvane-19k` took 2.7 s alone, 4.1 s beside
 one busy program, and 3.0 s beside it with seven workers. With two programs it was 4.2 s against 3.7, so past three tenths of the cores it is better to share.
 
 | 32 cores, one run each | alone | busy programs | all workers | fewer |
@@ -75,6 +75,7 @@ one busy program, and 3.0 s beside it with seven workers. With two programs it w
 | `corvane-19k` | | 4 | 2.2 s | 2.0 s, with 28 |
 | `corvane-19k` | | 1 | 1.8 s | 1.8 s, with 31 |
 
-The gain is small, because sharing costs the main job less than the half that the rule assumes.
+Sharing costs the main job less than the half that the rule assumed, so the gain is within the noise. It did not pay for 200 lines, nor for breaking the
+rule of one worker a core, and was removed. Four busy programs cost the main job about a quarter.
 
 Counting the workers' waits as the others' unmet demand was a mistake: four programs were taken for five or six.

@@ -99,9 +99,6 @@ impl Work {
                     if let Some(ailment) = crew.examine(context.settings.limits) {
                         return Err(diagnose(&context, ailment));
                     }
-                    if context.network.is_none() && context.settings.workers.is_none() {
-                        crew.count_free_cores().into_iter().for_each(|free| context.tell(Input::FreeCores(plan.round, free)));
-                    }
                 }
                 Some(errand) = self.errands.join_next() => errand.map_err(|panic| Trouble::Fault(panic.to_string()))??,
                 Some(item) = news.recv() => match item {

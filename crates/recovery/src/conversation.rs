@@ -28,8 +28,6 @@ pub enum Input {
     Started(Round, Pids),
     /// What each of this host's workers has had to do lately.
     Loads(Round, Arc<[Load]>),
-    /// Other programs have lately left so many cores free. Only for a lone host that may choose its workers.
-    FreeCores(Round, u32),
     /// Whether this machine has lately kept its workers from running, and if so, what that has cost the run.
     Starved(Round, Option<Duration>),
     /// The workers have cut a checkpoint, and this host is storing its parcel.
@@ -125,8 +123,6 @@ pub enum Move {
     Recall,
     /// Some workers have far more of it than others.
     Uneven,
-    /// Other programs now leave cores for this many workers.
-    Resize(u32),
 }
 
 /// Why a round can't go on.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use warpsim_engine::{Load, Profile};
 
 use crate::balance::Balance;
-use crate::crowding::Crowding;
 use crate::message::Work;
 use crate::{Config, Plan};
 
@@ -30,7 +29,6 @@ pub(crate) struct Departure {
     /// The last measurement of the first crew, which sets the pace of reviews.
     measured: Option<Arc<[Load]>>,
     balance: Balance,
-    crowding: Crowding,
     /// Set once work is to be moved: the epoch ends with its next checkpoint, or else at this time.
     deadline: Option<Duration>,
 }
@@ -39,8 +37,8 @@ impl Departure {
     pub fn new(now: Duration, plan: &Plan, config: &Config) -> Self {
         let weight: f64 = config.layout.iter().map(|segment| f64::from(segment.weight)).sum();
         let checkpoint = CHECKPOINT_GUESS.0 + CHECKPOINT_GUESS.1.mul_f64(weight / plan.members.len() as f64);
-        let (start_took, measured, balance, crowding, deadline) = Default::default();
-        Self { began: now, durable: now, checkpoint, start_took, measured, balance, crowding, deadline }
+        let (start_took, measured, balance, deadline) = Default::default();
+        Self { began: now, durable: now, checkpoint, start_took, measured, balance, deadline }
     }
 
     pub fn is_planned(&self) -> bool {
@@ -87,21 +85,6 @@ impl Departure {
         let profile = self.balance.verdict(self.price(redoing, plan)?)?.clone();
         self.leave(now, redoing, self.checkpoint);
         Some(profile)
-    }
-
-    /// Returns how many workers a lone host should have, if a change has come to be worth a new epoch.
-    pub fn leave_if_crowded(
-        &mut self,
-        now: Duration,
-        work: &Work,
-        plan: &Plan,
-        config: &Config,
-    ) -> Option<u32> {
-        let free = work.free_cores.filter(|_| config.hosts() == 1)?.min(config.workers);
-        let redoing = now - self.durable;
-        let workers = self.crowding.review(now, plan.members[0].workers, free, self.price(redoing, plan)?)?;
-        self.leave(now, redoing, self.checkpoint);
-        Some(workers)
     }
 
     /// The time that a move would lose. Half of what was measured is the wait for a first measurement, or

@@ -32,8 +32,6 @@ pub(crate) struct Leader {
     relief: Relief,
     /// The load that work was last moved for.
     profile: Option<Arc<Profile>>,
-    /// How many workers a lone host has room for, if that has changed.
-    room: Option<u32>,
     /// How many hosts the leader before this one has sent over to work.
     bequeathed: usize,
     faults: u32,
@@ -81,7 +79,6 @@ impl Leader {
             suspect: None,
             relief: Relief::default(),
             profile: None,
-            room: None,
             bequeathed: 0,
             faults: 0,
             kills: 0,
@@ -229,7 +226,6 @@ impl Leader {
             return None;
         }
         plan.profile = self.profile.clone();
-        plan.members[0].workers = self.room.unwrap_or(plan.members[0].workers);
         plan.spare(self.relief.resting().filter(|&host| is_spared(host)).collect(), config);
         if let Some(last) = plan.latest.filter(|last| config.until.is_some_and(|until| last.time() >= until))
         {
@@ -292,9 +288,6 @@ impl Leader {
             } else if let Some(profile) = epoch.departure.leave_if_uneven(now, &crews, &plan, config) {
                 out.announce(Announcement::Moving(Move::Uneven));
                 self.profile = Some(Arc::new(profile));
-            } else if let Some(workers) = epoch.departure.leave_if_crowded(now, crews[0], &plan, config) {
-                out.announce(Announcement::Moving(Move::Resize(workers)));
-                self.room = Some(workers);
             }
         }
 

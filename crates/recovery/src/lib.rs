@@ -24,7 +24,6 @@ mod balance;
 mod checkpoint;
 mod config;
 mod conversation;
-mod crowding;
 mod departure;
 mod election;
 mod epoch;

@@ -103,7 +103,6 @@ impl Member {
             Input::Stock(round, stock) => self.answer_roll_call(round, stock, config),
             Input::Started(round, pids) => self.update(round, |work| work.pids = Some(pids)),
             Input::Loads(round, loads) => self.update(round, |work| work.loads = Some(loads)),
-            Input::FreeCores(round, free) => self.update(round, |work| work.free_cores = Some(free)),
             Input::Starved(round, lost) => self.update(round, |work| work.lag = Lag::of(lost)),
             Input::Stored(id, totals) => {
                 self.update(id.round, |work| _ = work.stored.insert(id.time, totals))

@@ -94,7 +94,6 @@ pub(crate) struct Work {
     pub recorded: Option<CheckpointId>,
     pub trouble: Option<Trouble>,
     pub lag: Lag,
-    pub free_cores: Option<u32>,
     pub loads: Option<Arc<[Load]>>,
 }
 

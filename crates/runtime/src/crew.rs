@@ -21,7 +21,6 @@ use warpsim_model::Time;
 
 use crate::control::{self, Dispatch, Orders, Post};
 use crate::gateway::{self, Doorstep};
-use crate::neighbours::Census;
 use crate::shared::Region;
 use crate::starvation::{self, Starvation};
 use crate::{Ailment, Job, Leash, Limits, Timesheet, Usage, WORKER_COMMAND, Watch};
@@ -122,7 +121,6 @@ impl Ending {
 pub struct Crew {
     workers: Vec<Child>,
     watches: Vec<Watch>,
-    census: Option<Census>,
     inlet: Inlet,
 }
 
@@ -169,7 +167,7 @@ impl Crew {
         })));
         let inlet = Inlet(Arc::new((region, Doorstep::default())));
         let watches = (0..workers).map(|_| Watch::default()).collect();
-        let mut crew = Self { workers: Vec::new(), watches, census: None, inlet };
+        let mut crew = Self { workers: Vec::new(), watches, inlet };
 
         let checkpoint = Arc::new(checkpoint);
         for worker in 0..workers {
@@ -243,13 +241,6 @@ impl Crew {
         watched.find_map(|(worker, (child, watch))| {
             watch.look(child.id(), region.breadcrumb(worker).read(), limits)
         })
-    }
-
-    /// How many cores other programs have left free since the last call.
-    pub fn count_free_cores(&mut self) -> Option<u32> {
-        let census = Census::take(&self.pids());
-        let before = std::mem::replace(&mut self.census, census)?;
-        Some(self.census.as_ref()?.free_since(&before))
     }
 
     /// Why the worker that [`News::Failed`] named died.

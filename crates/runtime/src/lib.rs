@@ -11,7 +11,6 @@ mod guard;
 mod job;
 mod leash;
 mod meter;
-mod neighbours;
 mod port;
 mod shared;
 mod simulation;

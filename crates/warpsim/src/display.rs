@@ -100,10 +100,6 @@ impl Display {
             Move::Uneven => {
                 (json!({ "type": "moving", "reason": "uneven" }), "moving work, to even out the load".into())
             }
-            Move::Resize(workers) => (
-                json!({ "type": "moving", "reason": "crowding", "workers": workers }),
-                format!("going on with {workers} workers, for the cores that other programs leave free"),
-            ),
             Move::Recall => {
                 (json!({ "type": "moving", "reason": "retry" }), "trying a host that was slow again".into())
             }
