@@ -27,6 +27,7 @@ mod tidings;
 
 pub use context::{Bulletin, Item, Voice};
 pub use etcd::require_program as require_etcd;
+pub use etcd::tether::tether;
 pub use folder::{Folder, lock};
 pub use harvest::{Outcome, Publisher, Tally};
 pub use host::{Dismissal, Host};

@@ -37,6 +37,10 @@ pub(crate) enum Command {
     /// Start one for each line of the hosts file, in any order. They need the same secret: the text in
     /// WARPSIM_SECRET, or else in FILE.secret, which is made on first use from ~/.warpsim/secret.
     Host(Host),
+    /// Run every combination of some values, side by side, and make one table of the results
+    ///
+    /// Run it again, with more values if you like, and it does only what is left.
+    Sweep(crate::sweep::Flags),
     /// Replay a run sequentially, and compare every checkpoint's digest and the result
     Verify(Verify),
     /// Validate a scenario and print its size, without running it

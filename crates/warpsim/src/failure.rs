@@ -14,6 +14,8 @@ pub(crate) enum Failure {
     BadInput(miette::Report),
     /// The model reached an impossible state.
     Impossible(Box<Diagnostic>),
+    /// So it did in some runs of a sweep.
+    Bugs(String),
     /// The check mode found a handler that breaks the model API's rules.
     Handler(Box<Diagnostic>),
     /// Anything else.
@@ -26,6 +28,7 @@ impl Failure {
         let (status, message) = match self {
             Self::BadInput(report) => (2, format!("{report:?}")),
             Self::Other(report) => (1, format!("{report:?}")),
+            Self::Bugs(text) => (3, text),
             Self::Handler(diagnostic) => {
                 (1, explain("A handler breaks the rules of the model API.", &diagnostic))
             }
@@ -43,6 +46,7 @@ impl Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::BadInput(report) | Self::Other(report) => report.fmt(f),
+            Self::Bugs(text) => text.fmt(f),
             Self::Impossible(diagnostic) | Self::Handler(diagnostic) => diagnostic.reason.fmt(f),
         }
     }

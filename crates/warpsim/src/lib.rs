@@ -11,6 +11,7 @@ mod run;
 mod scenario;
 mod sequential;
 mod spending;
+mod sweep;
 mod tables;
 mod verify;
 
@@ -31,6 +32,7 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Run(arguments) => run::run(&arguments, models),
         Command::Host(arguments) => host::command(&arguments, models),
+        Command::Sweep(flags) => sweep::command(&flags, models),
         Command::Verify(arguments) => verify::verify(&arguments, models),
         Command::Check(source) => Scenario::load(&source, models).and_then(|scenario| check(&scenario)),
         Command::Worker => work(models),

@@ -2,7 +2,7 @@
 
 mod client;
 mod member;
-mod tether;
+pub(crate) mod tether;
 
 use std::net::IpAddr;
 use std::path::PathBuf;

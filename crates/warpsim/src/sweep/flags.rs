@@ -1,0 +1,84 @@
+//! The flags of `warpsim sweep`.
+
+use std::ffi::OsString;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use clap::{Args, Parser};
+use miette::miette;
+use warpsim_model::Bytes;
+
+use super::axis::Axis;
+use crate::arguments::{Arguments, Command, Source};
+use crate::failure::Failure;
+
+#[derive(Args)]
+pub(crate) struct Flags {
+    #[command(flatten)]
+    pub source: Source,
+
+    /// A scenario key and its values: --vary routing.kind=minimal,ugal --vary 'topology.dimensions=[4,4],[8,8]'
+    #[arg(long = "vary", value_name = "KEY=A,B,...", required = true)]
+    pub axes: Vec<Axis>,
+
+    /// The folder for the runs and their table [default: the scenario's name, and -sweep]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+
+    /// Worker processes of all runs together [default: one for each core]
+    #[arg(long, value_name = "N")]
+    pub workers: Option<NonZeroUsize>,
+
+    /// Worker processes of each run [default: as few as will keep the cores busy]
+    #[arg(long, value_name = "N")]
+    pub workers_per_run: Option<NonZeroUsize>,
+
+    /// The memory that all runs together may be expected to need [default: what is free]
+    #[arg(long, value_name = "SIZE")]
+    pub total_memory: Option<Bytes>,
+
+    /// Wall time between each run's checkpoints, such as 500ms [default: as for `run`]
+    #[arg(long, value_name = "WALL")]
+    checkpoint_every: Option<String>,
+
+    /// Print progress and the table's rows as JSON lines
+    #[arg(long)]
+    pub json: bool,
+
+    /// Further flags for each `warpsim run`, such as --optimism none
+    #[arg(last = true, value_name = "RUN FLAGS")]
+    run_flags: Vec<OsString>,
+}
+
+impl Flags {
+    pub fn scenario_name(&self) -> String {
+        self.source.scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    pub fn out(&self) -> PathBuf {
+        self.out.clone().unwrap_or_else(|| format!("{}-sweep", self.scenario_name()).into())
+    }
+
+    /// What every run is given, once it is known that `run` will take it and go to the end.
+    pub fn run_flags(&self) -> Result<Vec<OsString>, Failure> {
+        let pace = self.checkpoint_every.iter().map(|wall| format!("--checkpoint-every={wall}").into());
+        let flags = Vec::from_iter(pace.chain(self.run_flags.iter().cloned()));
+        let ours =
+            ["warpsim", "run", "scenario", "--json", "--out=folder", "--workers=1"].map(OsString::from);
+        match Arguments::try_parse_from(ours.iter().chain(&flags)).map(|parsed| parsed.command) {
+            Ok(Command::Run(run))
+                if run.work.source.overrides.is_empty()
+                    && run.work.until.is_none()
+                    && run.hosts.is_none() =>
+            {
+                Ok(flags)
+            }
+            Ok(_) => {
+                Err(Failure::BadInput(miette!("a sweep can't pass --set, --until or --hosts on to its runs")))
+            }
+            Err(error) => {
+                Err(Failure::BadInput(miette!("{}", error.to_string().lines().next().unwrap_or_default())))
+            }
+        }
+    }
+}

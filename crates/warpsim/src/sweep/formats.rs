@@ -1,0 +1,76 @@
+//! A sweep's table as CSV and as Parquet.
+
+use parquet::basic::{LogicalType, Repetition, Type as Physical};
+use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::errors::Result;
+use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
+use parquet::schema::types::Type;
+use serde_json::Value;
+
+use super::table::Table;
+
+pub(super) fn text(value: &Value) -> String {
+    match value {
+        Value::Null => String::new(),
+        Value::String(text) => text.clone(),
+        other => other.to_string(),
+    }
+}
+
+pub(super) fn csv(table: &Table) -> csv::Result<Vec<u8>> {
+    let (names, mut writer) = (table.columns(), csv::Writer::from_writer(Vec::new()));
+    writer.write_record(&names)?;
+    for row in &table.rows {
+        writer.write_record(names.iter().map(|&name| row.get(name).map(text).unwrap_or_default()))?;
+    }
+    Ok(writer.into_inner().map_err(|error| error.into_error())?)
+}
+
+pub(super) fn parquet(table: &Table) -> Result<Vec<u8>> {
+    let columns =
+        Vec::from_iter(table.columns().into_iter().map(|name| (name, narrowest(table.column(name)))));
+    let fields = columns.iter().map(|&(name, kind)| {
+        let logical = (kind == Physical::BYTE_ARRAY).then_some(LogicalType::String);
+        let field = Type::primitive_type_builder(name, kind).with_repetition(Repetition::OPTIONAL);
+        field.with_logical_type(logical).build().map(Into::into)
+    });
+    let schema = Type::group_type_builder("results").with_fields(fields.collect::<Result<_>>()?).build()?;
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default())?;
+    let mut group = writer.next_row_group()?;
+    for (name, kind) in columns {
+        let (output, cells) = (group.next_column()?.expect("the schema has it"), table.column(name));
+        match kind {
+            Physical::BOOLEAN => write::<BoolType>(output, cells.map(Value::as_bool)),
+            Physical::INT64 => write::<Int64Type>(output, cells.map(Value::as_i64)),
+            Physical::DOUBLE => write::<DoubleType>(output, cells.map(Value::as_f64)),
+            _ => write::<ByteArrayType>(
+                output,
+                cells.map(|cell| (!cell.is_null()).then(|| text(cell).as_str().into())),
+            ),
+        }?;
+    }
+    group.close()?;
+    writer.into_inner()
+}
+
+/// The type that holds all of a column's values.
+fn narrowest<'a>(cells: impl Iterator<Item = &'a Value> + Clone) -> Physical {
+    let values = cells.filter(|cell| !cell.is_null());
+    let are_all = |test: fn(&Value) -> bool| values.clone().next().is_some() && values.clone().all(test);
+    match () {
+        () if are_all(Value::is_boolean) => Physical::BOOLEAN,
+        () if are_all(Value::is_i64) => Physical::INT64,
+        () if are_all(Value::is_number) => Physical::DOUBLE,
+        () => Physical::BYTE_ARRAY,
+    }
+}
+
+fn write<T: DataType>(
+    mut output: SerializedColumnWriter,
+    cells: impl Iterator<Item = Option<T::T>>,
+) -> Result<()> {
+    let cells = Vec::from_iter(cells);
+    let present = Vec::from_iter(cells.iter().map(|cell| i16::from(cell.is_some())));
+    output.typed::<T>().write_batch(&Vec::from_iter(cells.into_iter().flatten()), Some(&present), None)?;
+    output.close()
+}

@@ -1,0 +1,146 @@
+//! `warpsim sweep`: a run for every combination of some values, and one table of their results.
+//!
+//! All that it knows is in the runs' folders. So it can be stopped at any moment, and any number of
+//! processes can work on one sweep, each taking the runs that no other has claimed.
+
+mod axis;
+mod board;
+mod flags;
+mod formats;
+mod packing;
+mod plan;
+mod standing;
+mod table;
+mod trial;
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::ffi::OsString;
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use board::Board;
+pub(crate) use flags::Flags;
+use miette::miette;
+use packing::{Packing, Room};
+use plan::{Plan, Point};
+use standing::Standing;
+use table::Table;
+use trial::Trial;
+
+use crate::failure::{Failure, While};
+use crate::scenario::ModelKind;
+
+const TICK: Duration = Duration::from_millis(10);
+
+struct Sweep<'a> {
+    plan: &'a Plan,
+    packing: Packing,
+    run_flags: Vec<OsString>,
+    board: Board<'a>,
+    /// Places in the plan.
+    waiting: VecDeque<usize>,
+    /// Each with its claim.
+    running: Vec<(Trial, File)>,
+    /// How many runs this process has begun and left unfinished.
+    abandoned: usize,
+}
+
+pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
+    let (run_flags, plan) = (flags.run_flags()?, Plan::new(flags, models)?);
+    plan.publish()?;
+    let interrupted = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(signal_hook::consts::SIGINT, interrupted.clone()).while_("starting")?;
+
+    let all = Room {
+        cores: flags.workers.or(thread::available_parallelism().ok()).map_or(1, usize::from),
+        memory: flags.total_memory.unwrap_or_else(packing::free_memory),
+    };
+    let is_open = |&index: &usize| !Standing::of(&plan.path(&plan.points[index])).is_final();
+    let mut waiting = Vec::from_iter((0..plan.points.len()).filter(is_open));
+    // A large run that started last would leave most cores idle.
+    waiting.sort_by_key(|&index| Reverse(plan.points[index].lps));
+    let mut sweep = Sweep {
+        plan: &plan,
+        packing: Packing { all, workers_per_run: flags.workers_per_run.map(usize::from) },
+        run_flags,
+        board: Board::new(&plan, flags.json, plan.points.len() - waiting.len(), all.cores),
+        waiting: waiting.into(),
+        running: Vec::new(),
+        abandoned: 0,
+    };
+    while !interrupted.load(Relaxed) && sweep.step()? {
+        thread::sleep(TICK);
+    }
+    sweep.conclude()
+}
+
+impl Sweep<'_> {
+    /// Returns whether any run goes on.
+    fn step(&mut self) -> Result<bool, Failure> {
+        self.reap()?;
+        self.fill()?;
+        self.board.progress(&Vec::from_iter(self.running.iter().map(|(trial, _)| trial)), self.waiting.len());
+        Ok(!self.running.is_empty())
+    }
+
+    fn reap(&mut self) -> Result<(), Failure> {
+        for (mut trial, _claim) in Vec::from_iter(self.running.extract_if(.., |(trial, _)| trial.has_ended()))
+        {
+            self.close(&self.plan.points[trial.index], trial.complaint())?;
+        }
+        Ok(())
+    }
+
+    /// Starts runs for as long as there is room.
+    fn fill(&mut self) -> Result<(), Failure> {
+        while let Some(&index) = self.waiting.front() {
+            let (point, taken) = (&self.plan.points[index], self.running.iter().map(|(trial, _)| trial.room));
+            let room =
+                self.packing.fit(point.lps, point.footprint, self.waiting.len(), &Vec::from_iter(taken));
+            let Some(room) = room else { break };
+            self.waiting.pop_front();
+            let folder = self.plan.path(point);
+            let claim = standing::claim(&folder).while_(format_args!("writing in {}", folder.display()))?;
+            let Some(claim) = claim.filter(|_| !Standing::of(&folder).is_final()) else { continue };
+            self.board.started(point, room.cores);
+            match Trial::start(index, point, &folder, room, &self.run_flags) {
+                Ok(trial) => self.running.push((trial, claim)),
+                Err(failure) => self.close(point, Some(failure.to_string()))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, point: &Point, complaint: Option<String>) -> Result<(), Failure> {
+        let folder = self.plan.path(point);
+        match complaint {
+            _ if Standing::of(&folder).is_final() => {}
+            Some(why) => standing::record_failure(&folder, &why)
+                .while_(format_args!("writing in {}", folder.display()))?,
+            None => self.abandoned += 1,
+        }
+        self.board.ended(point);
+        Ok(())
+    }
+
+    fn conclude(mut self) -> Result<(), Failure> {
+        let left = self.abandoned + self.waiting.len() + self.running.drain(..).count();
+        let table = Table::publish(self.plan)?;
+        self.board.conclude(&table);
+        let of = |count: usize| format!("{count} of the {} runs", table.rows.len());
+        match (table.count("failed"), table.count("bug")) {
+            _ if left > 0 => {
+                Err(Failure::Other(miette!("stopped with {} to go; run again to resume", of(left))))
+            }
+            (0, 0) => Ok(()),
+            (0, bugs) => {
+                Err(Failure::Bugs(format!("In {}, the design reached an impossible state.", of(bugs))))
+            }
+            (failed, _) => Err(Failure::Other(miette!("{} failed; run again to retry", of(failed)))),
+        }
+    }
+}

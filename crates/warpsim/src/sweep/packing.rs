@@ -1,0 +1,88 @@
+//! How many runs go side by side, and with how many workers each.
+//!
+//! Workers of one run wait for each other and workers of different runs don't, so a run gets more
+//! than one only if there are too few runs, or too little memory, to keep the cores busy otherwise.
+
+use std::fs;
+
+use warpsim_model::Bytes;
+
+/// With fewer LPs than this for each, workers mostly wait for each other.
+const LPS_FOR_A_WORKER: usize = 256;
+/// What a process needs, whatever its model.
+const PROCESS: Bytes = Bytes(32 << 20);
+
+/// Cores and memory: those at hand, or those that a run takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Room {
+    pub cores: usize,
+    pub memory: Bytes,
+}
+
+pub(super) struct Packing {
+    pub all: Room,
+    pub workers_per_run: Option<usize>,
+}
+
+impl Packing {
+    /// The room for a run, if there is any beside those `running`. `waiting` counts it too.
+    pub fn fit(&self, lps: usize, footprint: Bytes, waiting: usize, running: &[Room]) -> Option<Room> {
+        // While a checkpoint is being stored, the state is there twice.
+        let need = |cores: usize| Bytes(2 * footprint.0 + PROCESS.0 * (cores as u64 + 1));
+        let free_cores = self.all.cores.saturating_sub(running.iter().map(|room| room.cores).sum());
+        let free_memory = self.all.memory.0.saturating_sub(running.iter().map(|room| room.memory.0).sum());
+        let abreast = (waiting + running.len()).min((self.all.memory.0 / need(1).0) as usize).max(1);
+        let fair = (self.all.cores / abreast).min(lps / LPS_FOR_A_WORKER).min(free_cores).max(1);
+        let cores = self.workers_per_run.unwrap_or(fair);
+        let fits = cores <= free_cores && need(cores).0 <= free_memory;
+        (fits || running.is_empty()).then(|| Room { cores, memory: need(cores) })
+    }
+}
+
+/// What the machine can give without swapping, or a container's limit if that is less.
+pub(super) fn free_memory() -> Bytes {
+    let number_after = |file, label| {
+        let text = fs::read_to_string(file).ok()?;
+        text.split_once(label)?.1.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    let limits = [
+        number_after("/proc/meminfo", "MemAvailable:").map(|kibibytes| kibibytes << 10),
+        number_after("/sys/fs/cgroup/memory.max", ""),
+        number_after("/sys/fs/cgroup/memory/memory.limit_in_bytes", ""),
+    ];
+    Bytes(limits.into_iter().flatten().min().unwrap_or(u64::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The workers of the runs that start at once, on 32 cores and 64 GiB.
+    fn first_wave(runs: usize, lps: usize, gibibytes: u64) -> Vec<usize> {
+        let packing = Packing { all: Room { cores: 32, memory: Bytes(64 << 30) }, workers_per_run: None };
+        let mut running = Vec::new();
+        while running.len() < runs
+            && let Some(room) = packing.fit(lps, Bytes(gibibytes << 30), runs - running.len(), &running)
+        {
+            running.push(room);
+        }
+        running.iter().map(|room| room.cores).collect()
+    }
+
+    #[test]
+    fn many_runs_get_a_core_each_and_few_share_them_all() {
+        assert_eq!(first_wave(100, 250_000, 0), [1; 32]);
+        assert_eq!(first_wave(4, 250_000, 0), [8; 4]);
+    }
+
+    #[test]
+    fn a_small_run_gets_no_more_workers_than_it_can_use() {
+        assert_eq!(first_wave(2, 1000, 0), [3; 2]);
+    }
+
+    #[test]
+    fn runs_that_fill_the_memory_share_the_cores_and_one_always_starts() {
+        assert_eq!(first_wave(100, 250_000, 7), [8; 4]);
+        assert_eq!(first_wave(100, 250_000, 40), [32]);
+    }
+}

@@ -1,0 +1,151 @@
+//! A sweep's runs: every combination, validated, and the folder of each.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs;
+use std::path::PathBuf;
+
+use miette::miette;
+use serde_json::{Map, Value, json};
+use warpsim_cluster::write_atomically;
+use warpsim_engine::count_lps;
+use warpsim_model::{Bytes, Time};
+use warpsim_runtime::Job;
+
+use super::axis::combinations;
+use super::flags::Flags;
+use crate::arguments::Source;
+use crate::failure::{Failure, While};
+use crate::scenario::{ModelKind, Scenario};
+use crate::{directory, display, publish};
+
+const MANIFEST: &str = "sweep.json";
+const RUNS: &str = "runs";
+const MOST_RUNS: usize = 100_000;
+/// How much of a job's fingerprint ends its folder's name. The job itself is compared too.
+const MARK_LENGTH: usize = 12;
+const LONGEST_NAME: usize = 80;
+
+pub(super) struct Plan {
+    pub out: PathBuf,
+    scenario: String,
+    /// The keys that are varied.
+    pub keys: Vec<String>,
+    pub points: Vec<Point>,
+}
+
+/// One combination of values.
+pub(super) struct Point {
+    /// One for each key.
+    pub values: Vec<String>,
+    /// The keys and values, for people.
+    pub label: String,
+    /// Relative to the sweep's.
+    pub folder: PathBuf,
+    pub source: Source,
+    pub job: Job,
+    pub lps: usize,
+    pub footprint: Bytes,
+    pub expected_end: Option<Time>,
+}
+
+impl Plan {
+    /// Validates every combination. It writes nothing.
+    pub fn new(flags: &Flags, models: &[ModelKind]) -> Result<Self, Failure> {
+        let refuse = |why: String| Err(Failure::BadInput(miette!("{why}")));
+        let keys = Vec::from_iter(flags.axes.iter().map(|axis| axis.key.clone()));
+        let mut taken = BTreeSet::from_iter(flags.source.overrides.iter().map(|set| &set.key));
+        if let Some(key) = keys.iter().find(|key| !taken.insert(key)) {
+            return refuse(format!("{key} is varied, and is also given in another --vary or --set"));
+        }
+        if flags.axes.iter().fold(1, |count, axis| axis.values.len().saturating_mul(count)) > MOST_RUNS {
+            return refuse(format!("that is more than {MOST_RUNS} combinations"));
+        }
+
+        let mut plan = Self { out: flags.out(), scenario: flags.scenario_name(), keys, points: Vec::new() };
+        let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
+        for values in combinations(&flags.axes) {
+            let mut point = Point::new(&flags.source, &plan.keys, values, models)?;
+            let mark = mark_of(&point.job);
+            if let Some(twin) = labels.insert(mark.clone(), point.label.clone()) {
+                return refuse(format!("{twin} and {} are the same scenario", point.label));
+            }
+            point.folder = earlier.remove(&mark).unwrap_or(point.folder);
+            plan.points.push(point);
+        }
+        Ok(plan)
+    }
+
+    /// The runs that are there already, by their marks, whichever flags led to them.
+    fn earlier_folders(&self) -> HashMap<String, PathBuf> {
+        let entries = fs::read_dir(self.out.join(RUNS)).into_iter().flatten().flatten();
+        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+        names
+            .filter_map(|name| Some((name.rsplit_once('-')?.1.into(), [RUNS, &name].iter().collect())))
+            .collect()
+    }
+
+    /// Makes the folder this sweep's, unless it is another scenario's, and lists the runs in it.
+    pub fn publish(&self) -> Result<(), Failure> {
+        let earlier = fs::read(self.out.join(MANIFEST)).ok();
+        let earlier = earlier.and_then(|bytes| serde_json::from_slice::<Value>(&bytes).ok());
+        let other =
+            earlier.map(|manifest| manifest["scenario"].clone()).filter(|name| *name != self.scenario);
+        let run = directory::job_in(&self.out).ok().map(|_| "a single run".into());
+        if let Some(what) = other.map(|name| format!("a sweep of {name}")).or(run) {
+            let help = "give --out another folder, or remove this one";
+            return Err(Failure::BadInput(miette!(help = help, "{} holds {what}", self.out.display())));
+        }
+        directory::lock(&self.out, false)?;
+        let runs = Vec::from_iter(self.points.iter().map(|point| self.entry(point)));
+        let manifest = json!({ "scenario": self.scenario, "varied": self.keys, "runs": runs });
+        write_atomically(&self.out, MANIFEST, publish::pretty(&manifest).as_bytes())
+            .while_(format_args!("writing in {}", self.out.display()))
+    }
+
+    /// A run, as the manifest and the JSON lines name it.
+    pub fn entry(&self, point: &Point) -> Value {
+        let values = self.keys.iter().zip(&point.values).map(|(key, value)| (key.clone(), json!(value)));
+        json!({ "folder": point.folder.to_string_lossy(), "values": Map::from_iter(values) })
+    }
+
+    pub fn path(&self, point: &Point) -> PathBuf {
+        self.out.join(&point.folder)
+    }
+}
+
+impl Point {
+    fn new(
+        base: &Source,
+        keys: &[String],
+        values: Vec<String>,
+        models: &[ModelKind],
+    ) -> Result<Self, Failure> {
+        let settings = Vec::from_iter(keys.iter().zip(&values).map(|(key, value)| format!("{key}={value}")));
+        let varied = settings.iter().map(|setting| setting.parse().expect("the key was parsed before"));
+        let overrides = base.overrides.iter().cloned().chain(varied).collect();
+        let (source, label) = (Source { scenario: base.scenario.clone(), overrides }, settings.join(" "));
+        let scenario = Scenario::load(&source, models)
+            .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
+            .inspect_err(|_| display::warn(&format!("Nothing was run, because of {label}:")))?;
+
+        let is_plain = |character: char| character.is_ascii_alphanumeric() || character == '.';
+        let words = values.iter().flat_map(|value| value.split(|character| !is_plain(character)));
+        let mut name = Vec::from_iter(words.filter(|word| !word.is_empty())).join("_");
+        name.truncate(LONGEST_NAME);
+        let name = format!("{}-{}", name.trim_start_matches('.'), mark_of(&scenario.job));
+        Ok(Self {
+            folder: [RUNS, &name].iter().collect(),
+            lps: count_lps(&scenario.simulation.layout()) as usize,
+            footprint: scenario.footprint(),
+            expected_end: scenario.simulation.expected_end(),
+            job: scenario.job,
+            values,
+            label,
+            source,
+        })
+    }
+}
+
+fn mark_of(job: &Job) -> String {
+    job.fingerprint()[..MARK_LENGTH].to_owned()
+}

@@ -1,0 +1,114 @@
+//! One run of a sweep while it goes on: a `warpsim run`, which dies with the sweep.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use warpsim_model::Time;
+
+use super::packing::Room;
+use super::plan::Point;
+use crate::directory;
+use crate::failure::{Failure, While};
+
+/// Gets the run's standard error.
+const LOG: &str = "log.txt";
+
+pub(super) struct Trial {
+    /// Its place in the plan.
+    pub index: usize,
+    pub room: Room,
+    folder: PathBuf,
+    child: Child,
+    heard: Arc<Mutex<Heard>>,
+    listener: JoinHandle<()>,
+}
+
+/// What a run's JSON lines have said.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Heard {
+    pub time: Time,
+    /// The last checkpoint that it committed or resumed from.
+    pub committed: Time,
+}
+
+impl Trial {
+    pub fn start(
+        index: usize,
+        point: &Point,
+        folder: &Path,
+        room: Room,
+        flags: &[OsString],
+    ) -> Result<Self, Failure> {
+        // The run reads the scenario again, and is so refused if that has been edited meanwhile.
+        directory::claim(folder, &point.job)?;
+        // Not the program's path, at which another build may have been installed since.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(std::env::args_os().next().unwrap_or_default());
+        command.arg("run").arg(&point.source.scenario).arg("--out").arg(folder);
+        command.args(point.source.overrides.iter().map(|setting| format!("--set={setting}")));
+        command.args(["--json", &format!("--workers={}", room.cores)]).args(flags);
+        let log = File::create(folder.join(LOG)).while_("opening its log")?;
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
+        let mut child = warpsim_cluster::tether(&mut command).spawn().while_("starting it")?;
+
+        let (lines, heard) =
+            (child.stdout.take().expect("it was just asked for"), Arc::<Mutex<Heard>>::default());
+        let notes = heard.clone();
+        let listener = thread::spawn(move || listen(lines, &notes));
+        Ok(Self { index, room, folder: folder.into(), child, heard, listener })
+    }
+
+    pub fn heard(&self) -> Heard {
+        *lock(&self.heard)
+    }
+
+    /// Whether it has exited, and all its lines have been read.
+    pub fn has_ended(&mut self) -> bool {
+        self.listener.is_finished() && !matches!(self.child.try_wait(), Ok(None))
+    }
+
+    /// Why it has failed, unless it has ended well or was asked to stop.
+    pub fn complaint(&mut self) -> Option<String> {
+        let is_excused =
+            |status: &ExitStatus| status.success() || status.signal() == Some(Signal::INT.as_raw());
+        let status = self.child.wait().ok().filter(|status| !is_excused(status))?;
+        let log = fs::read_to_string(self.folder.join(LOG)).unwrap_or_default();
+        // An error's report is indented, and its first word is a cross.
+        let mut report =
+            Vec::from_iter(log.lines().rev().take_while(|line| line.is_empty() || line.starts_with(' ')));
+        report.reverse();
+        let words = report.iter().flat_map(|line| line.split_whitespace()).skip(1);
+        let words = Vec::from_iter(words.filter(|word| !["│", "|"].contains(word)));
+        Some(if status.code().is_none() || words.is_empty() { status.to_string() } else { words.join(" ") })
+    }
+}
+
+impl Drop for Trial {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}
+
+fn listen(lines: ChildStdout, heard: &Mutex<Heard>) {
+    let lines = BufReader::new(lines).lines().map_while(Result::ok);
+    for line in lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok()) {
+        let (mut heard, time) = (lock(heard), Time(line["time_ps"].as_u64().unwrap_or(0)));
+        heard.time = heard.time.max(time);
+        if let Some("commit" | "resumed") = line["type"].as_str() {
+            heard.committed = time;
+        }
+    }
+}
+
+fn lock(heard: &Mutex<Heard>) -> MutexGuard<'_, Heard> {
+    heard.lock().expect("nothing panics with the lock")
+}
