@@ -20,3 +20,5 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Fuzzing, strangers and the ends of time](fuzzing.md)
 - [The first work on speed](speed.md)
 - [Moving work: slow hosts, uneven load and busy neighbours](balance.md)
+- [A routing rule in one file](routing-rules.md)
+- [One comment for the editor, the reference and the error](schema.md)

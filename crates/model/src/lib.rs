@@ -67,7 +67,7 @@
 //!
 //! A handler may be shown a state that could never arise, because it is running ahead on a guess.
 //! It need not cope: it returns [`Impossible`], or panics, and the engine works out whether the
-//! guess or the design was wrong.
+//! guess or the design was wrong. `docs/tutorial-model.md` shows both, in a crate of its own.
 
 mod context;
 mod event;
@@ -78,6 +78,7 @@ mod output;
 mod prefetch;
 mod random;
 mod scenario;
+mod schema;
 mod units;
 
 pub use context::{Context, Counters, Effects};
@@ -89,4 +90,6 @@ pub use output::{Cell, Column, ColumnKind, Output, Statistics, Summary, Table, T
 pub use prefetch::{prefetch, prefetch_one};
 pub use random::{Random, mix};
 pub use scenario::{FromScenario, Inputs, Invalid};
+pub use schema::schema_of;
+pub use schemars::Schema;
 pub use units::{Bandwidth, Bytes, Time};

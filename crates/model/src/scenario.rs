@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::de::DeserializeOwned;
 
-use crate::{Bytes, Model};
+use crate::{Bytes, Model, Schema};
 
 /// A model that the command line can run.
 pub trait FromScenario: Model {
@@ -19,6 +19,11 @@ pub trait FromScenario: Model {
 
     /// Checks the scenario and builds the model.
     fn build(scenario: Self::Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid>;
+
+    /// What `warpsim schema` prints, if anything: usually [`schema_of`](crate::schema_of) the scenario.
+    fn schema() -> Option<Schema> {
+        None
+    }
 
     /// Its size, a line for each fact, for `warpsim check`.
     fn describe(&self) -> Vec<String>;

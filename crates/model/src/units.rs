@@ -1,9 +1,11 @@
 //! Quantities with units, and how scenarios spell them: `"500ns"`, `"64KiB"`, `"200Gbps"`.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::{Add, AddAssign, Mul, Sub, SubAssign};
 use std::str::FromStr;
 
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// How one kind of quantity is spelt.
@@ -31,7 +33,7 @@ impl Units {
         let Some(&(_, scale)) = scales.iter().find(|(name, _)| *name == unit) else {
             let names: Vec<_> = scales.iter().map(|(name, _)| *name).collect();
             return Err(format!(
-                "\"{text}\" needs one of the units {}, as in \"{example}\"",
+                "\"{text}\" has no known unit: write one of {}, as in \"{example}\"",
                 names.join(", ")
             ));
         };
@@ -41,6 +43,17 @@ impl Units {
             Some(divisor) if scaled % divisor == 0 => (scaled / divisor).try_into().map_err(|_| too_large()),
             _ => Err(format!("\"{text}\" is not a whole number of {}", scales[0].0)),
         }
+    }
+
+    fn schema(&self) -> Schema {
+        let names: Vec<_> = self.scales.iter().map(|(name, _)| *name).collect();
+        json_schema!({
+            "type": "string",
+            "title": self.what,
+            "pattern": format!("^ *[0-9._]+ *({}) *$", names.join("|").replace('u', "[uµμ]")),
+            "examples": [self.example],
+            "x-units": names,
+        })
     }
 
     /// Writes the value exactly, in the largest unit that needs three decimals at most.
@@ -146,6 +159,16 @@ macro_rules! quantity {
         impl fmt::Debug for $name {
             fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
                 fmt::Display::fmt(self, f)
+            }
+        }
+
+        impl JsonSchema for $name {
+            fn schema_name() -> Cow<'static, str> {
+                stringify!($name).into()
+            }
+
+            fn json_schema(_: &mut SchemaGenerator) -> Schema {
+                Self::UNITS.schema()
             }
         }
 

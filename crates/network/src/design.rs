@@ -1,6 +1,6 @@
 //! From a scenario to a [`Network`], and how large that is.
 
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, schema_of};
 
 use crate::endpoint::Transport;
 use crate::faults::Faults;
@@ -26,11 +26,12 @@ impl FromScenario for Network {
         let transport = Transport::new(&given.transport)?;
         let router = RouterDesign::new(&given.router, transport.largest_packet())?;
         let mut links = Links::new(given.links, router.delay, transport.largest_packet())?;
-        let topology = topology::build(&given.topology, given.routing.kind.paths(), &mut links, inputs)?;
+        let rule = given.routing.kind.build(&given, transport.largest_packet())?;
+        let topology = topology::build(&given.topology, rule.paths(), &mut links, inputs)?;
         let placement = Placement::new(&*topology, &links);
         let mut network = Self {
             seed: given.seed,
-            routing: Routing::new(&given, &*topology, transport.largest_packet(), inputs)?,
+            routing: Routing::new(&given, rule, &*topology, inputs)?,
             hello: given.hello.as_ref().map(Hello::new).transpose()?,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
@@ -50,6 +51,10 @@ impl FromScenario for Network {
             .map(|(number, entry)| traffic::build(number, entry, &network, inputs))
             .collect::<Result<_, _>>()?;
         Ok(network)
+    }
+
+    fn schema() -> Option<Schema> {
+        Some(schema_of::<Scenario>())
     }
 
     fn describe(&self) -> Vec<String> {

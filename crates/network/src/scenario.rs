@@ -1,193 +1,272 @@
 //! A scenario as it is written. Keys that only some kinds need are optional here, and are checked by
 //! the part of the model that uses them.
+//!
+//! The doc comments are what editors show and what `docs/scenario-reference.md` says, in the form that
+//! [`warpsim_model::schema_of`] describes. After a change, run `scripts/schema`.
 
 use std::fmt;
 
+use schemars::JsonSchema;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, IntoDeserializer};
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-/// A scenario with `model = "network"`.
-#[derive(Clone, Debug, Deserialize)]
+use crate::routing::RoutingKind;
+
+/// An interconnect and its workload, simulated packet by packet.
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
+    /// The seed of all random numbers. Default: `0`.
     #[serde(default)]
     pub(crate) seed: u64,
+    /// How the routers are wired. Routers and endpoints are each numbered from 0, endpoints router by router.
     pub(crate) topology: Topology,
+    /// The wires. Each carries data both ways at once.
     pub(crate) links: Links,
+    /// All routers are alike: virtual cut-through, with credit flow control.
     pub(crate) router: Router,
+    /// How a router picks the link by which a packet goes on.
     #[serde(default)]
     pub(crate) routing: Routing,
+    /// How endpoints cut messages into packets and get them through.
     #[serde(default)]
     pub(crate) transport: Transport,
+    /// Routers greet their neighbours for ever, and route round a link that falls silent. Without this table
+    /// nobody finds out that a link is down.
     pub(crate) hello: Option<Hello>,
+    /// What the endpoints send. Any number of entries run together.
     #[serde(default)]
     pub(crate) traffic: Vec<Traffic>,
+    /// Failures and design bugs in the simulated network. One that is due after the last real event never
+    /// happens.
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,
+    /// What is measured and written.
     #[serde(default)]
     pub(crate) output: Output,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Topology {
+    /// The shape of the network.
     pub kind: TopologyKind,
+    /// For `dragonfly`: how many groups there are.
     pub groups: Option<u64>,
+    /// For `dragonfly`: how many routers a group has.
     pub routers_per_group: Option<u64>,
+    /// For `dragonfly`, `torus`, `mesh`, `hyperx`, `graph`: the endpoints at each router. A graph uses it
+    /// only if its file names none, and then assumes 1.
     pub endpoints_per_router: Option<u64>,
+    /// For `dragonfly`: a router's ports to other groups. Each pair of groups gets as many links as fit, and
+    /// needs one at least.
     pub global_links_per_router: Option<u64>,
+    /// For `fat-tree`: a switch's ports, an even number.
     pub radix: Option<u64>,
+    /// For `fat-tree`: 2, for `radix` leaves under `radix`/2 top switches; or 3, for `radix` pods of
+    /// `radix`/2 leaves each.
     pub tiers: Option<u64>,
+    /// For `fat-tree`: a leaf's endpoints for each of its `radix`/2 uplinks. Default: `1`.
     pub oversubscription: Option<f64>,
+    /// For `torus`, `mesh`, `hyperx`: the routers along each dimension, as in `[8, 8]`. The first varies
+    /// fastest.
     pub dimensions: Option<Vec<u64>>,
+    /// For `graph`: a CSV edge list or a BookSim `anynet` file, relative to the scenario.
     pub file: Option<String>,
-    /// The length of a cycle in an anynet file.
+    /// For `graph`: the length of a cycle in an `anynet` file. Default: `"1ns"`.
     pub cycle: Option<Time>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum TopologyKind {
+    /// Fully connected groups of routers, with equally many global links between each pair of groups.
     Dragonfly,
+    /// A folded Clos network. Its leaves are numbered first.
     FatTree,
+    /// A grid whose rows close into rings.
     Torus,
+    /// A grid. One of `[1]` is a single switch.
     Mesh,
+    /// A grid whose rows are fully connected.
     Hyperx,
+    /// Any wiring, from a file.
     Graph,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Links {
+    /// Of every link, in each direction.
     pub bandwidth: Bandwidth,
+    /// How long a bit takes to cross each kind of link. Leave out a kind that the topology lacks.
     #[serde(default)]
     pub latency: Latency,
+    /// The chance, from 0 to 1, that a link corrupts a packet, which is then dropped. Default: `0`.
     #[serde(default)]
     pub loss: f64,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Latency {
+    /// Between an endpoint and its router.
     pub endpoint: Option<Time>,
+    /// Between two routers, where the link is not global.
     pub local: Option<Time>,
+    /// Between a dragonfly's groups, or to a fat tree's top tier.
     pub global: Option<Time>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Router {
+    /// From the arrival of a packet's head until it may leave.
     pub delay: Time,
+    /// For each virtual channel of each input. It must hold a packet: `mtu` + `header`.
     pub buffer: Bytes,
+    /// Where packets wait. Default: `"voq"`.
     #[serde(default)]
     pub queueing: Queueing,
+    /// From 1 to 255 for each link. Too few get a warning, and may deadlock. Default: as many as the routing
+    /// needs.
     pub virtual_channels: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Queueing {
+    /// Virtual output queues: a packet waits only for its own output.
     #[default]
     Voq,
+    /// One queue for each channel of each input, with head-of-line blocking.
     Fifo,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Routing {
+    /// The rule. Default: `"minimal"`.
     pub kind: RoutingKind,
-    /// The load on the shortest path that UGAL puts up with before it looks elsewhere.
+    /// For `ugal`: the load on the shortest path that it puts up with before it looks elsewhere. Default:
+    /// eight full packets, or half a buffer if that is less.
     pub bias: Option<Bytes>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum RoutingKind {
-    #[default]
-    Minimal,
-    Spray,
-    Adaptive,
-    Valiant,
-    Ugal,
-}
-
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Transport {
+    /// What is done about lost packets. Default: `"reliable"`.
     pub kind: TransportKind,
+    /// The most payload in one packet. Default: `"4KiB"`.
     pub mtu: Option<Bytes>,
+    /// What each packet takes on the wire besides its payload, and the size of an acknowledgement. Default:
+    /// `"64B"`.
     pub header: Option<Bytes>,
+    /// For `reliable`: the most unacknowledged payload from one source to one destination. Default: 32 ×
+    /// `mtu`.
     pub window: Option<Bytes>,
+    /// For `reliable`: how long a packet may go unanswered. It doubles at each retry. Default: `"100us"`.
     pub retransmit_after: Option<Time>,
+    /// For `reliable`: the retries after which a sender gives a packet up. Default: `8`.
     pub max_retries: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum TransportKind {
+    /// Every data packet is acknowledged across the network, and sent again if it is not.
     #[default]
     Reliable,
+    /// Nothing is acknowledged, and what is lost stays lost.
     None,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Hello {
+    /// The time between greetings, which take no bandwidth.
     pub every: Time,
+    /// How many missed greetings make a link dead.
     pub dead_after: u64,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Traffic {
+    /// The pattern.
     pub kind: TrafficKind,
+    /// When it begins. Default: `"0ns"`.
     #[serde(default)]
     pub start: Time,
+    /// The endpoints that take part; all of them, if this is left out.
     #[serde(default)]
     pub endpoints: Selection,
+    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: how many messages each endpoint sends, as a
+    /// Poisson stream.
     pub messages: Option<u64>,
+    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`, `allreduce`, `alltoall`: the payload of a
+    /// message. `{ cdf = "FILE" }` draws each one's from a file with lines of bytes and cumulative share. In an
+    /// allreduce it is the whole vector, and must be fixed.
     pub size: Option<Size>,
+    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: the share of its link, above 0 and up to 1,
+    /// that an endpoint's wire bits fill.
     pub load: Option<f64>,
+    /// For `shift`: how many places further on the destination is. It may be negative.
     pub by: Option<i64>,
+    /// For `zipf`, `rpc`: the k-th most popular destination is chosen in proportion to 1/k to this power.
     pub exponent: Option<f64>,
+    /// For `incast`: the endpoints that receive. The i-th sender uses the i-th, wrapping round.
     pub to: Option<Vec<u64>>,
+    /// For `rpc`: the endpoints that serve. The first is the most popular.
     pub servers: Option<Selection>,
+    /// For `rpc`: how many requests each client makes.
     pub requests: Option<u64>,
+    /// For `rpc`: the payload of a request.
     pub request_size: Option<Size>,
+    /// For `rpc`: the payload of a response.
     pub response_size: Option<Size>,
+    /// For `rpc`: how long a server works on a request. It serves one at a time. Default: `"0ns"`.
     #[serde(default)]
     pub service_time: Time,
+    /// For `rpc`: from a response to the next request. Default: `"0ns"`.
     #[serde(default)]
     pub think_time: Time,
+    /// For `allreduce`: the order of its exchanges. Default: `"ring"`.
     #[serde(default)]
     pub algorithm: Algorithm,
+    /// For `allreduce`, `alltoall`: those who take part form consecutive groups of so many, with none left
+    /// over. Default: one group of all.
     pub group_size: Option<u64>,
+    /// For `allreduce`, `alltoall`: how often it is done. Default: `1`.
     pub iterations: Option<u64>,
+    /// For `allreduce`, `alltoall`: the pause between iterations. Default: `"0ns"`.
     #[serde(default)]
     pub compute: Time,
-    /// `trace`: a GOAL schedule (`.goal`), an htsim connection matrix (`.cm`), or CSV with the columns
+    /// For `trace`: a GOAL schedule (`.goal`), an htsim connection matrix (`.cm`), or CSV with the columns
     /// `time_ps,source,destination,bytes`. Rank i is the i-th of `endpoints`.
     pub file: Option<String>,
-    /// `trace`: the unit of the file's times, such as `"us"` or `"2.5ns"`. Default: `"ns"` for GOAL and
-    /// `"ps"` for a connection matrix. CSV is always in picoseconds.
+    /// For `trace`: the unit of the file's times, such as `"us"` or `"2.5ns"`. CSV is always in
+    /// picoseconds. Default: `"ns"` for GOAL, and `"ps"` for a connection matrix.
     pub time_unit: Option<String>,
-    /// `trace`: a GOAL send of up to this size finishes at once, and a larger one only when a receive has
-    /// taken its message. Default: `"65535B"`, as in LogGOPSim.
+    /// For `trace`: a GOAL send of up to this size finishes at once, and a larger one only when a receive
+    /// has taken its message. Default: `"65535B"`.
     pub eager_limit: Option<Bytes>,
 }
 
 /// The size of messages: a quantity such as `"64KiB"`, or `{ cdf = "FILE" }` to draw each one's from a
 /// measured distribution.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, JsonSchema)]
+#[schemars(untagged)]
 pub enum Size {
     Fixed(Bytes),
     Measured(Distribution),
 }
 
 /// A measured distribution of sizes.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Distribution {
     /// A file with lines of bytes and cumulative share, ascending to 1 or to 100.
@@ -217,78 +296,113 @@ impl<'de> Deserialize<'de> for Size {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum TrafficKind {
+    /// Each message goes to a random other endpoint.
     Uniform,
+    /// Each endpoint sends to one fixed partner, drawn at random.
     Permutation,
+    /// The i-th endpoint sends to the (i + `by`)-th, wrapping round.
     Shift,
+    /// Destinations follow a Zipf law over a random ranking, which makes hot spots.
     Zipf,
+    /// Many send to a few.
     Incast,
+    /// Each endpoint asks a server, waits for the response, thinks, and asks again.
     Rpc,
+    /// Groups reduce a vector, in steps that each wait for the one before.
     Allreduce,
+    /// In each group, everyone sends a message to everyone else.
     Alltoall,
     /// The messages of a `file`, with their dependencies.
     Trace,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Algorithm {
+    /// A group of n takes 2(n − 1) steps, each with 1/n of the vector.
     #[default]
     Ring,
+    /// A group of n, a power of two, takes 2 log₂ n steps, with partners ever nearer and then ever further.
     HalvingDoubling,
 }
 
 /// Evenly spaced endpoints.
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Selection {
+    /// The number of the first endpoint. Default: `0`.
     pub first: u64,
+    /// How many there are. Default: as many as fit.
     pub count: Option<u64>,
+    /// The step from one number to the next. Default: `1`.
     pub stride: Option<u64>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
+    /// What goes wrong.
     pub kind: FaultKind,
+    /// When it does.
     pub at: Time,
+    /// For `link-down`, `router-down`: when it works again. Default: never.
     pub repair_at: Option<Time>,
+    /// For `link-down`: the two routers that the link joins, as in `[0, 1]`. Give this or `random`. Default:
+    /// none.
     pub routers: Option<Vec<u64>>,
+    /// For `link-down`: so many links between routers, drawn at random. Default: none.
     pub random: Option<u64>,
+    /// For `router-down`, `duplicate-credit`, `stale-hello`: the router at fault.
     pub router: Option<u64>,
+    /// For `duplicate-ack`: the endpoint at fault.
     pub endpoint: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum FaultKind {
+    /// A link loses all that is sent on it.
     LinkDown,
+    /// All of a router's links do.
     RouterDown,
+    /// A design bug: an endpoint's next acknowledgement is sent twice. If both arrive, the run halts with
+    /// exit status 3.
     DuplicateAck,
+    /// A design bug: a router's next credit is returned twice. The run halts, at the latest when the buffer
+    /// has drained.
     DuplicateCredit,
+    /// A design bug: a router's next greeting repeats an old number. The run halts.
     StaleHello,
 }
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Output {
+    /// Latencies count the messages created in this window, and `accepted_load` what is delivered in it.
     pub measure: Measure,
+    /// The step of the time series. Default: `"10us"`.
     pub sample_every: Option<Time>,
+    /// Tables to write besides the usual ones. They can be large. Default: `[]`.
     pub records: Vec<Record>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Measure {
+    /// Its start. Default: `"0ns"`.
     pub from: Time,
+    /// Its end. Default: the last delivery.
     pub to: Option<Time>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Record {
+    /// A row for each message.
     Messages,
+    /// A row for each committed event.
     Events,
 }

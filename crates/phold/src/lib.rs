@@ -3,17 +3,18 @@
 //! A fixed population of events hops among LPs that have no state. Each event schedules one more,
 //! at its own LP or a random one, so the run measures the engine and nothing else.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Bytes, Column, Context, Event, FromScenario, Impossible, Inputs, Invalid, LpId, Model, Output, Segment,
-    Table, TableId, Time,
+    Bytes, Column, Context, Event, FromScenario, Impossible, Inputs, Invalid, LpId, Model, Output, Schema,
+    Segment, Table, TableId, Time, schema_of,
 };
 
-/// A scenario with `model = "phold"`.
-#[derive(Clone, Debug, Deserialize)]
+/// PHOLD, the usual benchmark of parallel simulators: a fixed population of events hops among LPs.
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
-    /// The seed of all random numbers.
+    /// The seed of all random numbers. Default: `0`.
     #[serde(default)]
     pub seed: u64,
     /// The benchmark's parameters.
@@ -24,7 +25,7 @@ pub struct Scenario {
 }
 
 /// The `[phold]` table.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// How many LPs there are.
@@ -42,16 +43,16 @@ pub struct Parameters {
 }
 
 /// The `[output]` table.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Recording {
-    /// The tables to write.
+    /// The tables to write. Default: `[]`.
     #[serde(default)]
     pub records: Vec<Record>,
 }
 
 /// A table that is written on request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Record {
     /// A row for each committed event.
@@ -151,6 +152,10 @@ impl FromScenario for Phold {
             return Err(Invalid::new("phold.mean", problem, "make `mean` or `lookahead` at least \"1ps\""));
         }
         Ok(Self { seed, parameters: phold, records_events: output.records.contains(&Record::Events) })
+    }
+
+    fn schema() -> Option<Schema> {
+        Some(schema_of::<Scenario>())
     }
 
     fn describe(&self) -> Vec<String> {

@@ -16,13 +16,15 @@ use crate::failure::{Failure, While};
 use crate::scenario::{Override, Scenario};
 
 const HANDLER_LIMIT: &str = "10s";
+const FIRST_STEPS: &str =
+    "To begin, `run` a scenario from the examples folder. `schema --markdown` lists every key.";
 
 /// An optimistic parallel discrete-event simulator for interconnects.
 ///
 /// Exit status: 0 a result was published, or --until was reached; 2 bad input; 3 the model reached an
 /// impossible state; 1 anything else.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, after_help = FIRST_STEPS)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
     pub command: Command,
@@ -45,6 +47,8 @@ pub(crate) enum Command {
     Verify(Verify),
     /// Validate a scenario and print its size, without running it
     Check(Source),
+    /// Print the keys that a scenario may have, as a JSON Schema for editors or as a page to read
+    Schema(crate::scenario::schema::Arguments),
     /// Be one of a run's worker processes
     #[command(name = warpsim_runtime::WORKER_COMMAND, hide = true)]
     Worker,

@@ -35,6 +35,7 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
         Command::Sweep(flags) => sweep::command(&flags, models),
         Command::Verify(arguments) => verify::verify(&arguments, models),
         Command::Check(source) => Scenario::load(&source, models).and_then(|scenario| check(&scenario)),
+        Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Worker => work(models),
     };
     outcome.map_or_else(Failure::report, |()| 0).into()

@@ -67,7 +67,7 @@ fn delivers_everything(topology: &str, traffic: &str, faults: &str, settings: &s
 }
 
 fn routings_agree(topology: &str, routings: usize) {
-    let kinds = ["minimal", "spray", "adaptive", "valiant", "ugal"].into_iter().take(routings);
+    let kinds = ["minimal", "spray", "adaptive", "two-choices", "valiant", "ugal"].into_iter().take(routings);
     for (kind, queueing) in kinds.zip(["voq", "fifo"].into_iter().cycle()) {
         delivers_everything(
             topology,
@@ -80,29 +80,29 @@ fn routings_agree(topology: &str, routings: usize) {
 
 #[test]
 fn dragonflies_agree() {
-    routings_agree(DRAGONFLY, 5);
+    routings_agree(DRAGONFLY, 6);
 }
 
 #[test]
 fn hyperx_networks_agree() {
-    routings_agree("kind = 'hyperx', dimensions = [4, 3], endpoints_per_router = 2", 5);
+    routings_agree("kind = 'hyperx', dimensions = [4, 3], endpoints_per_router = 2", 6);
 }
 
 #[test]
 fn fat_trees_agree() {
-    routings_agree("kind = 'fat-tree', radix = 4, tiers = 3, oversubscription = 2", 3);
-    routings_agree("kind = 'fat-tree', radix = 6, tiers = 2", 3);
+    routings_agree("kind = 'fat-tree', radix = 4, tiers = 3, oversubscription = 2", 4);
+    routings_agree("kind = 'fat-tree', radix = 6, tiers = 2", 4);
 }
 
 #[test]
 fn meshes_and_tori_agree() {
-    routings_agree("kind = 'mesh', dimensions = [4, 4], endpoints_per_router = 1", 3);
-    routings_agree("kind = 'torus', dimensions = [4, 3, 2], endpoints_per_router = 1", 3);
+    routings_agree("kind = 'mesh', dimensions = [4, 4], endpoints_per_router = 1", 4);
+    routings_agree("kind = 'torus', dimensions = [4, 3, 2], endpoints_per_router = 1", 4);
 }
 
 #[test]
 fn graphs_agree() {
-    routings_agree("kind = 'graph', file = 'edges.csv', endpoints_per_router = 2", 3);
+    routings_agree("kind = 'graph', file = 'edges.csv', endpoints_per_router = 2", 4);
     routings_agree("kind = 'graph', file = 'anynet'", 1);
 }
 

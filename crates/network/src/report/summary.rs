@@ -64,6 +64,9 @@ pub fn conclude(network: &Network, output: &mut Output<Totals>) -> Summary {
         format!("packet latency   {}", spread(&totals.packet_latency)),
         format!("message latency  {}", spread(&messages.latency)),
     ];
+    if messages.delivered > 0 && messages.latency.count() == 0 {
+        lines.push("No delivered message was created within `output.measure`: move that window.".into());
+    }
     if !cycle.is_empty() {
         lines.push(
             "DEADLOCKED: each of these buffers waits for room in the next, and the last for the first".into(),

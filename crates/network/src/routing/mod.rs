@@ -1,75 +1,61 @@
 //! Choosing a packet's next link, and its virtual channel on that link.
 //!
-//! A topology knows the shortest ways on. The routing decides which router to make for, and how to
-//! choose among those ways.
+//! A topology knows the shortest ways on. A [`Rule`] decides which router to make for, and
+//! chooses among those ways.
 
 mod channels;
 mod detour;
-mod valiant;
+mod rules;
 
 use warpsim_model::{Inputs, Invalid, mix};
 
 pub use self::channels::Channels;
 pub use self::detour::Detours;
+pub use self::rules::RoutingKind;
+use self::rules::Rule;
 use crate::ids::{PortId, RouterId};
 use crate::packet::{Leg, Packet};
 use crate::port::Port;
-use crate::scenario::{self, RoutingKind};
-use crate::topology::{Paths, Previous, Topology, Trip, class_after_valleys};
+use crate::scenario;
+use crate::topology::{Previous, Topology, Trip, class_after_valleys};
 use crate::{Context, Network};
-
-/// UGAL's bias, in full packets, unless that is more than half a buffer.
-const DEFAULT_BIAS: u32 = 8;
 
 pub struct Routing {
     pub kind: RoutingKind,
+    rule: Box<dyn Rule>,
     pub channels: Channels,
     /// The classes of virtual channel that one leg of a route needs.
     classes_per_leg: u8,
-    bias: u64,
     /// The load of its first link from which a packet may go by a waypoint.
     waypoints_from: u64,
+    keeps_flows_together: bool,
     salt: u64,
-}
-
-impl RoutingKind {
-    pub fn paths(self) -> Paths {
-        if matches!(self, Self::Spray | Self::Adaptive) { Paths::Any } else { Paths::DimensionOrder }
-    }
-
-    fn uses_waypoints(self) -> bool {
-        matches!(self, Self::Valiant | Self::Ugal)
-    }
-
-    pub fn name(self) -> String {
-        format!("{self:?}").to_lowercase()
-    }
 }
 
 impl Routing {
     pub fn new(
         given: &scenario::Scenario,
+        rule: Box<dyn Rule>,
         topology: &dyn Topology,
-        largest_packet: u32,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
         let (kind, shape) = (given.routing.kind, topology.shape());
-        if kind.uses_waypoints() && topology.distance(RouterId(0), RouterId(0)).is_none() {
+        let uses_waypoints = rule.waypoints_from().is_some();
+        if uses_waypoints && topology.distance(RouterId(0), RouterId(0)).is_none() {
             let problem =
                 format!("\"{}\" is for a dragonfly or a hyperx, and not a {}", kind.name(), shape.name);
             return Err(Invalid::new("routing.kind", problem, "use \"minimal\", \"spray\" or \"adaptive\""));
         }
         let classes = shape.classes as u8;
-        let channels =
-            Channels::new(given, if kind.uses_waypoints() { 2 * classes } else { classes }, inputs)?;
-        let default_bias = u64::from(DEFAULT_BIAS * largest_packet).min(given.router.buffer.0 / 2);
-        let bias = given.routing.bias.map_or(default_bias, |bias| bias.0);
-        let waypoints_from = match kind {
-            RoutingKind::Valiant => 0,
-            RoutingKind::Ugal => bias.saturating_add(1),
-            _ => u64::MAX,
-        };
-        Ok(Self { kind, channels, classes_per_leg: classes, bias, waypoints_from, salt: mix(given.seed) })
+        Ok(Self {
+            kind,
+            channels: Channels::new(given, if uses_waypoints { 2 * classes } else { classes }, inputs)?,
+            classes_per_leg: classes,
+            waypoints_from: rule.waypoints_from().unwrap_or(u64::MAX),
+            keeps_flows_together: rule.keeps_flows_together(),
+            salt: mix(given.seed),
+            rule,
+        })
     }
 }
 
@@ -120,8 +106,7 @@ impl Junction<'_> {
         let routing = &self.network.routing;
         let mut trip = Trip { at: self.at, to: goal, salt: self.salt(packet) };
         if previous.is_none()
-            && routing.kind.uses_waypoints()
-            && let Some(waypoint) = self.waypoint(trip, cx)
+            && let Some(waypoint) = routing.rule.waypoint(self, trip, cx)
         {
             packet.begin(Leg::Outbound, waypoint);
         }
@@ -134,7 +119,7 @@ impl Junction<'_> {
             Leg::Detour => return self.detour(packet, trip, cx),
             Leg::Direct | Leg::Inbound => {}
         }
-        let Some(output) = self.choose(trip) else {
+        let Some(output) = routing.rule.choose(self, trip) else {
             return self.detour(packet, Trip { to: goal, ..trip }, cx);
         };
         let base = if packet.leg == Leg::Inbound { routing.classes_per_leg } else { 0 };
@@ -148,17 +133,25 @@ impl Junction<'_> {
     fn salt(&self, packet: &Packet) -> u64 {
         let routing = &self.network.routing;
         let flow = mix(routing.salt ^ packet.flow());
-        if routing.kind == RoutingKind::Minimal { flow } else { mix(flow ^ packet.transmission.0) }
+        if routing.keeps_flows_together { flow } else { mix(flow ^ packet.transmission.0) }
     }
 
-    /// The best of the live ports that begin a shortest path.
+    /// How congested a port is, in bytes.
     #[inline]
-    fn choose(&self, trip: Trip) -> Option<PortId> {
-        let by_load = matches!(self.network.routing.kind, RoutingKind::Adaptive | RoutingKind::Ugal);
-        let cost = |port: u16| {
-            let load = if by_load { self.ports[usize::from(port)].load(self.network) } else { 0 };
-            (load, mix(trip.salt ^ (u64::from(trip.at.0) << 16 | u64::from(port))))
-        };
+    fn load(&self, port: PortId) -> u64 {
+        self.ports[port.index()].load(self.network)
+    }
+
+    /// A random number for a port, which is always the same for the same `salt`.
+    #[inline]
+    fn lot(&self, salt: u64, port: PortId) -> u64 {
+        mix(salt ^ (u64::from(self.at.0) << 16 | u64::from(port.0)))
+    }
+
+    /// Of the live ports that begin a shortest path, the one that costs least. Ties go by lot.
+    #[inline]
+    fn cheapest(&self, trip: Trip, cost: impl Fn(PortId) -> u64) -> Option<PortId> {
+        let cost = |port| (cost(PortId(port)), self.lot(trip.salt, PortId(port)));
         // Most often there is one way, whose cost is never needed.
         let mut best: Option<(u16, Option<(u64, u64)>)> = None;
         self.network.topology.next_hops(trip, &mut |offered| {

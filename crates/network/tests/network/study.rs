@@ -49,9 +49,10 @@ pub fn every_design() -> Vec<Study> {
     let link =
         |a: u32, step: u32| format!("{a},{},{}ns,{}Gbps\n", (a + step) % 23, 20 * step, 70 + 30 * (a % 3));
     let wiring: String = (0..23).flat_map(|router| [link(router, 1), link(router, 7)]).collect();
+    let routings = ["minimal", "spray", "adaptive", "two-choices", "valiant", "ugal"];
     let mut designs = Vec::new();
     for (place, topology) in topologies.iter().enumerate() {
-        for routing in &["minimal", "spray", "adaptive", "valiant", "ugal"][..if place < 3 { 5 } else { 3 }] {
+        for routing in &routings[..if place < 3 { 6 } else { 4 }] {
             designs.push(Study::new(topology).with(&format!("routing.kind = '{routing}'")).file(&wiring));
         }
     }

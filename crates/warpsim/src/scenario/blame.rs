@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use miette::{LabeledSpan, NamedSource, Report, Severity, miette};
-use serde_path_to_error::Segment;
 use toml::de::{DeTable, DeValue};
 use warpsim_model::Invalid;
 
@@ -24,7 +23,11 @@ impl Document {
         match super::read_text(&source.scenario) {
             Ok(text) => Ok(Self { name, text, overrides: source.overrides.clone() }),
             Err(error) => {
-                let help = "give the path of a TOML file; the project's scenarios folder has some";
+                let likely = source.scenario.with_extension("toml");
+                let help = match likely != source.scenario && likely.is_file() {
+                    true => format!("did you mean {}?", likely.display()),
+                    false => "give the path of a TOML file; warpsim's examples folder has some".to_owned(),
+                };
                 Err(Failure::BadInput(miette!(help = help, "can't read {name}: {error}")))
             }
         }
@@ -56,7 +59,11 @@ impl Document {
     pub fn blame(&self, Invalid { key, problem, fix }: &Invalid, severity: Severity) -> Report {
         let within = |outer: &str, inner: &str| format!("{inner}.").starts_with(&format!("{outer}."));
         let (span, is_exact) = locate(&self.text, key);
-        let is_cause = |value: &&Override| within(&value.key, key) || (!is_exact && within(key, &value.key));
+        // A key may be missing from a table that only an override made.
+        let made = key.rsplit_once('.').map(|(table, _)| table).filter(|table| !locate(&self.text, table).1);
+        let is_cause = |value: &&Override| {
+            within(&value.key, key) || (!is_exact && within(made.unwrap_or(key), &value.key))
+        };
         let (source, span) = match self.overrides.iter().rfind(is_cause) {
             Some(value) => {
                 let flag = format!("--set {value}");
@@ -92,58 +99,4 @@ fn locate(text: &str, key: &str) -> (Option<Range<usize>>, bool) {
         (value, span) = (inner.get_ref(), Some(place));
     }
     (span, true)
-}
-
-/// Puts one of `serde`'s complaints in a designer's words.
-pub(super) fn from_serde(error: serde_path_to_error::Error<toml::de::Error>) -> Invalid {
-    let part = |segment: &Segment| match segment {
-        Segment::Seq { index } => Some(index.to_string()),
-        Segment::Map { key } => Some(key.clone()),
-        Segment::Enum { .. } | Segment::Unknown => None,
-    };
-    let mut path: Vec<_> = error.path().iter().filter_map(part).collect();
-    let message = error.inner().message();
-    let quoted: Vec<_> = message.split('`').skip(1).step_by(2).collect();
-    let (problem, fix) = match (message.split(" `").next(), quoted.as_slice()) {
-        (Some("unknown field"), [name, known @ ..]) => {
-            ("there is no such key".to_owned(), suggest(name, known))
-        }
-        (Some("unknown variant"), [name, known @ ..]) => {
-            (format!("`{name}` is not a choice"), suggest(name, known))
-        }
-        (Some("missing field"), [name]) => {
-            path.push((*name).to_owned());
-            ("this key is missing".to_owned(), format!("add `{name}`"))
-        }
-        _ => match message.split_once(", expected ").or_else(|| message.split_once(": write ")) {
-            Some((problem, expected)) => (problem.to_owned(), format!("write {}", in_plain_words(expected))),
-            None => (message.to_owned(), "correct the value".to_owned()),
-        },
-    };
-    Invalid::new(path.join("."), problem, fix)
-}
-
-fn in_plain_words(expected: &str) -> String {
-    match expected {
-        "u8" | "u16" | "u32" | "u64" | "usize" => {
-            let bits: u32 = expected[1..].parse().unwrap_or(64);
-            format!("a whole number from 0 to {}", u64::MAX >> (64 - bits.min(63)))
-        }
-        "f32" | "f64" => "a number".to_owned(),
-        "a sequence" => "a list, such as [1, 2]; a list of tables is written [[name]]".to_owned(),
-        _ if expected.starts_with("struct ") => "a table of keys and values".to_owned(),
-        _ => expected.to_owned(),
-    }
-}
-
-/// The likeliest of `known` that `name` was meant to be, and all of them.
-pub(super) fn suggest(name: &str, known: &[&str]) -> String {
-    let likeness = |other: &str| {
-        strsim::jaro_winkler(name, other).max(strsim::normalized_damerau_levenshtein(name, other) + 0.15)
-    };
-    let all = format!("the choices are {}", known.join(", "));
-    match known.iter().max_by(|a, b| likeness(a).total_cmp(&likeness(b))) {
-        Some(best) if likeness(best) > 0.75 => format!("did you mean `{best}`? ({all})"),
-        _ => all,
-    }
 }

@@ -1,7 +1,10 @@
 //! From a scenario's file and overrides to a model, and to a [`Job`] that builds it again elsewhere.
 
+mod advice;
 mod blame;
 mod overrides;
+mod reference;
+pub(crate) mod schema;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,7 +16,7 @@ use blame::Document;
 use indicatif::HumanBytes;
 use miette::Severity;
 pub(crate) use overrides::Override;
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema};
 use warpsim_runtime::{Job, Simulation};
 
 use crate::arguments::Source;
@@ -25,6 +28,7 @@ pub struct ModelKind {
     name: &'static str,
     version: u32,
     build: fn(toml::Table, &mut dyn Inputs) -> Result<Built, Invalid>,
+    schema: fn() -> Option<Schema>,
 }
 
 struct Built {
@@ -37,15 +41,15 @@ impl ModelKind {
     /// The entry for `M`.
     pub fn of<M: FromScenario>() -> Self {
         let build = |table: toml::Table, inputs: &mut dyn Inputs| {
-            let model =
-                M::build(serde_path_to_error::deserialize(table).map_err(blame::from_serde)?, inputs)?;
+            let given = serde_path_to_error::deserialize(table);
+            let model = M::build(given.map_err(|error| advice::from_serde(error, M::schema()))?, inputs)?;
             Ok(Built {
                 description: model.describe(),
                 footprint: model.footprint(),
                 simulation: Arc::new(model),
             })
         };
-        Self { name: M::NAME, version: M::VERSION, build }
+        Self { name: M::NAME, version: M::VERSION, build, schema: M::schema }
     }
 }
 
@@ -119,7 +123,7 @@ fn choose(name: Option<toml::Value>, models: &[ModelKind]) -> Result<&ModelKind,
         Invalid::new(
             "model",
             format!("there is no model {name}"),
-            blame::suggest(name.as_str().unwrap_or(""), &names),
+            advice::suggest(name.as_str().unwrap_or(""), &names),
         )
     })
 }

@@ -56,7 +56,7 @@ impl Override {
                         return Err(Invalid::new(
                             &self.key,
                             problem,
-                            "name an entry by its number, counting from 0",
+                            "name an entry by its number, counting from 0, as in traffic.0.load",
                         ));
                     };
                     list.extend((position == list.len()).then(empty));

@@ -1,4 +1,4 @@
-//! Handlers that never return, in the example program that `cargo test` builds.
+//! Handlers that never return, in the fixture program that `cargo test` builds.
 
 use std::fs;
 use std::path::Path;
@@ -14,7 +14,7 @@ fn race(bug: &str, flags: &str) -> (Option<i32>, String, u64) {
     let out = TempDir::new().unwrap();
     let mut command = Command::new(Path::new(WARPSIM).with_file_name("examples/relay_race"));
     command
-        .args(["run", "examples/relay_race.toml", "--set", &format!("bug={bug}"), "--out"])
+        .args(["run", "tests/fixtures/relay_race.toml", "--set", &format!("bug={bug}"), "--out"])
         .arg(out.path());
     let limit = if bug == "hoard" { "1h" } else { "500ms" };
     let output = command.args(["--handler-limit", limit]).args(flags.split(' ')).output().unwrap();

@@ -37,6 +37,26 @@ fn a_bad_override_is_refused_at_its_flag() {
 }
 
 #[test]
+fn a_newcomers_mistakes_are_answered_with_what_was_meant() {
+    let torus = Program::warpsim("../../examples/torus.toml".as_ref());
+    for (setting, words) in [
+        ("load=0.3", &["`traffic.0.load`?"][..]),
+        ("routing.kind=UGAL", &["did you mean `ugal`"]),
+        ("routing=[{kind='ugal'}]", &["write [routing]"]),
+        ("traffic={kind='uniform'}", &["write [[traffic]]"]),
+        ("traffic.1.load=0.3", &["traffic.1.kind", "--set traffic.1.load=0.3"]),
+        ("links.latency=50ns", &["{ endpoint = …, local = …, global = … }"]),
+        ("links.bandwidth=25GB/s", &["help: write one of bps"]),
+    ] {
+        assert_refused(&torus.run(&format!("--set {setting}")), words);
+    }
+    assert_refused(
+        &Program::warpsim("../../examples/torus".as_ref()).run(""),
+        &["did you mean", "torus.toml"],
+    );
+}
+
+#[test]
 fn input_without_end_is_refused_before_it_fills_the_memory() {
     assert_refused(&Program::phold(&format!("{}a=1", "a.".repeat(100))).run(""), &["too many parts"]);
     // `/dev/null` stands for `/dev/zero`, so that a failure harms nothing.

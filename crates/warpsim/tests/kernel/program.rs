@@ -27,10 +27,10 @@ impl Program {
         Self { flags, ..Self::warpsim("../../scenarios/phold-remote.toml".as_ref()) }
     }
 
-    /// The example program, which `cargo test` builds.
+    /// The program in `fixtures`, which `cargo test` builds.
     pub fn relay_race(flags: &str) -> Self {
         let path = Path::new(WARPSIM).with_file_name("examples/relay_race");
-        Self { path, scenario: "examples/relay_race.toml".into(), flags: flags.to_owned() }
+        Self { path, scenario: "tests/fixtures/relay_race.toml".into(), flags: flags.to_owned() }
     }
 
     pub fn command(&self, flags: &str) -> (Command, TempDir) {

@@ -1,0 +1,142 @@
+//! Schemas as a page of Markdown: a section for each table of a scenario, and a row for each key.
+
+use serde_json::Value;
+
+const PREFACE: &str = "# Scenario reference
+
+<!-- Printed by `warpsim schema --markdown` from the doc comments on the scenarios' types. Edit those. -->
+
+A scenario is a TOML file. An unknown key is an error. A key that is not for the chosen `kind` is ignored, and one that
+is for it and has no default must be given. `--set traffic.0.load=0.6` overrides a key on the command line.
+
+For completion and checks as you type, save what `warpsim schema` prints, and start the scenario with a line such as
+`#:schema network.json`. Editors that use Taplo or Tombi read it.";
+
+pub(super) fn page(schemas: &[Value]) -> String {
+    let mut page = Page::default();
+    for schema in schemas {
+        page.blocks.push(format!("## {}", text(&schema["title"])));
+        page.table("", schema);
+    }
+    let mut preface = vec![PREFACE.to_owned()];
+    if !page.quantities.is_empty() {
+        let heading = "A quantity is a number and a unit, in quotes.\n\n| value | units | example |\n| --- | --- | --- |";
+        preface.push(format!("{heading}\n{}", page.quantities.join("\n")));
+    }
+    [preface, page.blocks].concat().join("\n\n")
+}
+
+#[derive(Default)]
+struct Page {
+    blocks: Vec<String>,
+    /// A row for each kind of quantity that has come up.
+    quantities: Vec<String>,
+}
+
+impl Page {
+    /// A table's own keys, then the words that they choose from, and then the tables within it.
+    fn table(&mut self, path: &str, schema: &Value) {
+        let keys = || schema["properties"].as_object().into_iter().flatten();
+        let plain = || keys().filter(|(_, key)| item(key)["properties"].is_null());
+        let has_kinds = plain().any(|(_, key)| Comment::of(key).kinds.is_some());
+        let row = |[key, kinds, rest @ ..]: [&str; 5]| match has_kinds {
+            true => format!("| {key} | {kinds} | {} |", rest.join(" | ")),
+            false => format!("| {key} | {} |", rest.join(" | ")),
+        };
+        let mut rows = vec![row(["key", "for", "value", "default", "meaning"]), row(["---"; 5])];
+        for (name, key) in plain() {
+            let Comment { kinds, meaning, default } = Comment::of(key);
+            rows.push(row([
+                &format!("`{name}`"),
+                kinds.unwrap_or("all"),
+                &self.value(key),
+                &default,
+                &meaning,
+            ]));
+        }
+        self.blocks.extend(schema["description"].as_str().map(str::to_owned));
+        self.blocks.push(rows.join("\n"));
+        self.blocks.extend(plain().filter_map(|(name, key)| choices(name, item(key))));
+        for (name, key) in keys().filter(|(_, key)| item(key)["properties"].is_object()) {
+            let brackets = if key["type"] == "array" { 2 } else { 1 };
+            self.blocks.push(format!("### `{}{path}{name}{}`", "[".repeat(brackets), "]".repeat(brackets)));
+            let mut inner = item(key).clone();
+            inner["description"] = key["description"].clone();
+            self.table(&format!("{path}{name}."), &inner);
+        }
+    }
+
+    /// What is written after the `=`.
+    fn value(&mut self, key: &Value) -> String {
+        if let Some(units) = key["x-units"].as_array() {
+            let units = Vec::from_iter(units.iter().map(text)).join(", ");
+            let row = format!("| {} | {units} | `{}` |", text(&key["title"]), key["examples"][0]);
+            if !self.quantities.contains(&row) {
+                self.quantities.push(row);
+            }
+            return text(&key["title"]).to_owned();
+        }
+        if !key["const"].is_null() {
+            return format!("`{}`", key["const"]);
+        }
+        if let Some(options) = key["oneOf"].as_array().or(key["anyOf"].as_array()) {
+            return Vec::from_iter(options.iter().map(|option| self.value(option))).join(" or ");
+        }
+        if let Some(words) = key["enum"].as_array() {
+            return Vec::from_iter(words.iter().map(|word| format!("`{word}`"))).join(" or ");
+        }
+        match (text(&key["type"]), key["properties"].as_object()) {
+            (_, Some(keys)) => {
+                let pairs = Vec::from_iter(keys.keys().map(|name| format!("{name} = …")));
+                format!("`{{ {} }}`", pairs.join(", "))
+            }
+            ("array", _) => format!("a list, each {}", self.value(&key["items"])),
+            ("integer", _) => "a whole number".to_owned(),
+            ("number", _) => "a number".to_owned(),
+            ("boolean", _) => "`true` or `false`".to_owned(),
+            ("string", _) => "text".to_owned(),
+            _ => "any".to_owned(),
+        }
+    }
+}
+
+/// A key's doc comment, in the parts that [`warpsim_model::schema_of`] describes.
+struct Comment<'a> {
+    kinds: Option<&'a str>,
+    meaning: String,
+    default: String,
+}
+
+impl<'a> Comment<'a> {
+    fn of(key: &'a Value) -> Self {
+        let whole = text(&key["description"]);
+        let opening = whole.strip_prefix("For ").filter(|rest| rest.starts_with('`'));
+        let (kinds, rest) = opening.and_then(|rest| rest.split_once(": ")).unzip();
+        let rest = rest.unwrap_or(whole);
+        let (meaning, default) = match (rest.split_once(" Default: "), &key["default"]) {
+            (Some((meaning, default)), _) => (meaning, default.trim_end_matches('.').to_owned()),
+            (None, Value::Null) => (rest, String::new()),
+            (None, default) => (rest, format!("`{default}`")),
+        };
+        let (first, others) = meaning.split_at(meaning.ceil_char_boundary(1));
+        Self { kinds, meaning: first.to_uppercase() + others, default }
+    }
+}
+
+/// The words that a key may be, each with its meaning.
+fn choices(name: &str, key: &Value) -> Option<String> {
+    let row = |option: &Value| {
+        Some(format!("\n| `{}` | {} |", option["const"].as_str()?, option["description"].as_str()?))
+    };
+    let rows: String = key["oneOf"].as_array()?.iter().map(row).collect::<Option<_>>()?;
+    Some(format!("| `{name}` | meaning |\n| --- | --- |{rows}"))
+}
+
+/// One item of a list, or else the value itself.
+fn item(key: &Value) -> &Value {
+    key.get("items").unwrap_or(key)
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap_or("")
+}
