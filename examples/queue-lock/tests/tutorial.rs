@@ -1,0 +1,64 @@
+//! The program does what `docs/tutorial-model.md` says.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_queue-lock");
+const TUTORIAL: &str = include_str!("../../../docs/tutorial-model.md");
+
+struct Run {
+    status: Option<i32>,
+    stdout: String,
+    stderr: String,
+    out: TempDir,
+}
+
+impl Run {
+    fn with(flags: &str) -> Self {
+        let out = TempDir::new().unwrap();
+        let mut command = Command::new(PROGRAM);
+        command.args(["run", "lock.toml", "--out"]).arg(out.path()).args(flags.split(' '));
+        let output = command.output().unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        Self { status: output.status.code(), stdout, stderr, out }
+    }
+
+    fn file(&self, name: &str) -> String {
+        fs::read_to_string(self.out.path().join(name))
+            .unwrap_or_else(|_| panic!("no {name}: {}", self.stderr))
+    }
+}
+
+#[test]
+fn the_planted_bug_is_reported_alike_however_it_is_run() {
+    for way in ["--sequential", "--workers 4", "--workers 4 --optimism unbounded", "--workers 3 --hosts 3"] {
+        let run = Run::with(way);
+        assert_eq!(run.status, Some(3), "{}", run.stderr);
+        assert!(run.stderr.contains("why") && TUTORIAL.contains(&run.stderr), "{way}:\n{}", run.stderr);
+    }
+}
+
+#[test]
+fn once_fixed_it_runs_clean_although_speculation_shows_it_impossible_states() {
+    let fixed = |way| Run::with(&format!("--set planted_bug=false {way}"));
+    let (reference, run) = (fixed("--sequential"), fixed("--workers 4 --optimism unbounded"));
+    assert_eq!((run.status, &*run.stderr), (Some(0), ""));
+    assert!(TUTORIAL.contains(run.stdout.lines().next().unwrap()), "{}", run.stdout);
+    let account: Value = serde_json::from_str(&run.file("run.json")).unwrap();
+    assert!(account["suspensions"].as_u64() > Some(0));
+    for run in [run, fixed("--check-handlers"), fixed("--workers 3 --hosts 3")] {
+        assert_eq!(run.file("result.json"), reference.file("result.json"));
+    }
+}
+
+#[test]
+fn it_has_a_schema_and_a_reference_of_its_own() {
+    let schema = |flags: &[&str]| Command::new(PROGRAM).arg("schema").args(flags).output().unwrap().stdout;
+    let json: Value = serde_json::from_slice(&schema(&[])).unwrap();
+    assert_eq!(json["properties"]["nodes"]["description"], "How many nodes there are.");
+    let reference = String::from_utf8(schema(&["--markdown"])).unwrap();
+    assert!(reference.contains("| `latency` | a time |  | How long any message takes. |"), "{reference}");
+}
