@@ -39,6 +39,11 @@ pub trait Inputs {
 
     /// Tells the designer of something that is allowed but probably unwise.
     fn warn(&mut self, warning: Invalid);
+
+    /// Whether this very scenario has been found valid elsewhere, so that costly checks can be left out.
+    fn was_validated(&self) -> bool {
+        false
+    }
 }
 
 /// Something wrong with a scenario's value.

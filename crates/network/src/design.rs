@@ -19,7 +19,7 @@ const MESSAGE_BYTES: f64 = 64.0;
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -37,6 +37,7 @@ impl FromScenario for Network {
             recording: Recording::new(&given.output)?,
             detours: Detours::default(),
             traffic: Vec::new(),
+            traffic_awaits_acks: false,
             topology,
             placement,
             links,
@@ -50,6 +51,7 @@ impl FromScenario for Network {
         network.traffic = entries
             .map(|(number, entry)| traffic::build(number, entry, &network, inputs))
             .collect::<Result<_, _>>()?;
+        network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         Ok(network)
     }
 

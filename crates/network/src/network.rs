@@ -30,6 +30,8 @@ pub struct Network {
     pub(crate) faults: Faults,
     pub(crate) detours: Detours,
     pub(crate) traffic: Vec<Box<dyn Pattern>>,
+    /// Whether any of the patterns wants to hear of acknowledgements.
+    pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,
 }
 

@@ -32,7 +32,7 @@ pub struct Interface {
     in_flight: InFlight,
     /// When the retransmission timer will next go off. It is not moved when packets are acknowledged.
     timeout_at: Option<Time>,
-    next_sequence: u32,
+    pub next_sequence: u32,
     pub messages_sent: u64,
     pub retransmitted: u64,
 }
@@ -116,15 +116,20 @@ impl Interface {
         self.send_data(network, cx);
     }
 
+    /// Returns the sequence number of the packet that it settles, if any.
     #[inline]
-    pub fn on_ack(&mut self, ack: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        if let Some(piece) = self.in_flight.acknowledge(ack.transmission)? {
-            self.outbox.open_window(piece, &network.transport);
-            if self.status == Status::Stalled || self.outbox.awaits_room() {
-                self.send_data(network, cx);
-            }
+    pub fn on_ack(
+        &mut self,
+        ack: &Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<Option<u32>, Impossible> {
+        let Some(piece) = self.in_flight.acknowledge(ack.transmission)? else { return Ok(None) };
+        self.outbox.open_window(piece, &network.transport);
+        if self.status == Status::Stalled || self.outbox.awaits_room() {
+            self.send_data(network, cx);
         }
-        Ok(())
+        Ok(Some(piece.sequence))
     }
 
     pub fn on_timeout(&mut self, network: &Network, cx: &mut Context) {
@@ -167,7 +172,8 @@ impl Interface {
             self.in_flight.take_retry(start, transport)
         } else {
             if let Some(manifest) = self.outbox.take(piece, &self.in_flight, transport) {
-                self.announce(piece.destination, manifest, network, cx);
+                let word = Event::Manifest(Announcement { source: self.id, manifest });
+                self.send_word(piece.destination, word, network, cx);
             }
             transport.reliable.then(|| {
                 self.in_flight.push(start, piece);
@@ -182,16 +188,13 @@ impl Interface {
         self.data_gone_at = self.transmit(packet, network, cx);
     }
 
-    /// The manifest takes less time than any packet could, and no less than the layout promises.
-    fn announce(&self, to: EndpointId, manifest: Manifest, network: &Network, cx: &mut Context) {
+    /// Word takes no bandwidth, less time than any packet could, and no less than the layout promises.
+    #[inline(always)]
+    pub fn send_word(&self, to: EndpointId, word: Event, network: &Network, cx: &mut Context) {
         let placement = &network.placement;
         let delay =
             network.router.delay + placement.separation(placement.home(self.id).0, placement.home(to).0);
-        cx.send(
-            placement.endpoint_lp(to),
-            delay,
-            Event::Manifest(Announcement { source: self.id, manifest }),
-        );
+        cx.send(placement.endpoint_lp(to), delay, word);
     }
 
     #[inline]

@@ -7,6 +7,8 @@ mod outbox;
 mod transport;
 mod windows;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Time, ensure, impossible, prefetch};
 
@@ -17,7 +19,7 @@ use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;
 use crate::report::{Delivery, Message, Observation};
-use crate::traffic::{Host, Role};
+use crate::traffic::{Host, Remains, Role};
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,7 +56,13 @@ impl Endpoint {
     #[inline]
     pub fn handle(&mut self, event: Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match event {
-            Event::Arrival(ack) if ack.is_ack() => self.interface.on_ack(&ack, network, cx)?,
+            Event::Arrival(ack) if ack.is_ack() => {
+                if let Some(sequence) = self.interface.on_ack(&ack, network, cx)?
+                    && network.traffic_awaits_acks
+                {
+                    self.on_acknowledged(sequence, network, cx)?;
+                }
+            }
             Event::Arrival(packet) => self.on_data(&packet, network, cx)?,
             Event::Credit { bytes, .. } => self.interface.on_credit(bytes, network, cx)?,
             Event::Wake(_) => self.interface.on_wake(network, cx),
@@ -122,6 +130,19 @@ impl Endpoint {
         )
     }
 
+    #[cold]
+    fn on_acknowledged(
+        &mut self,
+        sequence: u32,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.roles.iter_mut().try_for_each(|(entry, role)| {
+            let host = &mut Host { entry: *entry, interface: &mut self.interface, network, cx };
+            network.traffic[entry.index()].on_acknowledged(role, sequence, host)
+        })
+    }
+
     /// Prefetches the lists that an event will probably use.
     #[inline]
     pub fn anticipate(&self, event: &Event) {
@@ -139,11 +160,29 @@ impl Endpoint {
 
     /// The messages that it knows to be incomplete. Each is known to just one endpoint.
     pub fn failed(&self) -> impl Iterator<Item = Message> {
+        self.incomplete().map(|(from, to, manifest)| Message::new(from, to, manifest, Time::MAX))
+    }
+
+    /// Adds to each trace's remains what is stuck here.
+    pub fn leave_traces(&self, network: &Network, traces: &mut BTreeMap<EntryId, Remains>) {
+        for (entry, role) in &self.roles {
+            if let Role::Trace(rank) = role {
+                rank.leave(traces.entry(*entry).or_default());
+            }
+        }
+        for (.., Manifest { entry, tag, .. }) in self.incomplete() {
+            if network.traffic[entry.index()].as_trace().is_some() {
+                traces.entry(entry).or_default().lose(tag);
+            }
+        }
+    }
+
+    fn incomplete(&self) -> impl Iterator<Item = (EndpointId, EndpointId, Manifest)> {
         let me = self.interface.id;
         let unsent =
             self.interface.unstarted().map(move |message| (me, message.destination, message.manifest));
         let partial = self.inbox.unfinished().map(move |(source, manifest)| (source, me, manifest));
-        unsent.chain(partial).map(|(from, to, manifest)| Message::new(from, to, manifest, Time::MAX))
+        unsent.chain(partial)
     }
 }
 

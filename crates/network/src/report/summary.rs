@@ -8,6 +8,8 @@ use super::series::Sample;
 use super::totals::Messages;
 use super::{Totals, tables};
 use crate::Network;
+use crate::ids::EntryId;
+use crate::traffic::Account;
 
 pub fn conclude(network: &Network, output: &mut Output<Totals>) -> Summary {
     tables::record_series(network, output);
@@ -28,7 +30,7 @@ pub fn conclude(network: &Network, output: &mut Output<Totals>) -> Summary {
         })
     };
     let shape = network.topology.shape();
-    let json = json!({
+    let mut json = json!({
         "endpoints": shape.endpoints,
         "routers": shape.routers,
         "completion_time_ps": totals.last_delivery.0,
@@ -67,6 +69,12 @@ pub fn conclude(network: &Network, output: &mut Output<Totals>) -> Summary {
     if messages.delivered > 0 && messages.latency.count() == 0 {
         lines.push("No delivered message was created within `output.measure`: move that window.".into());
     }
+    for (entry, pattern) in (0..).map(EntryId).zip(&network.traffic) {
+        let Some(trace) = pattern.as_trace() else { continue };
+        let account = trace.account(totals.traces.entry(entry).or_default());
+        lines.push(verdict(&trace.path, &account));
+        json["traffic"][entry.index()]["trace"] = json!(account);
+    }
     if !cycle.is_empty() {
         lines.push(
             "DEADLOCKED: each of these buffers waits for room in the next, and the last for the first".into(),
@@ -74,6 +82,23 @@ pub fn conclude(network: &Network, output: &mut Output<Totals>) -> Summary {
         lines.extend(cycle.iter().map(|buffer| format!("  {buffer}")));
     }
     Summary { json: [("network".to_owned(), json)].into_iter().collect(), text: lines.join("\n") }
+}
+
+fn verdict(path: &str, account: &Account) -> String {
+    let Account { operations, unfinished_operations: unfinished, unreceived_messages, .. } = *account;
+    if !account.finished {
+        return format!(
+            "UNFINISHED: {unfinished} of the {operations} operations in {path}{}",
+            account.waits()
+        );
+    }
+    let end = roughly(account.end_time_ps as f64);
+    let line = format!("trace            all {operations} operations in {path} finished, the last at {end}");
+    if unreceived_messages == 0 {
+        line
+    } else {
+        format!("{line}; no receive took {unreceived_messages} of the messages")
+    }
 }
 
 fn name(Buffer { router, input, channel }: Buffer, network: &Network) -> String {

@@ -128,6 +128,7 @@ pub fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output
             port.stalls.into(),
         ],
     );
+    endpoint.leave_traces(network, &mut output.statistics.traces);
     endpoint.failed().for_each(|message| record_message(&message, network, output));
 }
 

@@ -9,6 +9,7 @@ mod rpc;
 mod shuffle;
 mod sizes;
 mod stream;
+mod trace;
 mod zipf;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, Time, impossible
 
 use self::members::Members;
 use self::sizes::Cost;
+pub use self::trace::{Account, Remains, Trace};
 use crate::endpoint::Interface;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
@@ -26,12 +28,15 @@ use crate::{Context, Network};
 /// The first of the seed's streams from which rankings and partners are drawn.
 const STREAMS: u64 = 2 << 32;
 
+/// The longest that a pattern may last in a network that holds nothing up: about 20 hours.
+const LONGEST: Time = Time(HORIZON.0 / 64);
+
 /// One `[[traffic]]` entry, as every endpoint follows it.
 pub trait Pattern: Send + Sync {
     /// An endpoint's role at time zero, if it has one. It may set timers.
     fn start(&self, host: &mut Host) -> Option<Role>;
 
-    /// A timer that it set has gone off.
+    /// A timer that it set has gone off, or another endpoint has told it something.
     fn on_timer(&self, role: &mut Role, tag: u32, host: &mut Host) -> Result<(), Impossible>;
 
     /// Whether it wants to hear of the messages that arrive.
@@ -50,7 +55,22 @@ pub trait Pattern: Send + Sync {
         Ok(())
     }
 
+    /// Whether it wants to hear of acknowledgements.
+    fn awaits_acknowledgements(&self) -> bool {
+        false
+    }
+
+    /// One of the endpoint's packets, perhaps another pattern's, has had its first acknowledgement.
+    fn on_acknowledged(&self, _role: &mut Role, _sequence: u32, _host: &mut Host) -> Result<(), Impossible> {
+        Ok(())
+    }
+
     fn volume(&self) -> Volume;
+
+    /// A trace has more to report than its messages.
+    fn as_trace(&self) -> Option<&Trace> {
+        None
+    }
 }
 
 /// How far an endpoint has got in a pattern.
@@ -59,6 +79,7 @@ pub enum Role {
     Stream { messages_left: u32 },
     Rpc(rpc::Party),
     Collective(Box<collective::Rank>),
+    Trace(Box<trace::Rank>),
 }
 
 fn miscast(role: &Role) -> Impossible {
@@ -96,6 +117,11 @@ impl Host<'_, '_> {
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
         self.cx.schedule(delay, Event::Traffic { entry: self.entry, tag });
+    }
+
+    /// Sets off the pattern's timer at another endpoint, as soon as word can get there.
+    fn tell(&mut self, to: EndpointId, tag: u32) {
+        self.interface.send_word(to, Event::Traffic { entry: self.entry, tag }, self.network, self.cx);
     }
 }
 
@@ -142,7 +168,7 @@ impl Entry<'_> {
             let problem = format!("an endpoint would send {packets:.0} packets");
             return Err(self.keys.invalid(key, problem, format!("one can send {} at most", u32::MAX)));
         }
-        if duration > HORIZON.0 as f64 / 64.0 {
+        if duration > LONGEST.0 as f64 {
             let problem = format!("this traffic would last {:.0} hours of virtual time", duration / 3.6e15);
             return Err(self.keys.invalid(key, problem, "send less, or send it faster"));
         }
@@ -181,10 +207,6 @@ pub fn build(
         TrafficKind::Allreduce | TrafficKind::Alltoall => {
             Box::new(collective::Collective::new(&entry, inputs)?)
         }
-        TrafficKind::Trace => {
-            let problem =
-                format!("{:?} can't be replayed yet", (&given.file, &given.time_unit, given.eager_limit));
-            return Err(keys.invalid("kind", problem, "use another kind"));
-        }
+        TrafficKind::Trace => Box::new(Trace::new(&entry, inputs)?),
     })
 }

@@ -156,4 +156,8 @@ impl Inputs for Files {
     fn warn(&mut self, warning: Invalid) {
         self.warnings.push(warning);
     }
+
+    fn was_validated(&self) -> bool {
+        self.folder.is_none()
+    }
 }

@@ -1,0 +1,92 @@
+//! The numbers that all formats have, with complaints in a designer's words.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use warpsim_model::{Bytes, Time};
+
+use super::LONGEST;
+
+/// Something wrong in a file.
+pub struct Flaw {
+    pub line: u32,
+    pub problem: String,
+    pub fix: String,
+}
+
+/// Turns a problem into the flaw of a line.
+pub fn at(line: u32, fix: &str) -> impl Fn(String) -> Flaw {
+    move |problem| Flaw { line, problem, fix: fix.to_owned() }
+}
+
+/// What the scenario says of how a file is to be read.
+pub struct Terms {
+    /// How many endpoints take part.
+    pub endpoints: u32,
+    pub time_unit: Time,
+    pub largest_message: Bytes,
+    pub eager_limit: Bytes,
+}
+
+impl Terms {
+    /// Checks that a file's ranks all have endpoints.
+    pub fn seat(&self, ranks: u32, line: u32) -> Result<u32, Flaw> {
+        if ranks <= self.endpoints {
+            return Ok(ranks);
+        }
+        let fix = "use a larger network, or let more of its `endpoints` take part";
+        Err(at(line, fix)(format!("this needs {ranks} endpoints, and {} take part", self.endpoints)))
+    }
+
+    pub fn size(&self, word: Option<&str>, least: u64) -> Result<Bytes, String> {
+        whole(word, "a size in bytes", least..=self.largest_message.0).map(Bytes)
+    }
+
+    /// Whole numbers are exact. Others, which htsim's generators write, are rounded to a picosecond.
+    pub fn time(&self, word: Option<&str>) -> Result<Time, String> {
+        let word = word.ok_or("a time is missing")?;
+        let picoseconds = match (word.parse::<u64>(), word.parse::<f64>()) {
+            (Ok(units), _) => units.saturating_mul(self.time_unit.0),
+            (_, Ok(units)) if units >= 0.0 => (units * self.time_unit.0 as f64).round() as u64,
+            _ => return Err(format!("`{word:.40}` is not a time, which is a number from 0 up")),
+        };
+        if picoseconds > LONGEST.0 {
+            return Err(format!("{word:.40} times {} is longer than any run can be", self.time_unit));
+        }
+        Ok(Time(picoseconds))
+    }
+}
+
+/// A whole number that stands for `what`.
+pub fn whole<T>(word: Option<&str>, what: &str, range: RangeInclusive<T>) -> Result<T, String>
+where
+    T: std::str::FromStr + PartialOrd + Display,
+{
+    let word = word.ok_or_else(|| format!("{what} is missing"))?;
+    word.parse().ok().filter(|number| range.contains(number)).ok_or_else(|| {
+        format!(
+            "`{word:.40}` is not {what}, which is a whole number from {} to {}",
+            range.start(),
+            range.end()
+        )
+    })
+}
+
+/// One of a file's `ranks`, of which it has some.
+pub fn rank(word: Option<&str>, ranks: u32) -> Result<u32, String> {
+    whole(word, "a rank", 0..=ranks - 1)
+}
+
+/// Complains of a word that is not the one `wanted`.
+pub fn unexpected(word: Option<&str>, wanted: &str) -> String {
+    match word {
+        Some(word) => format!("`{word:.40}` stands where {wanted} should"),
+        None => format!("{wanted} is missing"),
+    }
+}
+
+/// The numbered lines of a file whose comments begin with `#`, less those that have nothing else.
+pub fn lines(text: &str) -> impl Iterator<Item = (u32, &str)> {
+    let bare = text.lines().map(|line| line.split('#').next().unwrap_or(line).trim());
+    (1..).zip(bare).filter(|(_, line)| !line.is_empty())
+}

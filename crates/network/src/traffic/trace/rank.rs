@@ -1,0 +1,276 @@
+//! One rank's way through a schedule.
+//!
+//! It remembers only the operations that are under way: nothing of those that have finished, nor of those
+//! that have had no input. So its state does not grow with the trace's length.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bytes, Impossible, Time};
+
+use super::matching::Matching;
+use super::outcome::Remains;
+use super::schedule::{Action, Milestone, OpId, Schedule};
+use super::signal::{Resource, Signal};
+
+/// What a rank runs on: an endpoint, or the ideal network of a rehearsal.
+pub trait Surroundings {
+    fn now(&self) -> Time;
+
+    /// When the trace begins.
+    fn start(&self) -> Time;
+
+    /// How long a message takes to leave.
+    fn wire_time(&self, size: Bytes) -> Time;
+
+    /// Whether packets are acknowledged.
+    fn acknowledges(&self) -> bool;
+
+    /// Sends an operation's message, and returns the sequence numbers of its packets.
+    fn send(&mut self, op: OpId, to: u32, size: Bytes) -> Result<Range<u32>, Impossible>;
+
+    fn set_timer(&mut self, delay: Time, signal: Signal);
+
+    /// Signals reach a rank in the order of their sending, and ahead of any message sent after them.
+    fn tell(&mut self, rank: u32, signal: Signal);
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Rank {
+    pub number: u32,
+    /// Those of the schedule's roots that it has yet to start.
+    roots: Range<usize>,
+    /// How many inputs each operation has had, if some but not all.
+    inputs: BTreeMap<OpId, u32>,
+    resources: BTreeMap<Resource, Queue>,
+    matching: Matching,
+    /// The flows whose end something waits for, by the sequence number after that of their last packet.
+    unacknowledged: BTreeMap<u32, Awaited>,
+    /// When an operation last finished here, or a message arrived.
+    latest: Time,
+}
+
+/// A timer is set for `free_at` whenever any are waiting.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Queue {
+    free_at: Time,
+    waiting: VecDeque<OpId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Awaited {
+    flow: OpId,
+    first: u32,
+    missing: u32,
+}
+
+/// What can happen to a rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stimulus {
+    Signal(Signal),
+    /// All of an operation's message has arrived.
+    Message(OpId),
+    /// The packet with this sequence number has had its first acknowledgement.
+    Acknowledged(u32),
+}
+
+impl Rank {
+    pub fn new(number: u32, schedule: &Schedule, world: &mut impl Surroundings) -> Self {
+        let rank = Self { number, roots: schedule.roots_of(number), ..Self::default() };
+        if let Some(&first) = schedule.roots[rank.roots.clone()].first() {
+            world.set_timer(world.start() + schedule[first].action.not_before(), Signal::Due);
+        }
+        rank
+    }
+
+    pub fn handle(
+        &mut self,
+        stimulus: Stimulus,
+        schedule: &Schedule,
+        world: &mut impl Surroundings,
+    ) -> Result<(), Impossible> {
+        let mut turn =
+            Turn { rank: self, schedule, world, ready: VecDeque::new(), computations: VecDeque::new() };
+        match stimulus {
+            Stimulus::Signal(Signal::Due) => turn.on_due(),
+            Stimulus::Signal(Signal::Free(resource)) => turn.on_free(resource)?,
+            Stimulus::Signal(Signal::Finish(op)) => turn.reach(op, Milestone::Finished),
+            Stimulus::Signal(Signal::Input(op)) => turn.give_input(op),
+            Stimulus::Signal(Signal::Sent(send)) => turn.rank.matching.expect(send, schedule),
+            Stimulus::Message(op) => turn.on_message(op),
+            Stimulus::Acknowledged(sequence) => turn.on_acknowledged(sequence),
+        }
+        while let Some(op) = turn.ready.pop_front().or_else(|| turn.computations.pop_front()) {
+            match schedule[op].action {
+                Action::Send { cpu, .. } | Action::Receive { cpu, .. } | Action::Compute { cpu, .. } => {
+                    turn.request(Resource::Cpu(cpu), op)?
+                }
+                _ => turn.start(op)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds what it still waits for when nothing more can happen.
+    pub fn leave(&self, remains: &mut Remains) {
+        remains.end = remains.end.max(self.latest);
+        remains.waiting.extend(self.matching.posted.values());
+        remains.waiting.extend(self.unacknowledged.values().map(|awaited| awaited.flow));
+        remains.unreceived.extend(self.matching.unexpected.values());
+        remains.held_back.extend(&self.matching.early);
+    }
+}
+
+/// All that follows at a rank from one stimulus.
+struct Turn<'a, W> {
+    rank: &'a mut Rank,
+    schedule: &'a Schedule,
+    world: &'a mut W,
+    ready: VecDeque<OpId>,
+    /// Ready too. They go last, so that the order of lines does not decide what they hold up.
+    computations: VecDeque<OpId>,
+}
+
+impl<W: Surroundings> Turn<'_, W> {
+    fn on_due(&mut self) {
+        while let Some(&op) = self.schedule.roots[self.rank.roots.clone()].first() {
+            let due = self.world.start() + self.schedule[op].action.not_before();
+            if due > self.world.now() {
+                return self.world.set_timer(due - self.world.now(), Signal::Due);
+            }
+            self.rank.roots.start += 1;
+            self.make_ready(op);
+        }
+    }
+
+    fn on_free(&mut self, resource: Resource) -> Result<(), Impossible> {
+        let now = self.world.now();
+        loop {
+            let queue = self.rank.resources.entry(resource).or_default();
+            if let Some(op) = queue.waiting.pop_front_if(|_| queue.free_at <= now) {
+                self.grant(resource, op)?;
+                continue;
+            }
+            if !queue.waiting.is_empty() {
+                self.world.set_timer(queue.free_at - now, Signal::Free(resource));
+            }
+            return Ok(());
+        }
+    }
+
+    fn on_message(&mut self, op: OpId) {
+        self.reach(op, Milestone::Arrived);
+        if self.schedule.envelope(op).is_some() {
+            for (send, receive) in self.rank.matching.arrive(op, self.schedule) {
+                self.pair(send, receive);
+            }
+        } else if !self.world.acknowledges() && self.is_awaited(op) {
+            self.world.tell(self.schedule[op].rank, Signal::Finish(op));
+        }
+    }
+
+    fn on_acknowledged(&mut self, sequence: u32) {
+        let next = self.rank.unacknowledged.range_mut(sequence + 1..).next();
+        let Some((&end, awaited)) = next.filter(|(_, awaited)| awaited.first <= sequence) else { return };
+        awaited.missing -= 1;
+        if let Awaited { flow, missing: 0, .. } = *awaited {
+            self.rank.unacknowledged.remove(&end);
+            self.reach(flow, Milestone::Finished);
+        }
+    }
+
+    fn is_awaited(&self, flow: OpId) -> bool {
+        self.schedule.waiters(flow, Milestone::Finished).next().is_some()
+    }
+
+    fn reach(&mut self, op: OpId, milestone: Milestone) {
+        self.rank.latest = self.world.now();
+        let schedule = self.schedule;
+        schedule.waiters(op, milestone).for_each(|waiter| self.give_input(waiter));
+    }
+
+    fn give_input(&mut self, op: OpId) {
+        let operation = &self.schedule[op];
+        if operation.rank != self.rank.number {
+            return self.world.tell(operation.rank, Signal::Input(op));
+        }
+        let nth = self.rank.inputs.remove(&op).unwrap_or(0) + 1;
+        if nth < operation.inputs {
+            self.rank.inputs.insert(op, nth);
+        }
+        match self.schedule.released_by(op, nth) {
+            Some(other) if other != op => self.give_input(other),
+            Some(_) => self.make_ready(op),
+            None => {}
+        }
+    }
+
+    fn make_ready(&mut self, op: OpId) {
+        match self.schedule[op].action {
+            Action::Compute { .. } => self.computations.push_back(op),
+            _ => self.ready.push_back(op),
+        }
+    }
+
+    fn request(&mut self, resource: Resource, op: OpId) -> Result<(), Impossible> {
+        let (queue, now) = (self.rank.resources.entry(resource).or_default(), self.world.now());
+        if queue.waiting.is_empty() {
+            if queue.free_at <= now {
+                return self.grant(resource, op);
+            }
+            self.world.set_timer(queue.free_at - now, Signal::Free(resource));
+        }
+        queue.waiting.push_back(op);
+        Ok(())
+    }
+
+    fn grant(&mut self, resource: Resource, op: OpId) -> Result<(), Impossible> {
+        let held_for = match (self.schedule[op].action, resource) {
+            (Action::Send { nic, .. }, Resource::Cpu(_)) => return self.request(Resource::Nic(nic), op),
+            (Action::Send { size, .. }, Resource::Nic(_)) => self.world.wire_time(size),
+            (Action::Compute { time, .. }, _) => time,
+            _ => Time::ZERO,
+        };
+        self.rank.resources.entry(resource).or_default().free_at = self.world.now() + held_for;
+        self.start(op)
+    }
+
+    fn start(&mut self, op: OpId) -> Result<(), Impossible> {
+        self.reach(op, Milestone::Started);
+        match self.schedule[op].action {
+            Action::Flow { to, size, .. } => {
+                let Range { start: first, end } = self.world.send(op, to, size)?;
+                if self.world.acknowledges() && self.is_awaited(op) {
+                    self.rank.unacknowledged.insert(end, Awaited { flow: op, first, missing: end - first });
+                }
+            }
+            Action::Send { to, size, eager, .. } => {
+                self.world.tell(to, Signal::Sent(op));
+                self.world.send(op, to, size)?;
+                if eager {
+                    self.reach(op, Milestone::Finished);
+                }
+            }
+            Action::Receive { selector, .. } => {
+                if let Some(send) = self.rank.matching.post(op, selector, self.schedule) {
+                    self.pair(send, op);
+                }
+            }
+            Action::Compute { time, .. } if time > Time::ZERO => {
+                self.world.set_timer(time, Signal::Finish(op))
+            }
+            Action::Compute { .. } | Action::Barrier { .. } | Action::Multishot => {
+                self.reach(op, Milestone::Finished)
+            }
+        }
+        Ok(())
+    }
+
+    fn pair(&mut self, send: OpId, receive: OpId) {
+        self.reach(receive, Milestone::Finished);
+        if let Action::Send { eager: false, .. } = self.schedule[send].action {
+            self.world.tell(self.schedule[send].rank, Signal::Finish(send));
+        }
+    }
+}
