@@ -22,3 +22,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Moving work: slow hosts, uneven load and busy neighbours](balance.md)
 - [A routing rule in one file](routing-rules.md)
 - [One comment for the editor, the reference and the error](schema.md)
+- [Replaying traces](traces.md)

@@ -8,6 +8,8 @@ mod graphs;
 mod physics;
 mod refusals;
 mod routing;
+mod sizes;
 mod study;
+mod traces;
 mod traffic;
 mod transport;

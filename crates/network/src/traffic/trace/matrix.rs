@@ -55,15 +55,23 @@ pub fn parse(text: &str, terms: &Terms) -> Result<(Draft, Option<Flaw>), Flaw> {
     if reader.draft.ranks == 0 {
         return Err(at(1, HEAD)(unexpected(None, "`Nodes`")));
     }
-    for ((key, declared), found) in COUNTED.iter().zip(declared).zip(found) {
-        if let Some((line, declared)) = declared.filter(|&(_, declared)| declared != found) {
-            let problem = format!("it declares {declared} {}, but the file has {found}", key.to_lowercase());
-            return Err(at(line, &format!("add the lines that are missing, or write `{key} {found}`"))(
-                problem,
-            ));
-        }
-    }
+    check_counts(declared, found)?;
     Ok((reader.wire()?, warning))
+}
+
+/// A file that was cut short is known by its header.
+fn check_counts(declared: [Option<(u32, u32)>; 3], found: [u32; 3]) -> Result<(), Flaw> {
+    let counts = COUNTED.iter().zip(declared).zip(found);
+    let wrong = counts.filter_map(|((key, declared), found)| {
+        let (line, declared) = declared.filter(|&(_, declared)| declared != found)?;
+        Some((line, format!("declares {declared} {} but has {found}", key.to_lowercase())))
+    });
+    let (lines, problems): (Vec<_>, Vec<_>) = wrong.unzip();
+    let Some(&line) = lines.first() else { return Ok(()) };
+    Err(at(line, "add the lines that are missing, or correct the header")(format!(
+        "the file {}",
+        problems.join(", and ")
+    )))
 }
 
 fn count(mut words: Words, least: u32) -> Result<u32, String> {

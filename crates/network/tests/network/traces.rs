@@ -1,0 +1,328 @@
+//! Traffic from files: what each format means, to the picosecond.
+
+use serde_json::{Value, json};
+use warpsim_model::Time;
+
+use crate::study::{Outcome, Study, UNRELIABLE, switch};
+
+/// In nanoseconds: a full packet through an idle switch, its acknowledgement, and word without a packet.
+const TRIP: u64 = 150;
+const ACK: u64 = 54;
+const WORD: u64 = 30;
+
+fn trace(name: &str, text: &str, keys: &str) -> Study {
+    let entry = format!("kind = 'trace', file = '{name}'{}{keys}", if keys.is_empty() { "" } else { ", " });
+    switch(8).traffic(&entry).with("output.records = ['messages']").file(text)
+}
+
+/// A block for each rank, with `;` between its lines.
+fn goal_with(blocks: &[&str], keys: &str) -> Study {
+    let block = |(rank, lines): (usize, &&str)| format!("rank {rank} {{\n{}\n}}\n", lines.replace(';', "\n"));
+    let text: String = blocks.iter().enumerate().map(block).collect();
+    trace("a.goal", &format!("num_ranks {}\n{text}", blocks.len()), keys)
+}
+
+fn goal(blocks: &[&str]) -> Study {
+    goal_with(blocks, "")
+}
+
+fn matrix(lines: &str) -> Study {
+    trace("a.cm", &format!("Nodes 8\n{}", lines.replace(';', "\n")), "")
+}
+
+fn account(outcome: &Outcome) -> &Value {
+    &outcome.json["traffic"][0]["trace"]
+}
+
+/// Each message's creation in nanoseconds, source and destination, in a run that must finish.
+fn sent(study: &Study) -> Vec<[u64; 3]> {
+    let outcome = study.check();
+    assert_eq!(account(&outcome)["finished"], true, "{}", outcome.text);
+    let rows = outcome.rows("messages", ["created_ps", "source", "destination"]);
+    rows.into_iter().map(|[time, from, to]| [time / 1000, from, to]).collect()
+}
+
+fn waits(study: &Study) -> Vec<String> {
+    let outcome = study.check();
+    assert!(
+        account(&outcome)["finished"] == false && outcome.text.contains("UNFINISHED"),
+        "{}",
+        outcome.text
+    );
+    let wait = |wait: &Value| ["operation", "waits_for"].map(|key| wait[key].as_str().unwrap()).join(" | ");
+    account(&outcome)["waiting"].as_array().unwrap().iter().map(wait).collect()
+}
+
+fn warnings(mut study: Study) -> String {
+    study.build().unwrap();
+    study.warnings.iter().map(|warning| warning.to_string()).collect()
+}
+
+#[test]
+fn csv_rows_come_in_any_order_with_or_without_a_heading() {
+    for text in [
+        "9000,1,0,1200\n2000,1,2,1200\n2000,0,3,1200",
+        "\u{feff}time_ps,source,destination,bytes\r\n2000, 0, 3, 1200\r\n\r\n9000,1,0,1200 # late\r\n2e3,1,2,1200\r\n",
+        "bytes,\"source\",destination,note,time_ps\n1200,0,3,a,2000\n1200,1,0,b,9000\n1200,1,2,,2000\n",
+    ] {
+        assert_eq!(sent(&trace("a.csv", text, "")), [[2, 0, 3], [2, 1, 2], [9, 1, 0]]);
+    }
+}
+
+#[test]
+fn ranks_are_the_chosen_endpoints_and_times_count_from_the_start() {
+    let keys = "start = '1us', endpoints = { first = 1, stride = 3 }";
+    assert_eq!(sent(&trace("a.csv", "5000,2,0,1", keys)), [[1005, 7, 1]]);
+    assert_eq!(
+        sent(&goal_with(&["a: calc 5; b: send 1b to 1; b requires a", "recv 1b from 0"], keys)),
+        [[1005, 1, 4]]
+    );
+}
+
+#[test]
+fn time_unit_scales_computations_and_starts() {
+    let blocks = ["a: calc 4; b: send 0b to 0; b requires a; recv 0b from 0"];
+    assert_eq!(sent(&goal_with(&blocks, "time_unit = '2.5ns'")), [[10, 0, 0]]);
+    let flows = "Nodes 2\nConnections 1\n0->1 size 1 start 2500.5";
+    assert_eq!(sent(&trace("a.cm", flows, "")), [[2, 0, 1]]);
+    assert_eq!(sent(&trace("a.cm", flows, "time_unit = 'us'")), [[2_500_500, 0, 1]]);
+}
+
+#[test]
+fn a_ping_pong_takes_two_trips_and_its_computation() {
+    let text = "// ping\nnum_ranks 3 /* one is\nidle */\nrank 1 {\nz requires y\ny requires x\nz:send 1200b to 0 tag 9\n\
+                y : calc 1000 // pong\nx: recv 1200b from 0\n}\nrank 0\n{ send 1200b to 1\nrecv 1200b from 1 tag 9 }";
+    let study = trace("a.goal", text, "");
+    assert_eq!(sent(&study), [[0, 0, 1], [TRIP + 1000, 1, 0]]);
+    let expected = json!({
+        "finished": true, "operations": 5, "unfinished_operations": 0, "end_time_ps": (2 * TRIP + 1000) * 1000,
+        "unreceived_messages": 0, "waiting": [],
+    });
+    assert_eq!(account(&study.run()), &expected);
+    assert_eq!(warnings(study), "");
+}
+
+#[test]
+fn irequires_waits_for_a_start_and_requires_for_all_ends() {
+    let ordered = |rest| {
+        sent(&goal(&[&format!("a: calc 70; b: calc 500; b requires a; s: send 1b to 1 cpu 1; {rest}"), ""]))
+    };
+    assert_eq!(ordered("s irequires b"), [[70, 0, 1]]);
+    assert_eq!(ordered("s requires b; s requires a"), [[570, 0, 1]]);
+}
+
+#[test]
+fn a_cpu_and_a_nic_each_serve_one_operation_at_a_time() {
+    let after = |cpu| {
+        sent(&goal(&[
+            &format!("a: calc 70; b: calc 50 cpu {cpu}; s: send 1b to 1; s requires a; s requires b"),
+            "",
+        ]))
+    };
+    assert_eq!([after(0), after(1)], [[[120, 0, 1]], [[70, 0, 1]]]);
+    let sends = "calc 30; send 1200b to 1; send 1200b to 2; send 1200b to 3 nic 1";
+    assert_eq!(sent(&goal(&[sends, "", "", ""])), [[0, 0, 1], [0, 0, 3], [100, 0, 2]]);
+    assert_eq!(sent(&goal(&["a: calc 30; s: send 1b to 1; s irequires a", ""])), [[30, 0, 1]]);
+}
+
+#[test]
+fn receives_match_by_source_and_tag_and_the_oldest_wins() {
+    let late = "c: calc 1000; s: send 1200b to 0 tag 8; s requires c";
+    let answers = |first: &str, second: &str| {
+        let receiver = format!(
+            "b: recv 1b from {second}; a: recv 1b from {first}; b irequires a; s: send 1b to 1; s requires a"
+        );
+        let all = sent(&goal(&[&receiver, "send 1200b to 0 tag 7", late]));
+        all.iter().find(|[_, from, _]| *from == 0).unwrap()[0]
+    };
+    assert_eq!(answers("-1 tag -1", "-1 tag -1"), TRIP);
+    assert_eq!(answers("-1 tag 7", "2 tag -1"), TRIP);
+    assert_eq!(answers("-1 tag 8", "-1 tag -1"), 1000 + TRIP);
+    assert_eq!(answers("2 tag -1", "1 tag 7"), 1000 + TRIP);
+}
+
+#[test]
+fn no_message_overtakes_another_from_its_source() {
+    let each = |line: &dyn Fn(u32) -> String| (0..40).map(line).collect::<Vec<_>>().join(";");
+    // Were the wildcard to take a later message, the receive that names that one would never finish.
+    let pair = |n| format!("a{n}: recv 1b from 0 tag -1; b{n}: recv 1b from 0 tag {}", 2 * n + 1);
+    let sends = each(&|n| format!("send 1200b to 1 tag {}; send 1b to 1 tag {}", 2 * n, 2 * n + 1));
+    let study = goal(&[&sends, &each(&pair)]).with("links.loss = 0.1");
+    assert!(study.run().count("packets/retransmitted") > 0);
+    assert_eq!(sent(&study).len(), 80);
+}
+
+#[test]
+fn a_large_send_finishes_only_when_it_is_received() {
+    let blocks = [
+        "a: send 1200b to 1; b: send 1b to 1 tag 1; b requires a",
+        "c: calc 900; r: recv 1200b from 0; r requires c",
+    ];
+    assert_eq!(sent(&goal_with(&blocks, "eager_limit = '1200B'"))[1], [100, 0, 1]);
+    assert_eq!(sent(&goal_with(&blocks, "eager_limit = '1199B'"))[1], [900 + WORD, 0, 1]);
+    assert!(warnings(goal(&blocks)).contains("a.goal, line 4: no receive takes this message"));
+}
+
+#[test]
+fn a_flow_is_sent_when_acknowledged_and_received_when_it_arrives() {
+    let study = matrix(
+        "0->1 id 1 start 0 size 2400 send_done_trigger 1 recv_done_trigger 2 prio 3;0->2 trigger 1 size 1 msg addon;\
+         1->3 trigger 2 size 1 msg 4;4->5 trigger 2 size 1;trigger id 1 oneshot;trigger oneshot id 2",
+    );
+    let arrival = TRIP + 100;
+    assert_eq!(sent(&study), [[0, 0, 1], [arrival, 1, 3], [arrival + WORD, 4, 5], [arrival + ACK, 0, 2]]);
+    assert!(sent(&study.with(UNRELIABLE)).contains(&[arrival + WORD, 0, 2]));
+}
+
+#[test]
+fn each_kind_of_trigger_counts_its_signals() {
+    let starts = |kind| {
+        let signals =
+            [0, 1, 2].map(|n| format!("{n}->7 start {n}000000 size 1200 recv_done_trigger 5")).join(";");
+        let all = sent(&matrix(&format!(
+            "trigger id 5 {kind};7->3 trigger 5 size 1;7->4 trigger 5 size 1;{signals}"
+        )));
+        all.into_iter().filter(|[_, from, _]| *from == 7).map(|[time, ..]| time - TRIP).collect::<Vec<_>>()
+    };
+    assert_eq!(starts("oneshot"), [0, 0]);
+    assert_eq!(starts("multishot"), [0, 1000]);
+    assert_eq!(starts("barrier count 2"), [1000, 1000]);
+    assert_eq!(starts("barrier count 3"), [2000, 2000]);
+}
+
+#[test]
+fn a_cycle_is_named_before_the_run_and_after_it() {
+    let study = goal(&["z: calc 1; a: calc 2; b: calc 3; z requires a; a requires b; b irequires a; calc 4"]);
+    let expected = [
+        "a: calc 2ns | b (line 5) to finish, in a cycle",
+        "b: calc 3ns | a (line 4) to start, in a cycle",
+        "z: calc 1ns | a (line 4) to finish",
+    ];
+    assert_eq!(waits(&study), expected);
+    let warning = warnings(study);
+    assert!(
+        warning.contains("3 of the 4 operations") && warning.contains("line 4, rank 0: `a: calc 2ns`"),
+        "{warning}"
+    );
+}
+
+#[test]
+fn a_receive_says_what_became_of_its_send() {
+    let expected = [
+        "a: recv from 1 tag 0 | the message of rank 1's d (line 9), which is never sent",
+        "c: recv from any tag 3 | a message, but no send matches it",
+        "b: send 70000b to 1 tag 0 | a (line 3) to finish",
+        "d: send 1b to 0 tag 0 | c (line 8) to finish",
+    ];
+    let blocks = [
+        "a: recv 1b from 1; b: send 70000b to 1; b requires a",
+        "c: recv 1b from -1 tag 3; d: send 1b to 0; d requires c",
+    ];
+    assert_eq!(waits(&goal(&blocks)), expected);
+    let unwanted = "send 70000b to 1 tag 0 | rank 1 to receive it, as it is above `eager_limit`";
+    assert_eq!(waits(&goal(&["send 70000b to 1", ""])), [unwanted]);
+}
+
+#[test]
+fn a_trigger_that_never_fires_is_named() {
+    let flows = "0->1 id 1 start 0 size 1 send_done_trigger 1;2->3 id 2 trigger 1 size 1;";
+    let starved = "a signal that no flow is left to give, having had 1";
+    assert_eq!(
+        waits(&matrix(&format!("{flows}trigger id 1 barrier count 2"))),
+        [
+            &format!("trigger 1: barrier count 2 | {starved}"),
+            "flow 2: 2->3 size 1 | trigger 1 (line 4) to fire"
+        ]
+    );
+    assert_eq!(
+        waits(&matrix(&format!("{flows}trigger id 1 multishot;4->5 trigger 1 size 1"))),
+        [&format!("trigger 1: multishot | {starved}"), "4->5 size 1 | trigger 1 (line 4) to fire"]
+    );
+}
+
+#[test]
+fn a_message_that_the_network_lost_is_blamed_for_what_waits_on_it() {
+    let cut = |study: Study| study.fault("kind = 'router-down', at = '0ns', router = 0");
+    let study = cut(goal(&["s: send 1b to 1", "recv 1b from 0"]));
+    assert_eq!(
+        waits(&study),
+        ["recv from 0 tag 0 | the message of rank 0's s (line 3), which the network did not deliver"]
+    );
+    assert_eq!(warnings(study), "");
+    let chain =
+        cut(matrix("0->1 start 0 size 1 send_done_trigger 1;0->2 trigger 1 size 1;trigger id 1 oneshot"));
+    for study in [chain.with(UNRELIABLE), chain] {
+        assert_eq!(waits(&study)[0], "0->1 size 1 | its message, which the network did not deliver");
+    }
+}
+
+#[test]
+fn a_long_trace_leaves_a_rank_no_larger_than_a_short_one() {
+    let state = |rounds: u32| {
+        let round = |n| {
+            format!(
+                "s{n}: send 8b to 0 tag {n}; r{n}: recv 8b from 0 tag {n}; s{} requires r{n}; r{n} irequires s{n};",
+                n + 1
+            )
+        };
+        let block = (0..rounds).map(round).collect::<String>() + &format!("s{rounds}: calc 1");
+        let bug =
+            format!("kind = 'duplicate-ack', endpoint = 0, at = '{}'", Time::from_ns(20 * u64::from(rounds)));
+        format!("{:?}", goal(&[&block]).fault(&bug).try_run().unwrap_err()).len()
+    };
+    let (short, long) = (state(100), state(50_000));
+    assert!(long < short + 500, "{short} and {long} bytes");
+}
+
+#[test]
+fn htsim_failures_are_left_out_with_a_warning() {
+    let warning = warnings(matrix("Failures 1;failure switch_type AGG switch_id 0 link_id 1"));
+    assert!(warning.contains("a.cm, line 3: failures are left out"), "{warning}");
+}
+
+#[test]
+fn a_malformed_file_is_refused_with_its_line() {
+    let cases = [
+        ("goal", "", "1: `num_ranks` is missing"),
+        ("goal", "num_ranks 9", "1: this needs 9 endpoints, and 8 take part"),
+        ("goal", "num_ranks 2;rank 2 {}", "2: `2` is not a rank"),
+        ("goal", "num_ranks 2;rank 0 {};rank 0 {}", "3: rank 0 already has a block, on line 2"),
+        ("goal", "num_ranks 2;rank 0 {;calc 1", "2: the block of rank 0 never ends"),
+        ("goal", "num_ranks 2;rank 0 {;/* calc 1;}", "3: this comment never ends"),
+        ("goal", "num_ranks 2;/*;*/rank 0 {;a: sned 1b to 1;}", "4: `sned` stands where"),
+        ("goal", "num_ranks 2;rank 0 {;send 1b to -1;}", "3: `-1` is not a rank"),
+        ("goal", "num_ranks 2;rank 0 {;send 1b to 1 tag -1;}", "3: only a receive"),
+        ("goal", "num_ranks 2;rank 0 {;recv 1b to 1;}", "3: `to` stands where `from` should"),
+        (
+            "goal",
+            "num_ranks 2;rank 0 {;calc 99999999999999999999;}",
+            "3: 99999999999999999999 times 1ns is longer",
+        ),
+        ("goal", "num_ranks 2;rank 0 {;a: calc 1;a: calc 2;}", "4: line 3 already has the label `a`"),
+        (
+            "goal",
+            "num_ranks 2;rank 0 {a: calc 1};rank 1 {;b: calc 1;b requires a}",
+            "5: rank 1 has no operation `a`",
+        ),
+        ("cm", "0->1 start 0 size 1", "1: `0->1` stands where `Nodes` should"),
+        ("cm", "Nodes 2;Connections 3;0->1 start 0 size 1", "2: the file declares 3 connections but has 1"),
+        ("cm", "Nodes 2;0->2 start 0 size 1", "2: `2` is not a rank"),
+        ("cm", "Nodes 2;0->1 size 1", "2: a flow needs either"),
+        ("cm", "Nodes 2;0->1 start 0 size", "2: a size in bytes is missing"),
+        ("cm", "Nodes 2;0->1 trigger 4 size 1", "2: there is no trigger 4"),
+        ("cm", "Nodes 2;trigger id 1 barrier", "2: `count` is missing"),
+        ("cm", "Nodes 2;trigger id 1 oneshot;trigger id 1 oneshot", "3: line 2 already has trigger 1"),
+        ("csv", "time,source,destination,bytes", "1: the heading has no `time_ps`"),
+        ("csv", "0,0,1,1;0,0,1", "2: it has 3 fields"),
+        ("csv", "-5,0,1,1", "1: `-5` is not a time"),
+        ("csv", "0,0,1,0", "1: `0` is not a size"),
+        ("csv", "0,0,1,1;0,8,1,1", "2: this needs 9 endpoints"),
+    ];
+    for (extension, text, expected) in cases {
+        let refusal =
+            trace(&format!("a.{extension}"), &text.replace(';', "\n"), "").build().err().expect(text);
+        assert!(refusal.problem.starts_with(&format!("a.{extension}, line {expected}")), "{refusal}");
+        assert_eq!(refusal.key, "traffic.0.file");
+    }
+    assert_eq!(goal_with(&[""], "time_unit = 'cycles'").build().err().unwrap().key, "traffic.0.time_unit");
+}

@@ -1,0 +1,148 @@
+//! Traffic from files through the command line: any parallel run leaves the sequential run's result.
+
+#[path = "kernel/program.rs"]
+#[expect(dead_code, reason = "the kernel's tests use the rest")]
+mod program;
+
+use std::fmt::Write;
+use std::fs;
+use std::process::Command;
+
+use program::{Finished, Program, Running};
+use tempfile::TempDir;
+
+const RANKS: u32 = 24;
+const NETWORK: &str = r#"
+    topology = { kind = "dragonfly", groups = 6, routers_per_group = 2, endpoints_per_router = 2, global_links_per_router = 3 }
+    links = { bandwidth = "100Gbps", loss = 0.01, latency = { endpoint = "10ns", local = "50ns", global = "300ns" } }
+    router = { delay = "30ns", buffer = "8KiB" }
+    routing.kind = "spray"
+    transport = { mtu = "1KiB", window = "8KiB", retransmit_after = "8us" }
+    output.records = ["messages"]
+    traffic = [
+        { kind = "trace", file = "a.goal", eager_limit = "2KiB" },
+        { kind = "trace", file = "a.cm", time_unit = "ns", start = "1us" },
+        { kind = "trace", file = "a.csv", endpoints = { first = 1, stride = 2 } },
+        { kind = "uniform", messages = 8, load = 0.05, size = { cdf = "sizes" } },
+    ]
+"#;
+
+/// Rounds in which each rank sends to two others, takes whatever comes, and computes.
+fn goal(rounds: u32) -> String {
+    let mut text = format!("num_ranks {RANKS}\n");
+    for rank in 0..RANKS {
+        writeln!(text, "rank {rank} {{\nc0: calc {rank}").unwrap();
+        for round in 0..rounds {
+            let next = round + 1;
+            for (name, ahead, size) in [("a", 1, 100), ("b", 2 + round % 20, 3000)] {
+                let (to, op) = ((rank + ahead) % RANKS, format!("{name}{round}"));
+                writeln!(text, "s{op}: send {size}b to {to} tag {round}\ns{op} requires c{round}").unwrap();
+                writeln!(text, "r{op}: recv 3000b from -1 tag {round}\nr{op} irequires c{round}").unwrap();
+                writeln!(text, "c{next} requires r{op}\nc{next} requires s{op}").unwrap();
+            }
+            writeln!(text, "c{next}: calc {} cpu {}", 50 * (rank % 5), round % 2).unwrap();
+        }
+        text.push_str("}\n");
+    }
+    text
+}
+
+/// Waves of flows. Each wave's trigger is of another kind, and is signalled from all over the network.
+fn matrix(waves: u32) -> String {
+    let mut text = format!("Nodes {RANKS}\nConnections {}\nTriggers {waves}\n", waves * RANKS);
+    for wave in 1..=waves {
+        let start = if wave == 1 { "start 7".to_owned() } else { format!("trigger {}", wave - 1) };
+        for rank in 0..RANKS {
+            let (to, end) = ((rank + wave) % RANKS, ["send", "recv"][rank as usize % 2]);
+            writeln!(text, "{rank}->{to} {start} size 2500 {end}_done_trigger {wave}").unwrap();
+        }
+        let kind = ["oneshot", "multishot", &format!("barrier count {RANKS}")][wave as usize % 3].to_owned();
+        writeln!(text, "trigger id {wave} {kind}").unwrap();
+    }
+    text
+}
+
+fn workload(rounds: u32) -> (Program, TempDir) {
+    let folder = TempDir::new().unwrap();
+    let csv: String =
+        (0..100).map(|n| format!("{},{},{},900\n", n * 7919 % 100 * 50_000, n % 12, n % 7)).collect();
+    let (goal, matrix, sizes) = (goal(rounds), matrix(rounds), "0 0\n500 80\n9000 100");
+    for (name, text) in
+        [("a.toml", NETWORK), ("a.goal", &goal), ("a.cm", &matrix), ("a.csv", &csv), ("sizes", sizes)]
+    {
+        fs::write(folder.path().join(name), text).unwrap();
+    }
+    (Program::warpsim(&folder.path().join("a.toml")), folder)
+}
+
+fn all_agree(settings: &str) -> Finished {
+    let (program, _folder) = workload(12);
+    let reference = program.run(&format!("--sequential {settings}"));
+    let wild = "--workers 5 --optimism unbounded --delay-messages 200us";
+    for way in ["--check-handlers", "--workers 3", wild, "--hosts 2 --workers 4"] {
+        let run = program.run(&format!("{way} {settings}"));
+        assert_eq!(run.result(), reference.result(), "{way}");
+        assert!(run.file("tables/messages.parquet") == reference.file("tables/messages.parquet"), "{way}");
+    }
+    reference
+}
+
+fn finished(run: &Finished) -> [bool; 3] {
+    let result = run.json("result.json");
+    [0, 1, 2].map(|entry| result["network"]["traffic"][entry]["trace"]["finished"].as_bool().unwrap())
+}
+
+#[test]
+fn traces_agree() {
+    assert_eq!(finished(&all_agree("")), [true; 3]);
+    assert_eq!(finished(&all_agree("--set transport.kind=none --set links.loss=0")), [true; 3]);
+}
+
+#[test]
+fn traces_that_the_network_cuts_short_agree_on_what_waits_for_what() {
+    let run = all_agree("--set transport.max_retries=0");
+    assert_eq!(finished(&run), [false; 3]);
+    assert!(run.result().contains("which the network did not deliver"));
+}
+
+#[test]
+fn traces_go_on_from_checkpoints_with_other_workers() {
+    let (program, _folder) = workload(12);
+    let out = TempDir::new().unwrap();
+    let run = |flags: &str| {
+        let (given, unused) = program.command(flags);
+        let arguments =
+            given.get_args().map(|word| if word == unused.path() { out.path().as_os_str() } else { word });
+        let mut command = Command::new(given.get_program());
+        command.args(arguments).stdout(std::process::Stdio::piped()).stderr(std::process::Stdio::piped());
+        Running::new((command, unused)).finish()
+    };
+    assert_eq!(run("--workers 2 --until 3us").status, Some(0));
+    for flags in ["--workers 5 --until 20us", "--workers 3"] {
+        let run = run(flags);
+        assert!(
+            run.status == Some(0) && run.lines.iter().any(|line| line["type"] == "resumed"),
+            "{}",
+            run.stderr
+        );
+    }
+    assert_eq!(
+        fs::read_to_string(out.path().join("result.json")).unwrap(),
+        program.run("--sequential").result()
+    );
+}
+
+#[test]
+fn check_refuses_a_malformed_file_and_warns_of_one_that_cannot_finish() {
+    let (_, folder) = workload(1);
+    let check = |name: &str, text: &str| {
+        fs::write(folder.path().join(name), text).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_warpsim"));
+        let output = command.arg("check").arg(folder.path().join("a.toml")).output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (status, words) = check("a.goal", "num_ranks 2\nrank 1 {\nlate: recv 1b from 0\n}");
+    assert!(status == Some(0) && words.contains("line 3, rank 1: `late:"), "{words}");
+    let (status, words) = check("a.cm", "Nodes 2\nConnections 2\n0->1 start 0 size 1");
+    assert!(status == Some(2) && words.contains("a.cm, line 2"), "{words}");
+}
