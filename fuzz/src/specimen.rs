@@ -37,7 +37,7 @@ pub fn plan(hosts: usize, workers: usize) -> HostPlan {
 
 /// A worker with these runs far ahead, a few events at a time.
 pub fn options() -> Options {
-    let tuning = Tuning { speculative_stretch: 16, ..Tuning::for_hosts(1) };
+    let tuning = Tuning { speculative_stretch: 16, ..Tuning::default() };
     Options { optimism: Optimism::Unbounded, tuning, ..Options::default() }
 }
 
