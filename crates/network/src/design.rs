@@ -84,7 +84,8 @@ impl FromScenario for Network {
         let shape = self.topology.shape();
         let ports = 2.0 * shape.links as f64 + f64::from(shape.endpoints);
         let devices = ports * PORT_BYTES + f64::from(shape.routers + shape.endpoints) * NODE_BYTES;
-        let messages = self.total(|volume| volume.at_once) * MESSAGE_BYTES;
+        let traces = self.traffic.iter().filter_map(|pattern| Some(pattern.as_trace()?.footprint().0));
+        let messages = self.total(|volume| volume.at_once) * MESSAGE_BYTES + traces.sum::<u64>() as f64;
         (Bytes((devices + messages) as u64), if messages > devices { "traffic" } else { shape.key })
     }
 }

@@ -86,6 +86,10 @@ impl Trace {
         Ok(())
     }
 
+    pub fn footprint(&self) -> Bytes {
+        self.schedule.footprint()
+    }
+
     pub fn account(&self, remains: &Remains) -> Account {
         Account::new(&Outcome::new(&self.schedule, remains))
     }

@@ -170,6 +170,14 @@ impl Schedule {
         self.operations.iter().enumerate().map(|(id, op)| (OpId(id as u32), op))
     }
 
+    /// About how much memory it takes.
+    pub fn footprint(&self) -> Bytes {
+        let lists = size_of_val(&*self.operations)
+            + size_of_val(&*self.dependencies)
+            + size_of_val(&*self.first_dependency);
+        Bytes((lists + size_of_val(&*self.roots) + self.labels.len()) as u64)
+    }
+
     /// Where a rank's are among the [`Self::roots`].
     pub fn roots_of(&self, rank: u32) -> Range<usize> {
         let first = |rank| self.roots.partition_point(|&op| self[op].rank < rank);
