@@ -26,10 +26,17 @@ fn run(input: &[u8]) {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let report = postcard::to_stdvec(&Report::EMPTY).unwrap();
     let seed = |batch: &Vec<u8>| {
-        let frame = [&batch[..], &report, &[report.len() as u8]].concat();
-        postcard::to_stdvec(&[1u8, 2, 2, 1].map(|peer| (peer, &frame))[..]).unwrap()
+        let mut sender = Gateway::new(&plan(HOSTS.into(), HOSTS.into()), Grid::with_columns(HOSTS.into(), 2));
+        sender.handle_batch(batch).unwrap();
+        let mut frames = Vec::new();
+        while let Some(part) = sender.poll_output(|_, _| {}) {
+            sender.handle_round(&Round::close([Report::EMPTY].into_iter(), Some(part)));
+        }
+        while let Some((_, frame)) = sender.poll_frame() {
+            frames.extend([1u8, 2, 2, 1].map(|peer| (peer, frame.clone())));
+        }
+        postcard::to_stdvec(&frames).unwrap()
     };
     traces().batches.iter().take(4).map(seed).collect()
 }

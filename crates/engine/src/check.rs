@@ -4,9 +4,9 @@
 //! state that does not come back, a handler that is not deterministic, and an event that is faster
 //! than the layout allows.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
-use warpsim_model::{Effects, Envelope, Impossible, LpId, Model, Time, impossible};
+use warpsim_model::{Effects, Envelope, Event, Impossible, LpId, Model, Time, impossible};
 
 use crate::execution::Process;
 use crate::sequential::{Pause, Sequential};
@@ -87,6 +87,7 @@ impl<'m, M: Model> Checker<'m, M> {
             ));
         }
         effects.sends.iter().try_for_each(|sent| self.check_lookahead(envelope, sent))?;
+        effects.sends.iter().try_for_each(|sent| check_packing(&sent.event))?;
         Ok(original.verdict)
     }
 
@@ -118,6 +119,15 @@ impl<'m, M: Model> Checker<'m, M> {
             Some(&(_, lookahead)) => Err(too_fast(self.model, sent, delay, lookahead)),
             None => Ok(()),
         }
+    }
+}
+
+fn check_packing<E: Event>(event: &E) -> Result<(), Impossible> {
+    let Some(packed) = event.pack() else { return Ok(()) };
+    let fingerprint = |event: &E| BuildHasherDefault::<DefaultHasher>::new().hash_one(event);
+    match E::unpack(&packed) {
+        Some(back) if fingerprint(&back) == fingerprint(event) => Ok(()),
+        back => Err(impossible!("{event:?} does not come back: it was packed, and unpacked as {back:?}")),
     }
 }
 

@@ -7,11 +7,12 @@ use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{Options, Worker};
 use warpsim_model::{Context, Event, Impossible, Key, LpId, Model, Segment, Time};
 
-const ANTI: u8 = 255;
-/// Where the entry's parts begin. Its time takes one byte, and so does its event, which comes last.
-const WIDTHS: usize = 4;
-const TIME: usize = 5;
-const SENDER: usize = 6;
+const ANTI: u8 = 0xf0;
+/// Where the entry's parts begin.
+const TAG: usize = 3;
+const TIME: usize = 8;
+const SENDER: usize = 16;
+const EVENT: usize = 24;
 
 /// Two LPs, of which the second sends the first one event.
 struct Pair;
@@ -59,9 +60,7 @@ fn deliver(spoil: impl FnOnce(&mut Vec<u8>)) -> (Result<(), Malformed>, Vec<u8>)
 }
 
 fn key_of(entry: &[u8]) -> Key {
-    let (time, rest) = entry[TIME..].split_at((entry[WIDTHS] & 15).into());
-    let number = |bytes: &[u8]| bytes.iter().rev().fold(0, |number, &byte| number << 8 | u64::from(byte));
-    Key::from_compact([time, &rest[..(entry[WIDTHS] >> 4).into()]].map(number))
+    Key::from_plain([TIME, SENDER].map(|part| u64::from_le_bytes(*entry[part..].first_chunk().unwrap())))
 }
 
 fn assert_refused(why: fn(Key) -> Malformed, spoil: impl FnOnce(&mut Vec<u8>)) {
@@ -75,22 +74,21 @@ fn a_sound_batch_is_taken() {
 }
 
 #[test]
-fn an_entry_that_is_cut_short_or_has_impossible_widths_is_refused() {
+fn an_entry_that_is_cut_short_or_claims_to_be_longer_is_refused() {
     for length in 1..deliver(|_| {}).1.len() {
         assert_eq!(deliver(|batch| batch.truncate(length)).0, Err(Malformed::Framing));
     }
-    for widths in [0x10, 0x01, 0x19, 0x91, 0xff] {
-        let (outcome, _) = deliver(|batch| {
-            batch[WIDTHS] = widths;
-            batch.extend([0; 32]);
-        });
-        assert_eq!(outcome, Err(Malformed::Framing));
-    }
+    assert_eq!(deliver(|batch| batch[TAG] += 1).0, Err(Malformed::Framing));
+    assert_eq!(
+        deliver(|batch| batch[TAG..TIME].copy_from_slice(&[0xe0, 255, 255, 255, 255])).0,
+        Err(Malformed::Framing)
+    );
 }
 
 #[test]
 fn an_event_that_does_not_decode_is_refused() {
-    assert_refused(Malformed::Event, |batch| *batch.last_mut().unwrap() = 2);
+    assert_refused(Malformed::Event, |batch| batch[EVENT] = 2);
+    assert_refused(Malformed::Event, |batch| batch[TAG] &= 15);
 }
 
 #[test]
@@ -103,16 +101,13 @@ fn an_event_for_another_lp_or_from_one_of_its_own_is_refused() {
 #[test]
 fn an_event_in_the_past_or_at_the_end_of_time_is_refused() {
     assert_refused(Malformed::Time, |batch| batch[TIME] = 9);
-    assert_refused(Malformed::Time, |batch| {
-        batch[WIDTHS] += 7;
-        batch.splice(TIME..=TIME, [255; 8]);
-    });
+    assert_refused(Malformed::Time, |batch| batch[TIME..SENDER].fill(255));
 }
 
 #[test]
 fn an_anti_message_for_no_event_is_refused() {
     assert_refused(Malformed::Unmatched, |batch| {
-        batch[3] = ANTI;
-        batch.pop();
+        batch[TAG] = ANTI;
+        batch.truncate(EVENT);
     });
 }

@@ -7,7 +7,7 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::{Packed, Time};
 
 /// A logical process's number. A model's LPs are numbered from 0, in the order of its layout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,6 +31,19 @@ pub trait Event: Copy + Debug + Hash + Serialize + DeserializeOwned + Send + 'st
     #[inline]
     fn is_maintenance(&self) -> bool {
         false
+    }
+
+    /// For speed only: the event as a few numbers, for sending to another worker. Events that have
+    /// none go through serde.
+    #[inline]
+    fn pack(&self) -> Option<Packed> {
+        None
+    }
+
+    /// The inverse of [`Self::pack`].
+    #[inline]
+    fn unpack(_packed: &Packed) -> Option<Self> {
+        None
     }
 }
 
@@ -101,16 +114,16 @@ impl Key {
         (self.time as u128) << 64 | self.order as u128
     }
 
-    /// The key as two numbers whose high bytes are mostly zero, for the wire.
+    /// The key as two numbers for the wire, with the sender's id unshuffled in the low bits of the second.
     #[inline]
-    pub const fn to_compact(self) -> [u64; 2] {
-        [self.time, rotate_tie(self.order, SENDER_BITS)]
+    pub const fn to_plain(self) -> [u64; 2] {
+        [self.time, self.order.rotate_right(COUNT_BITS) ^ shuffle(self.time) as u64]
     }
 
-    /// The inverse of [`Key::to_compact`].
+    /// The inverse of [`Key::to_plain`].
     #[inline]
-    pub const fn from_compact([time, order]: [u64; 2]) -> Key {
-        Key { time, order: rotate_tie(order, COUNT_BITS) }
+    pub const fn from_plain([time, order]: [u64; 2]) -> Key {
+        Key { time, order: (order ^ shuffle(time) as u64).rotate_left(COUNT_BITS) }
     }
 
     /// The inverse of [`Key::to_bits`].
@@ -118,13 +131,6 @@ impl Key {
     pub const fn from_bits(bits: u128) -> Key {
         Key { time: (bits >> 64) as u64, order: bits as u64 }
     }
-}
-
-/// Rotates the bits below the depth to the left, which swaps the sender and the count.
-#[inline]
-const fn rotate_tie(order: u64, by: u32) -> u64 {
-    const TIE: u64 = (1 << DEPTH_SHIFT) - 1;
-    order & !TIE | ((order << by) | (order & TIE) >> (DEPTH_SHIFT - by)) & TIE
 }
 
 #[inline]

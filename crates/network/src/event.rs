@@ -3,10 +3,10 @@
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Packed, Time, impossible};
 
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
-use crate::packet::Packet;
+use crate::packet::{Leg, Packet};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[repr(u8)]
@@ -87,10 +87,64 @@ impl Hash for Event {
     }
 }
 
+/// The forms of packed events. Those below are packets: data or not, and direct or not, since in each
+/// of those some numbers never vary.
+const CREDIT: u8 = 4;
+const MANIFEST: u8 = 5;
+const GREETING: u8 = 6;
+
 impl warpsim_model::Event for Event {
     #[inline]
     fn is_maintenance(&self) -> bool {
         matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_))
+    }
+
+    #[inline]
+    fn pack(&self) -> Option<Packed> {
+        match *self {
+            Self::Arrival(packet) => {
+                let form = u8::from(packet.is_ack()) | u8::from(packet.leg != Leg::Direct) << 1;
+                Some(Packed::new(form, packet.to_fields()?))
+            }
+            Self::Credit { port: PortId(port), channel: Channel(channel), bytes } => {
+                let fits = bytes >> 16 == 0 && port >> 10 == 0 && channel >> 6 == 0;
+                fits.then(|| Packed::new(CREDIT, [bytes << 16 | u32::from(channel) << 10 | u32::from(port)]))
+            }
+            Self::Manifest(Announcement {
+                source,
+                manifest: Manifest { first, size, created, entry, tag },
+            }) => {
+                let ([early, late], size) = (Packed::split(created.0), size.0.try_into().ok()?);
+                Some(Packed::new(MANIFEST, [source.0, first, size, early, late, entry.0.into(), tag]))
+            }
+            Self::Greeting(Greeting { port, sequence }) => {
+                let [low, high] = Packed::split(sequence);
+                Some(Packed::new(GREETING, [port.0.into(), low, high]))
+            }
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn unpack(packed: &Packed) -> Option<Self> {
+        let fields: [u32; 7] = *packed.fields.first_chunk()?;
+        Some(match (packed.form, fields) {
+            (..CREDIT, _) => Self::Arrival(Packet::from_fields(fields)),
+            (CREDIT, [all, ..]) => Self::Credit {
+                port: PortId(all as u16 % (1 << 10)),
+                channel: Channel((all as u16 >> 10) as u8),
+                bytes: all >> 16,
+            },
+            (MANIFEST, [source, first, size, early, late, entry, tag]) => {
+                let (size, created) = (Bytes(size.into()), Time(Packed::join(early, late)));
+                let manifest = Manifest { first, size, created, entry: EntryId(entry as u16), tag };
+                Self::Manifest(Announcement { source: EndpointId(source), manifest })
+            }
+            (GREETING, [port, low, high, ..]) => {
+                Self::Greeting(Greeting { port: PortId(port as u16), sequence: Packed::join(low, high) })
+            }
+            _ => return None,
+        })
     }
 }
 
@@ -132,4 +186,51 @@ pub enum Fault {
     DuplicateAck,
     DuplicateCredit,
     StaleHello,
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::{Event as _, mix};
+
+    use super::*;
+    use crate::ids::RouterId;
+
+    #[test]
+    fn whatever_is_packed_comes_back_and_only_large_numbers_are_not() {
+        let mut packed = 0;
+        for i in 0..20_000 {
+            // Numbers of every width, so that each limit is tried from both sides.
+            let number = |field: u64, bits: u64| mix(i << 8 | field) >> (63 - mix(!i << 8 | field) % bits);
+            let [source, destination] = [0, 1].map(|field| EndpointId(number(field, 32) as u32));
+            let (time, port, small) = (Time(number(2, 64)), PortId(number(3, 16) as u16), number(4, 8) as u8);
+            let mut packet =
+                Packet::new(source, destination, time, number(5, 32) as u32, number(6, 24) as u32);
+            packet.begin(
+                [Leg::Direct, Leg::Outbound, Leg::Inbound, Leg::Detour][i as usize % 4],
+                RouterId(number(7, 24) as u32),
+            );
+            (packet.input, packet.class, packet.hops) = (port, small, number(8, 16) as u16);
+            let manifest = Manifest {
+                first: source.0,
+                size: Bytes(number(9, 64)),
+                created: time,
+                entry: EntryId(port.0),
+                tag: destination.0,
+            };
+            for event in [
+                Event::Arrival(packet),
+                Event::Credit { port, channel: Channel(small), bytes: source.0 },
+                Event::Manifest(Announcement { source, manifest }),
+                Event::Greeting(Greeting { port, sequence: time.0 }),
+            ] {
+                let Some(fields) = event.pack() else { continue };
+                assert_eq!(
+                    serde_json::to_string(&Event::unpack(&fields)).unwrap(),
+                    serde_json::to_string(&event).unwrap()
+                );
+                packed += 1;
+            }
+        }
+        assert!(packed > 30_000);
+    }
 }

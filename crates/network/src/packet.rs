@@ -4,13 +4,13 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Time;
+use warpsim_model::{Packed, Time};
 
 use crate::ids::{EndpointId, PortId, RouterId};
 
 /// A data packet or an acknowledgement. Every hop copies it, so it has no padding.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(from = "Packed", into = "Packed")]
+#[serde(from = "Stored", into = "Stored")]
 #[repr(Rust, packed(2))]
 pub struct Packet {
     pub source: EndpointId,
@@ -42,6 +42,10 @@ pub enum Leg {
     Inbound,
     /// On a detour round dead links, which began at the waypoint.
     Detour,
+}
+
+impl Leg {
+    const ALL: [Self; 4] = [Self::Direct, Self::Outbound, Self::Inbound, Self::Detour];
 }
 
 impl Packet {
@@ -102,11 +106,35 @@ impl Packet {
     pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
         (self.leg, self.waypoint) = (leg, waypoint.0);
     }
+
+    /// Its fields for a [`Packed`] event, unless its numbers are unusually large.
+    #[inline]
+    pub fn to_fields(self) -> Option<[u32; 7]> {
+        let (input, hops, class) = (u32::from(self.input.0), u32::from(self.hops), u32::from(self.class));
+        let [early, late] = Packed::split(self.transmission.0);
+        let hop = self.payload() << 16 | hops << 10 | input;
+        let route = self.waypoint().0 << 8 | class << 2 | self.leg as u32;
+        let fits = self.payload() >> 16 | hops >> 6 | input >> 10 | class >> 6 == 0;
+        fits.then_some([hop, self.source.0, self.destination.0, early, late, self.sequence, route])
+    }
+
+    #[inline]
+    pub fn from_fields([hop, source, destination, early, late, sequence, route]: [u32; 7]) -> Self {
+        let transmission = Time(Packed::join(early, late));
+        Self {
+            leg: Leg::ALL[route as usize & 3],
+            waypoint: route >> 8,
+            class: route as u8 >> 2,
+            hops: hop as u16 >> 10,
+            input: PortId(hop as u16 % (1 << 10)),
+            ..Self::new(EndpointId(source), EndpointId(destination), transmission, sequence, hop >> 16)
+        }
+    }
 }
 
-/// A packet as it travels between machines, where a number takes a byte for every seven bits.
+/// A packet as serde has it, where a number takes a byte for every seven bits.
 #[derive(Serialize, Deserialize)]
-struct Packed {
+struct Stored {
     source: EndpointId,
     destination: EndpointId,
     transmission: Time,
@@ -117,7 +145,7 @@ struct Packed {
     route: u64,
 }
 
-impl From<Packet> for Packed {
+impl From<Packet> for Stored {
     #[inline]
     fn from(packet: Packet) -> Self {
         let Packet { source, destination, transmission, sequence, input, .. } = packet;
@@ -131,11 +159,11 @@ impl From<Packet> for Packed {
     }
 }
 
-impl From<Packed> for Packet {
+impl From<Stored> for Packet {
     #[inline]
-    fn from(Packed { source, destination, transmission, sequence, payload, input, route }: Packed) -> Self {
+    fn from(Stored { source, destination, transmission, sequence, payload, input, route }: Stored) -> Self {
         Self {
-            leg: [Leg::Direct, Leg::Outbound, Leg::Inbound, Leg::Detour][route as usize & 3],
+            leg: Leg::ALL[route as usize & 3],
             class: (route >> 2 & 3 | route >> 20 << 2) as u8,
             hops: (route >> 4) as u16,
             waypoint: (route >> 26) as u32,
@@ -185,7 +213,7 @@ mod tests {
             let mut packet =
                 Packet { class, hops, ..Packet::new(EndpointId(1), EndpointId(2), Time(3), 4, 5) };
             packet.begin(Leg::Inbound, RouterId(waypoint));
-            let back = Packet::from(Packed::from(packet));
+            let back = Packet::from(Stored::from(packet));
             assert_eq!(
                 (back.class, back.hops, back.waypoint().0, back.leg),
                 (class, hops, waypoint, Leg::Inbound)

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use warpsim_engine::BATCH_BYTES;
 use warpsim_engine::gvt::Round;
 use warpsim_model::Random;
 
@@ -71,6 +72,10 @@ impl<'r> Port<'r> {
     pub fn send(&mut self, port: usize, batch: &[u8]) {
         if self.held[port].is_empty() {
             if self.delay.is_zero() && self.rings[port].try_push(batch) {
+                // More is likely to follow a full batch, and a sleeper might as well deal with it meanwhile.
+                if batch.len() >= BATCH_BYTES {
+                    self.region.bell(port).ring();
+                }
                 return;
             }
             self.blocked.push(port);

@@ -1,7 +1,7 @@
 //! A host's door to the others: it batches its workers' events by host, relays over the [`Grid`], and
 //! stands for the whole host in the rounds between hosts.
 //!
-//! A *frame* is a batch, then perhaps a report, then that report's length in one byte. A round
+//! A *frame* is a squeezed batch, then perhaps a report, then that report's length in one byte. A round
 //! between hosts is two steps of frames, along rows and then along columns, each of which merges the
 //! reports it passes on. So every host is the root of a tree two deep, and none has more to do than
 //! another.
@@ -12,10 +12,11 @@ use warpsim_model::{Key, Time};
 
 use super::{Grid, Report, Round, horizon};
 use crate::partition::{Directory, HostPlan};
-use crate::wire::{self, Malformed, Outbox};
+use crate::wire::{self, Malformed, Outbox, Press, Word};
 
-/// A frame does not wait for its report once it is this long.
-const FRAME_BYTES: usize = 256 << 10;
+/// A batch does not wait for its report once it is this long, so that the network works while the
+/// workers do.
+const FRAME_BYTES: usize = 128 << 10;
 
 /// One host's part in a run on several.
 pub struct Gateway {
@@ -23,9 +24,14 @@ pub struct Gateway {
     lps: u32,
     lookahead: Time,
     to_workers: Outbox,
-    /// Frames in the making, by the peer's rank.
+    /// Batches in the making, by the peer's rank.
     to_peers: Vec<Vec<u8>>,
-    frames: VecDeque<(usize, Vec<u8>)>,
+    /// Batches that are to be sent, each with its peer and perhaps a report. They are squeezed only when
+    /// asked for, so that the first is on its way meanwhile.
+    due: VecDeque<(usize, Vec<u8>, Option<Report>)>,
+    spare: Vec<Vec<u8>>,
+    press: Press,
+    expanded: Vec<Word>,
     /// Reports received and not yet used, by peer. A peer may be one round ahead.
     heard: BTreeMap<usize, VecDeque<Report>>,
     row_sources: Vec<usize>,
@@ -73,7 +79,10 @@ impl Gateway {
             lookahead: plan.far,
             to_workers: Outbox::new(plan.workers()),
             to_peers: vec![Vec::new(); plan.hosts.len() - 1],
-            frames: VecDeque::new(),
+            due: VecDeque::new(),
+            spare: Vec::new(),
+            press: Press::default(),
+            expanded: Vec::new(),
             heard: grid.row_sources(me).chain(grid.column(me)).map(|peer| (peer, VecDeque::new())).collect(),
             row_sources: grid.row_sources(me).collect(),
             row_targets: grid.row_targets(me).collect(),
@@ -94,7 +103,7 @@ impl Gateway {
             match self.directory.find(entry.to) {
                 Hop::Worker(worker) => self.to_workers.push_entry(worker, &entry),
                 Hop::Peer(peer) => {
-                    self.to_peers[peer].extend_from_slice(entry.bytes);
+                    entry.copy_to(&mut self.to_peers[peer]);
                     if self.to_peers[peer].len() >= FRAME_BYTES {
                         self.close_frame(peer, None);
                     }
@@ -107,8 +116,14 @@ impl Gateway {
     /// Takes a frame from another host.
     pub fn handle_frame(&mut self, peer: usize, frame: &[u8]) -> Result<(), Malformed> {
         let (&length, rest) = frame.split_last().ok_or(Malformed::Framing)?;
-        let (batch, report) = rest.split_at(rest.len().checked_sub(length.into()).ok_or(Malformed::Framing)?);
-        self.handle_batch(batch)?;
+        let (squeezed, report) =
+            rest.split_at(rest.len().checked_sub(length.into()).ok_or(Malformed::Framing)?);
+        if !squeezed.is_empty() {
+            let mut batch = std::mem::take(&mut self.expanded);
+            self.press.expand(squeezed, &mut batch)?;
+            self.handle_batch(batch.as_flattened())?;
+            self.expanded = batch;
+        }
         if !report.is_empty() {
             let report = postcard::from_bytes(report).map_err(|_| Malformed::Framing)?;
             self.heard.get_mut(&peer).ok_or(Malformed::Framing)?.push_back(report);
@@ -156,19 +171,26 @@ impl Gateway {
     }
 
     fn close_frame(&mut self, peer: usize, report: Option<&Report>) {
-        let capacity = self.to_peers[peer].len() + 256;
-        let mut frame = std::mem::replace(&mut self.to_peers[peer], Vec::with_capacity(capacity));
-        let batch = frame.len();
-        if let Some(report) = report {
-            wire::append(report, &mut frame);
-        }
-        frame.push((frame.len() - batch) as u8);
-        self.frames.push_back((peer, frame));
+        self.due.push_back((
+            peer,
+            std::mem::replace(&mut self.to_peers[peer], self.spare.pop().unwrap_or_default()),
+            report.copied(),
+        ));
     }
 
     /// The next frame to send, and the rank of the host to send it to.
     pub fn poll_frame(&mut self) -> Option<(usize, Vec<u8>)> {
-        self.frames.pop_front()
+        let (peer, mut batch, report) = self.due.pop_front()?;
+        let mut frame = Vec::with_capacity(batch.len() / 2 + 256);
+        if !batch.is_empty() {
+            self.press.squeeze(&batch, &mut frame);
+        }
+        batch.clear();
+        self.spare.push(batch);
+        let squeezed = frame.len();
+        report.inspect(|report| wire::append(report, &mut frame));
+        frame.push((frame.len() - squeezed) as u8);
+        Some((peer, frame))
     }
 
     /// Hands over the batches for this host's workers, and then the gateway's part in the host's

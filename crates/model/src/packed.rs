@@ -1,0 +1,42 @@
+//! An event laid out by hand, for models in which sending events is a large part of the cost.
+
+/// An event as a few numbers; see [`Event::pack`](crate::Event::pack).
+///
+/// Between machines, events of one form are sent as a table, without the bits that all its rows have in
+/// common. So give a form to each kind of event that is common, and a field to each number that varies widely.
+#[derive(Clone, Copy, Debug)]
+pub struct Packed {
+    /// What the fields mean. It is below [`Self::FORMS`].
+    pub form: u8,
+    /// How many fields are in use. The rest hold anything.
+    pub length: u8,
+    /// The numbers.
+    pub fields: [u32; Self::FIELDS],
+}
+
+impl Packed {
+    /// How many forms a model may have.
+    pub const FORMS: u8 = 13;
+    /// The most fields that a form may have.
+    pub const FIELDS: usize = 11;
+
+    /// So many fields, of one form.
+    #[inline]
+    pub fn new<const N: usize>(form: u8, used: [u32; N]) -> Self {
+        let mut fields = [0; Self::FIELDS];
+        fields[..N].copy_from_slice(&used);
+        Self { form, length: N as u8, fields }
+    }
+
+    /// A 64-bit number as two fields.
+    #[inline]
+    pub fn split(number: u64) -> [u32; 2] {
+        [number as u32, (number >> 32) as u32]
+    }
+
+    /// The inverse of [`Self::split`].
+    #[inline]
+    pub fn join(low: u32, high: u32) -> u64 {
+        u64::from(high) << 32 | u64::from(low)
+    }
+}
