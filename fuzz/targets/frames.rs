@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 fn run(input: &[u8]) {
     let Ok(frames) = postcard::from_bytes::<Vec<(u8, &[u8])>>(input) else { return };
     let hosts = HOSTS.into();
-    let mut gateway = Gateway::new(&plan(hosts, hosts), Grid::with_columns(hosts, 2));
+    let mut gateway = Gateway::new(&plan(hosts, hosts), Grid::with_dimensions(hosts, 2));
     for (peer, frame) in frames {
         while let Some(part) = gateway.poll_output(|_, _| {}) {
             gateway.handle_round(&Round::close([Report::EMPTY].into_iter(), Some(part)));
@@ -27,7 +27,7 @@ fn run(input: &[u8]) {
 
 fn seeds() -> Vec<Vec<u8>> {
     let seed = |batch: &Vec<u8>| {
-        let mut sender = Gateway::new(&plan(HOSTS.into(), HOSTS.into()), Grid::with_columns(HOSTS.into(), 2));
+        let mut sender = Gateway::new(&plan(HOSTS.into(), HOSTS.into()), Grid::with_dimensions(HOSTS.into(), 2));
         sender.handle_batch(batch).unwrap();
         let mut frames = Vec::new();
         while let Some(part) = sender.poll_output(|_, _| {}) {

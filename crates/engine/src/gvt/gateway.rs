@@ -2,9 +2,8 @@
 //! stands for the whole host in the rounds between hosts.
 //!
 //! A *frame* is a squeezed batch, then perhaps a report, then that report's length in one byte. A round
-//! between hosts is two steps of frames, along rows and then along columns, each of which merges the
-//! reports it passes on. So every host is the root of a tree two deep, and none has more to do than
-//! another.
+//! between hosts is a step of frames for each of the grid's dimensions, each of which merges the
+//! reports it passes on. So every host is the root of a tree, and none has more to do than another.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -34,13 +33,17 @@ pub struct Gateway {
     expanded: Vec<Word>,
     /// Reports received and not yet used, by peer. A peer may be one round ahead.
     heard: BTreeMap<usize, VecDeque<Report>>,
-    row_sources: Vec<usize>,
-    row_targets: Vec<usize>,
-    column: Vec<usize>,
+    steps: Vec<Step>,
     stage: Stage,
     /// The earliest event exported since this host last reported.
     exported: Key,
     contribution: Option<Round>,
+}
+
+/// The peers that this host sends to in one step of a round, and those that it waits for.
+struct Step {
+    targets: Vec<usize>,
+    sources: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,10 +56,8 @@ enum Hop {
 enum Stage {
     /// The workers are working through all that is safe, up to `goal`, and have got to `reached`.
     Working { goal: Key, reached: Key },
-    /// This host has reported along its row, and waits to hear from the row.
-    Row(Report),
-    /// It has passed its row's report along its column, and waits to hear from the column.
-    Column(Report),
+    /// This host has passed on all the reports that it has, and waits for those of the `step`.
+    Relaying { step: usize, report: Report },
 }
 
 impl Gateway {
@@ -73,6 +74,8 @@ impl Gateway {
                 ranges.push((end, Hop::Peer(grid.next_hop(me, host))));
             }
         }
+        let step = |step| Step { targets: grid.targets(me, step), sources: grid.sources(me, step) };
+        let steps: Vec<_> = (0..grid.steps()).map(step).collect();
         Self {
             directory: Directory::new(ranges),
             lps: plan.all_lps(),
@@ -83,10 +86,8 @@ impl Gateway {
             spare: Vec::new(),
             press: Press::default(),
             expanded: Vec::new(),
-            heard: grid.row_sources(me).chain(grid.column(me)).map(|peer| (peer, VecDeque::new())).collect(),
-            row_sources: grid.row_sources(me).collect(),
-            row_targets: grid.row_targets(me).collect(),
-            column: grid.column(me).collect(),
+            heard: steps.iter().flat_map(|step| &step.sources).map(|&peer| (peer, VecDeque::new())).collect(),
+            steps,
             stage: Stage::Working { goal: Key::ZERO, reached: Key::ZERO },
             exported: Key::MAX,
             contribution: Some(Round { host: Report::EMPTY, run: None }),
@@ -146,28 +147,32 @@ impl Gateway {
             return;
         }
         let floor = round.host.floor.min(std::mem::replace(&mut self.exported, Key::MAX));
-        let report = Report { floor, exported: Key::MAX, ..round.host };
-        self.row_targets.clone().into_iter().for_each(|peer| self.close_frame(peer, Some(&report)));
-        self.stage = Stage::Row(report);
+        self.begin_step(0, Report { floor, exported: Key::MAX, ..round.host });
         self.relay();
     }
 
     /// Takes the round between hosts as far as the reports that have come allow.
     fn relay(&mut self) {
-        if let Stage::Row(mine) = self.stage
-            && let Some(row) = gather(&mut self.heard, &self.row_sources, mine)
+        while let Stage::Relaying { step, report } = self.stage
+            && let Some(merged) = gather(&mut self.heard, &self.steps[step].sources, report)
         {
-            self.column.clone().into_iter().for_each(|peer| self.close_frame(peer, Some(&row)));
-            self.stage = Stage::Column(row);
-        }
-        if let Stage::Column(row) = self.stage
-            && let Some(run) = gather(&mut self.heard, &self.column, row)
-        {
+            if step + 1 < self.steps.len() {
+                self.begin_step(step + 1, merged);
+                continue;
+            }
             // What has just come in is in no worker's report yet, so the gateway vouches for it.
+            let gvt = merged.gvt();
             self.contribution =
-                Some(Round { host: Report { floor: run.gvt(), ..Report::EMPTY }, run: Some(run) });
-            self.stage = Stage::Working { goal: horizon(run.gvt(), self.lookahead), reached: run.gvt() };
+                Some(Round { host: Report { floor: gvt, ..Report::EMPTY }, run: Some(merged) });
+            self.stage = Stage::Working { goal: horizon(gvt, self.lookahead), reached: gvt };
         }
+    }
+
+    fn begin_step(&mut self, step: usize, report: Report) {
+        for peer in self.steps[step].targets.clone() {
+            self.close_frame(peer, Some(&report));
+        }
+        self.stage = Stage::Relaying { step, report };
     }
 
     fn close_frame(&mut self, peer: usize, report: Option<&Report>) {

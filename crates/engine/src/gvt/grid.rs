@@ -1,65 +1,86 @@
-//! Who talks to whom. Messages cost far more than bytes, so many hosts relay over a grid.
+//! Who talks to whom. A message costs as much as fifteen thousand bytes, so many hosts relay over a grid.
 
-/// Up to this many hosts, each talks to all the others directly.
+/// Up to so many hosts, each talks to all the others directly; and up to so many, they form a square.
 const MOST_DIRECT: usize = 16;
+const MOST_IN_A_SQUARE: usize = 150;
 
-/// Hosts in rows, the last of which may be short. Anything goes first along its sender's row, to the
-/// receiver's column, and then along that column. One column means no relaying.
+/// Hosts in a line, a square or a cube. A host's rank is a number with one digit for each dimension, and
+/// each *step* of a route puts one digit right, the lowest first. In a line, nothing is relayed.
+///
+/// The last layer may be short. Where a host is missing from it, the one in the layer before stands in.
 #[derive(Clone, Copy, Debug)]
 pub struct Grid {
     hosts: usize,
-    columns: usize,
+    /// How many values each digit but the last may have.
+    side: usize,
+    steps: usize,
 }
 
 impl Grid {
     /// The grid for so many hosts.
     pub fn new(hosts: usize) -> Self {
-        Self::with_columns(hosts, if hosts <= MOST_DIRECT { 1 } else { hosts.isqrt() })
+        Self::with_dimensions(
+            hosts,
+            1 + usize::from(hosts > MOST_DIRECT) + usize::from(hosts > MOST_IN_A_SQUARE),
+        )
     }
 
-    /// A grid of a chosen width.
-    pub fn with_columns(hosts: usize, columns: usize) -> Self {
-        Self { hosts, columns: columns.clamp(1, hosts) }
+    /// The most even grid with so many dimensions.
+    pub fn with_dimensions(hosts: usize, steps: usize) -> Self {
+        let peers = |side: usize| (steps - 1) * side + hosts.div_ceil(side.pow(steps as u32 - 1));
+        let sides = (1..=hosts).take_while(|side| side.pow(steps as u32 - 1) <= hosts);
+        Self { hosts, side: sides.min_by_key(|&side| peers(side)).unwrap_or(1), steps }
     }
 
     /// The hosts that `host` sends to or hears from, ascending.
     pub fn peers(&self, host: usize) -> Vec<usize> {
-        let mut peers: Vec<_> =
-            self.row_targets(host).chain(self.row_sources(host)).chain(self.column(host)).collect();
-        peers.sort_unstable();
-        peers.dedup();
-        peers
+        let linked = |&other: &usize| self.sends(host, other).or(self.sends(other, host)).is_some();
+        (0..self.hosts).filter(linked).collect()
+    }
+
+    /// How many steps a round between hosts has.
+    pub(super) fn steps(&self) -> usize {
+        self.steps
+    }
+
+    /// The hosts that `host` sends to in a step. Each host begins with the next, so that they don't all
+    /// crowd round the first and keep the last waiting.
+    pub(super) fn targets(&self, host: usize, step: usize) -> Vec<usize> {
+        (host..self.hosts).chain(0..host).filter(|&other| self.sends(host, other) == Some(step)).collect()
+    }
+
+    /// The hosts that send to `host` in a step.
+    pub(super) fn sources(&self, host: usize, step: usize) -> Vec<usize> {
+        (0..self.hosts).filter(|&other| self.sends(other, host) == Some(step)).collect()
     }
 
     /// Where `from` sends what is meant for `to`.
     pub(super) fn next_hop(&self, from: usize, to: usize) -> usize {
-        if self.same_column(from, to) {
+        let last = self.steps - 1;
+        let step = self.first_step(from, to);
+        if step == last {
             return to;
         }
-        let beside = from - from % self.columns + to % self.columns;
-        if beside < self.hosts { beside } else { beside - self.columns }
+        let beside =
+            from - self.digit(from, step) * self.stride(step) + self.digit(to, step) * self.stride(step);
+        if beside < self.hosts { beside } else { beside - self.stride(last) }
     }
 
-    /// The one host in each other column that `host` sends to.
-    pub(super) fn row_targets(self, host: usize) -> impl Iterator<Item = usize> {
-        (0..self.columns)
-            .filter(move |&top| !self.same_column(host, top))
-            .map(move |top| self.next_hop(host, top))
+    /// The step in which one host sends straight to another, if it does.
+    fn sends(&self, from: usize, to: usize) -> Option<usize> {
+        (from != to && self.next_hop(from, to) == to).then(|| self.first_step(from, to))
     }
 
-    /// The hosts in other columns that send to `host`.
-    pub(super) fn row_sources(self, host: usize) -> impl Iterator<Item = usize> {
-        (0..self.hosts)
-            .filter(move |&other| !self.same_column(other, host) && self.next_hop(other, host) == host)
+    fn first_step(&self, from: usize, to: usize) -> usize {
+        (0..self.steps - 1).take_while(|&step| self.digit(from, step) == self.digit(to, step)).count()
     }
 
-    /// The other hosts in the column of `host`.
-    pub(super) fn column(self, host: usize) -> impl Iterator<Item = usize> {
-        (host % self.columns..self.hosts).step_by(self.columns).filter(move |&other| other != host)
+    fn digit(&self, host: usize, step: usize) -> usize {
+        host / self.stride(step) % self.side
     }
 
-    fn same_column(&self, a: usize, b: usize) -> bool {
-        a % self.columns == b % self.columns
+    fn stride(&self, step: usize) -> usize {
+        self.side.pow(step as u32)
     }
 }
 
@@ -68,20 +89,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_host_reaches_every_other_in_two_hops_between_peers() {
-        for hosts in 1..60 {
-            let grid = Grid::new(hosts);
-            for (from, to) in (0..hosts).flat_map(|a| (0..hosts).map(move |b| (a, b))).filter(|(a, b)| a != b)
-            {
-                let relay = grid.next_hop(from, to);
-                assert!(grid.peers(from).contains(&relay) && grid.peers(relay).contains(&from));
-                assert!(relay == to || grid.next_hop(relay, to) == to);
+    fn a_round_takes_each_report_to_each_host_once_and_by_the_route_of_its_events() {
+        for (hosts, steps) in (1..60).flat_map(|hosts| (1..=4).map(move |steps| (hosts, steps))) {
+            let grid = Grid::with_dimensions(hosts, steps);
+            for from in 0..hosts {
+                let mut routes = vec![vec![from]];
+                for step in 0..steps {
+                    for route in routes.clone() {
+                        let relay = route[route.len() - 1];
+                        routes
+                            .extend(grid.targets(relay, step).iter().map(|&to| [&route[..], &[to]].concat()));
+                    }
+                }
+                let mut ends: Vec<_> = routes.iter().map(|route| route[route.len() - 1]).collect();
+                for (route, &to) in routes.iter().zip(&ends) {
+                    assert!(route.windows(2).all(|hop| grid.next_hop(hop[0], to) == hop[1]));
+                }
+                ends.sort_unstable();
+                assert!(ends.into_iter().eq(0..hosts), "{grid:?}");
             }
         }
     }
 
     #[test]
-    fn a_hundred_hosts_have_eighteen_peers_each() {
-        assert!((0..100).all(|host| Grid::new(100).peers(host).len() == 18));
+    fn a_hundred_hosts_have_eighteen_peers_each_in_a_square() {
+        assert!((0..100).all(|host| Grid::with_dimensions(100, 2).peers(host).len() == 18));
     }
 }

@@ -39,7 +39,7 @@ impl Setup {
         let shape = Shape { workers: (0..hosts).map(|_| 1 + random.index(most_workers)).collect() };
         let grid = match random.index(4) {
             0 => Grid::new(hosts),
-            _ => Grid::with_columns(hosts, 1 + random.size(hosts.div_ceil(2))),
+            _ => Grid::with_dimensions(hosts, 2 + random.index(2)),
         };
         let timing = Timing {
             promptness: random.pick(&[0.0, 0.5, 1.0]),
