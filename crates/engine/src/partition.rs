@@ -13,8 +13,10 @@ use crate::Profile;
 /// How much worse than the fairest split a host's share may be, for the sake of longer lookahead.
 /// Rounds between hosts take milliseconds, so a lot of balance is worth giving up for fewer.
 const HOST_SLACK: f64 = 2.0;
-/// The same for a worker's share. Rounds within a host take microseconds.
+/// The same for a worker's share. On a lone host, rounds take microseconds. In a cluster, workers sleep between
+/// them, and the network has a use for the cores that are left idle.
 const WORKER_SLACK: f64 = 1.3;
+const WORKER_SLACK_IN_A_CLUSTER: f64 = 2.1;
 /// How much the model's own weights still count beside a measured load. Quiet LPs must be built and
 /// saved like any others, and may not stay quiet.
 const PRIOR: f64 = 0.2;
@@ -89,7 +91,8 @@ impl Partition {
 
     fn worker_cuts(&self, rank: usize) -> Vec<usize> {
         let shares = vec![1; self.shape.workers[rank]];
-        self.seams.split(self.cuts[rank]..self.cuts[rank + 1], &shares, WORKER_SLACK, Time::ZERO)
+        let slack = if self.shape.hosts() > 1 { WORKER_SLACK_IN_A_CLUSTER } else { WORKER_SLACK };
+        self.seams.split(self.cuts[rank]..self.cuts[rank + 1], &shares, slack, Time::ZERO)
     }
 
     /// The LPs of one host.
@@ -289,9 +292,15 @@ mod tests {
 
     #[test]
     fn hosts_get_whole_groups_even_when_their_workers_cannot() {
-        let plan = Partition::new(&dragonfly(), &Shape::even(100, 800)).plan(0, 8000);
+        let plan = Partition::new(&dragonfly(), &Shape::even(100, 1600)).plan(0, 8000);
         assert_eq!((plan.near, plan.far), (LOCAL, GLOBAL));
-        assert!((0..8).all(|worker| plan.worker_lps(worker).len() == 340));
+        assert!((0..16).all(|worker| plan.worker_lps(worker).len() == 170));
+    }
+
+    #[test]
+    fn in_a_cluster_some_workers_stay_idle_so_that_the_rest_have_whole_groups() {
+        let partition = Partition::new(&dragonfly(), &Shape::even(100, 800));
+        assert!((0..100).all(|host| partition.plan(host, 8000).near == GLOBAL));
     }
 
     #[test]

@@ -140,6 +140,9 @@ impl Network {
 
     fn socket(&self, port: Option<u16>) -> io::Result<TcpSocket> {
         let socket = if self.interface.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // Links carry bursts with pauses between them. BBR, which some systems prefer, takes those for a slow
+        // path and paces them, and every ten seconds all but stops. Any user may choose Reno.
+        _ = sockopt::set_tcp_congestion(&socket, "reno");
         if let Some(port) = port {
             socket.set_reuseaddr(true)?;
             socket.bind((self.interface, port).into())?;

@@ -153,7 +153,12 @@ impl Crew {
         let Assignment { job, plan, mut options, delay, leash, workers_on_machine, checkpoint } = assignment;
         let (workers, has_gateway) = (plan.workers(), plan.hosts.len() > 2);
         let region = Region::create(workers, has_gateway)?;
-        let mut vigil = if has_gateway { VIGIL_IN_A_CLUSTER } else { VIGIL_ALONE };
+        let mut vigil = match has_gateway {
+            false => VIGIL_ALONE,
+            true if plan.near < plan.far => VIGIL_IN_A_CLUSTER,
+            // Every round waits for the network.
+            true => Duration::ZERO,
+        };
         if thread::available_parallelism().is_ok_and(|cores| workers_on_machine > cores.get()) {
             (vigil, options.tuning) = (Duration::ZERO, options.tuning.for_shared_cores());
         }

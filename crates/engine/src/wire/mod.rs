@@ -274,6 +274,7 @@ mod tests {
     use super::*;
 
     #[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
+    #[expect(clippy::large_enum_variant, reason = "one must be too long for a tag")]
     pub enum Sample {
         Serialised([u64; 32]),
         Narrow([u32; 2]),
