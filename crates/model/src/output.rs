@@ -19,34 +19,39 @@ impl Statistics for () {
 pub struct Output<S> {
     /// The model's own totals.
     pub statistics: S,
-    tables: Vec<Vec<Cell>>,
+    /// Each table's cells, in the pieces that were merged. There may be too many to copy in good time.
+    tables: Vec<Vec<Vec<Cell>>>,
 }
 
 impl<S: Statistics> Output<S> {
     /// Adds a row, with a cell for each of the table's columns. Rows are sorted when published.
     pub fn record(&mut self, table: TableId, row: &[Cell]) {
-        self.cells_mut(table).extend_from_slice(row);
+        let pieces = self.pieces_mut(table);
+        match pieces.last_mut() {
+            Some(cells) => cells.extend_from_slice(row),
+            None => pieces.push(row.to_vec()),
+        }
     }
 
-    /// A table's cells, row after row.
-    pub fn cells(&self, table: TableId) -> &[Cell] {
-        self.tables.get(table.0).map_or(&[], Vec::as_slice)
+    /// A copy of a table's cells, row after row.
+    pub fn cells(&self, table: TableId) -> Vec<Cell> {
+        self.tables.get(table.0).map_or(Vec::new(), |pieces| pieces.concat())
     }
 
-    /// Takes a table's cells out.
-    pub fn take_cells(&mut self, table: TableId) -> Vec<Cell> {
-        std::mem::take(self.cells_mut(table))
+    /// Takes a table's cells out, in pieces of whole rows.
+    pub fn take_cells(&mut self, table: TableId) -> Vec<Vec<Cell>> {
+        std::mem::take(self.pieces_mut(table))
     }
 
     /// Adds another part of the run.
     pub fn merge(&mut self, other: Self) {
         self.statistics.merge(other.statistics);
-        for (table, cells) in other.tables.iter().enumerate() {
-            self.record(TableId(table), cells);
+        for (table, pieces) in other.tables.into_iter().enumerate() {
+            self.pieces_mut(TableId(table)).extend(pieces);
         }
     }
 
-    fn cells_mut(&mut self, table: TableId) -> &mut Vec<Cell> {
+    fn pieces_mut(&mut self, table: TableId) -> &mut Vec<Vec<Cell>> {
         if self.tables.len() <= table.0 {
             self.tables.resize_with(table.0 + 1, Vec::new);
         }

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use rayon::prelude::*;
 use warpsim_engine::breadcrumb::Call;
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::sequential::{Pause, Sequential};
@@ -51,8 +52,8 @@ pub struct Conclusion {
     pub totals: Totals,
     /// What the model makes of them.
     pub summary: Summary,
-    /// Each table and its cells, row after row. The rows are in no order.
-    pub tables: Vec<(Table, Vec<Cell>)>,
+    /// Each table and its cells, in pieces of whole rows. The rows are in no order.
+    pub tables: Vec<(Table, Vec<Vec<Cell>>)>,
 }
 
 impl Conclusion {
@@ -90,10 +91,11 @@ impl<M: Model> Simulation for M {
     }
 
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Conclusion> {
-        let mut whole = Ledger::default();
-        for bytes in ledgers {
-            whole.merge(postcard::from_bytes(bytes).map_err(io::Error::other)?);
-        }
+        let parts = ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
+        let whole = parts.try_reduce(Ledger::default, |mut whole, part| {
+            whole.merge(part);
+            Ok(whole)
+        })?;
         Ok(Conclusion::new(self, whole))
     }
 }

@@ -4,39 +4,41 @@ use std::fs::{self, File};
 use std::io::BufWriter;
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
 
+use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, LogicalType, Repetition, Type as Physical};
+use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
-use parquet::file::properties::WriterProperties;
-use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
-use parquet::schema::types::Type;
+use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
+use parquet::schema::types::{ColumnDescPtr, Type};
+use rayon::prelude::*;
 use warpsim_cluster::{Publication, draft_of};
 use warpsim_model::{Cell, Column, ColumnKind, Table};
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
+/// So many are encoded side by side, in memory.
+const GROUPS_AT_ONCE: usize = 16;
 
 /// Writes `out/tables`, which appears with all its files at once.
-pub(crate) fn write(out: &Path, tables: &[(Table, Vec<Cell>)]) -> Result<()> {
+pub(crate) fn write(out: &Path, tables: &[(Table, Vec<Vec<Cell>>)]) -> Result<()> {
     if tables.is_empty() {
         return Ok(());
     }
     let draft = draft_of(out, "tables");
     fs::create_dir_all(&draft)?;
-    thread::scope(|scope| {
-        let writers: Vec<_> =
-            tables.iter().map(|(table, cells)| scope.spawn(|| write_table(&draft, table, cells))).collect();
-        writers.into_iter().try_for_each(|writer| writer.join().expect("writing a table does not panic"))
-    })?;
+    tables.par_iter().try_for_each(|(table, pieces)| write_table(&draft, table, pieces))?;
     File::open(&draft)?.sync_all()?;
     Ok(Publication::reveal_tables(&draft, out)?)
 }
 
-fn write_table(folder: &Path, table: &Table, cells: &[Cell]) -> Result<()> {
-    let mut rows: Vec<_> = cells.chunks_exact(table.columns.len()).collect();
-    // Each worker's rows are mostly in order already, which the stable sort exploits.
-    rows.sort();
+fn write_table(folder: &Path, table: &Table, pieces: &[Vec<Cell>]) -> Result<()> {
+    // A worker's rows are often in order already, and follow another's, which the stable sort exploits.
+    let mut pieces: Vec<_> = pieces.iter().collect();
+    pieces.sort();
+    let mut rows: Vec<_> = pieces.iter().flat_map(|cells| cells.chunks_exact(table.columns.len())).collect();
+    rows.par_sort();
 
     let fields = table.columns.iter().map(field).collect::<Result<_>>()?;
     let schema = Type::group_type_builder(table.name).with_fields(fields).build()?;
@@ -50,21 +52,22 @@ fn write_table(folder: &Path, table: &Table, cells: &[Cell]) -> Result<()> {
     let file = File::create(folder.join(table.name).with_extension("parquet"))?;
     let mut writer =
         SerializedFileWriter::new(BufWriter::new(&file), schema.into(), properties.build().into())?;
-    for rows in rows.chunks(ROWS_IN_A_GROUP) {
-        let mut group = writer.next_row_group()?;
-        for (position, column) in table.columns.iter().enumerate() {
-            let output = group.next_column()?.expect("the schema has the table's columns");
-            let cells = rows.iter().map(|row| row[position]);
-            match column.kind {
-                ColumnKind::Integer => write_column::<Int64Type>(output, cells, |bits| bits as i64),
-                ColumnKind::Real => write_column::<DoubleType>(output, cells, f64::from_bits),
-                ColumnKind::Label(words) => {
-                    let words: Vec<_> = words.iter().map(|&word| ByteArray::from(word)).collect();
-                    write_column::<ByteArrayType>(output, cells, |bits| words[bits as usize].clone())
-                }
-            }?;
+    let (descriptions, properties) = (writer.schema_descr().columns().to_vec(), writer.properties().clone());
+    let encode_group = |rows: &[&[Cell]]| -> Result<Vec<_>> {
+        let columns = table.columns.par_iter().zip(&descriptions).enumerate();
+        columns
+            .map(|(position, (column, description))| {
+                let cells = rows.iter().map(|row| row[position]);
+                encode_column(column.kind, cells, description.clone(), properties.clone())
+            })
+            .collect()
+    };
+    for rows in rows.chunks(ROWS_IN_A_GROUP * GROUPS_AT_ONCE) {
+        for columns in rows.par_chunks(ROWS_IN_A_GROUP).map(encode_group).collect::<Result<Vec<_>>>()? {
+            let mut group = writer.next_row_group()?;
+            columns.into_iter().try_for_each(|(pages, summary)| group.append_column(&pages, summary))?;
+            group.close()?;
         }
-        group.close()?;
     }
     writer.close()?;
     Ok(file.sync_all()?)
@@ -80,16 +83,37 @@ fn field(column: &Column) -> Result<Arc<Type>> {
     field.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
 }
 
+/// One column of one group of rows: its pages, and what the file's footer is to say of them.
+fn encode_column(
+    kind: ColumnKind,
+    cells: impl Iterator<Item = Cell>,
+    description: ColumnDescPtr,
+    properties: WriterPropertiesPtr,
+) -> Result<(Bytes, ColumnCloseResult)> {
+    let mut pages = TrackedWrite::new(Vec::new());
+    let output = get_column_writer(description, properties, Box::new(SerializedPageWriter::new(&mut pages)));
+    let summary = match kind {
+        ColumnKind::Integer => write_column::<Int64Type>(output, cells, |bits| bits as i64),
+        ColumnKind::Real => write_column::<DoubleType>(output, cells, f64::from_bits),
+        ColumnKind::Label(words) => {
+            let words: Vec<_> = words.iter().map(|&word| ByteArray::from(word)).collect();
+            write_column::<ByteArrayType>(output, cells, |bits| words[bits as usize].clone())
+        }
+    }?;
+    Ok((pages.into_inner()?.into(), summary))
+}
+
 fn write_column<T: DataType>(
-    mut output: SerializedColumnWriter,
+    output: ColumnWriter,
     cells: impl Iterator<Item = Cell>,
     value: impl Fn(u64) -> T::T,
-) -> Result<()> {
+) -> Result<ColumnCloseResult> {
+    let mut output = get_typed_column_writer::<T>(output);
     let (mut values, mut present) = (Vec::new(), Vec::new());
     for cell in cells {
         present.push(i16::from(cell != Cell::NULL));
         values.extend((cell != Cell::NULL).then(|| value(cell.0)));
     }
-    output.typed::<T>().write_batch(&values, Some(&present), None)?;
+    output.write_batch(&values, Some(&present), None)?;
     output.close()
 }
