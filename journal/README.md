@@ -23,3 +23,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [A routing rule in one file](routing-rules.md)
 - [One comment for the editor, the reference and the error](schema.md)
 - [Replaying traces](traces.md)
+- [Events on the wire, and where a round's time goes](wire.md)

@@ -61,9 +61,10 @@
 //! - A handler depends only on the model, its LP's state, the event and its [`Context`]. No clocks,
 //!   no globals, no hash-map order, and `libm` for `ln` and `exp`.
 //! - All of an LP's state survives a trip through `serde`.
+//! - An event that is [packed](Event::pack) by hand comes back the same.
 //! - No event crosses a seam of the [layout](Model::layout) faster than the seam's lookahead.
 //!
-//! `warpsim run --check-handlers` tests all three on every event, and names the handler at fault.
+//! `warpsim run --check-handlers` tests all four on every event, and names the handler at fault.
 //!
 //! A handler may be shown a state that could never arise, because it is running ahead on a guess.
 //! It need not cope: it returns [`Impossible`], or panics, and the engine works out whether the
