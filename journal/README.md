@@ -24,3 +24,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [One comment for the editor, the reference and the error](schema.md)
 - [Replaying traces](traces.md)
 - [Events on the wire, and where a round's time goes](wire.md)
+- [Direct links, or relaying over a grid](relaying.md)

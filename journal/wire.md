@@ -52,3 +52,16 @@ Single runs on 100 VMs, in this order, with the median round in the uniform traf
 - Sending early adds messages, and gained nothing with 100 hosts. Frames leave early only at 128 KiB, which happens with few hosts.
 
 **The wrong guess** was that the stalls were TCP's retransmissions. A typical host had one in a whole run.
+
+## The end of a run
+
+The leader read 800 ledgers and encoded the tables on one core each. It now keeps the rows in the pieces that they came in, and uses all cores.
+Adding up fell from 0.11–0.28 s to 0.01–0.03 s, and the tables from 0.2–0.28 s to 0.06–0.09 s, or 0.22 s in one run on a crowded leader.
+
+## The outcome
+
+On a second set of 100 VMs, with much busier neighbours, the old code took 46.5, 46.5 and 46.6 s, and the new 16.1, 18.8 and 15.3 s, in turn. The new code
+also had the faster event loop, the new window and the relief of slow hosts, and these runs do not tell their shares apart.
+
+Not tried: a dictionary of links on each connection, which should take 12 bytes to 9; and having the gateway's thread do its own reading and writing,
+which would save four wake-ups a round.

@@ -1,7 +1,7 @@
 //! Who talks to whom. A message costs as much as fifteen thousand bytes, so many hosts relay over a grid.
 
 /// Up to so many hosts, each talks to all the others directly; and up to so many, they form a square.
-const MOST_DIRECT: usize = 40;
+const MOST_DIRECT: usize = 64;
 const MOST_IN_A_SQUARE: usize = 256;
 
 /// Hosts in a line, a square or a cube. A host's rank is a number with one digit for each dimension, and
