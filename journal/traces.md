@@ -41,4 +41,8 @@ same result sequentially, on 4 workers and on 2 hosts.
 | GOAL, 3.7 million lines, 82 MB | 1.9 s | 289 MB | 10.9 million | 10.3 s | 7.5 s |
 | CSV, 2 million rows, 43 MB | 2.3 s | 233 MB | 47.0 million | 20.3 s | 8.1 s |
 
+**The main job's code** is no slower. Eight sequential runs of `corvane-1k` in turn made it look 8% slower, but that was the machine:
+with the old and the new program sharing one core at the same time, the ratio of their processor times was 0.99 to 1.01 in all of
+30 pairs. The fuzzer ran 780,000 inputs in 150 s and found nothing.
+
 **The weak spot** is that every worker reads the whole file and keeps the whole graph, though it runs only some of the ranks.
