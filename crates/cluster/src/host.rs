@@ -45,6 +45,11 @@ impl Dismissal {
     pub fn serve(&self) {
         _ = self.0.send(Event::Fatal(Error::Dismissed));
     }
+
+    /// Warns of it: from now on, if this host leads, one checkpoint follows another.
+    pub fn foretell(&self) {
+        _ = self.0.send(Event::Input(Input::Hurry));
+    }
 }
 
 struct Supervisor {

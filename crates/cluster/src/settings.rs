@@ -21,6 +21,8 @@ pub struct Settings {
     pub out: PathBuf,
     /// Workers on all hosts together; by default, one for each core.
     pub workers: Option<usize>,
+    /// The cores allotted to each host. With none, hosts share all of their machines'.
+    pub cores: Vec<usize>,
     /// How the workers run. Each epoch sets its own cuts and tuning.
     pub options: Options,
     /// For testing: batches between workers are held for a random time up to this.
@@ -65,6 +67,7 @@ impl Settings {
         let cores = || std::thread::available_parallelism().map_or(1, usize::from);
         let workers = match self.workers {
             Some(workers) => share(workers, machines.len(), me.index()),
+            None if me.index() < self.cores.len() => self.cores[me.index()],
             None => share(cores(), neighbours(machines), neighbours(&machines[..me.index()])),
         };
         workers.max(1) as u32

@@ -16,6 +16,8 @@ use crate::{
 pub enum Input {
     /// Time passed. Due several times a heartbeat.
     Tick,
+    /// The run is about to be stopped, so checkpoints are wanted without delay.
+    Hurry,
     /// Another host wrote.
     Letter(HostId, Letter),
     /// Nothing listens at that host's address, so there is no need to wait for its silence.

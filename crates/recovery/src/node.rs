@@ -74,6 +74,9 @@ impl Node {
         self.clock = clock;
         match (input, &mut self.role) {
             (Input::Tick, _) => {}
+            (Input::Hurry, _) => {
+                self.config.checkpoint_every = self.config.checkpoint_every.min(self.config.timing.heartbeat)
+            }
             (Input::Letter(from, letter), _) => self.read(from, letter),
             (Input::Gone(host), Role::Leading(leader, _)) => leader.forget(host),
             (Input::Gone(host), Role::Following { leader, .. }) if host == *leader => self.lead(Some(host)),

@@ -80,6 +80,7 @@ pub(crate) struct Run {
     pub check_handlers: bool,
 
     /// So many separate hosts on this machine, or one for each line (name or name:port) of a file
+    /// [default: this machine, or the nodes of the Slurm job]
     #[arg(long, value_name = "H|FILE", help_heading = "Cluster")]
     pub hosts: Option<HostsFlag>,
 
@@ -92,6 +93,16 @@ pub(crate) struct Run {
         help_heading = "Cluster"
     )]
     pub launch: String,
+
+    /// In a Slurm job: after SIGUSR1 and its checkpoint, put the job back in the queue
+    #[arg(long, help_heading = "Cluster")]
+    pub requeue: bool,
+}
+
+impl Run {
+    pub fn is_sequential(&self) -> bool {
+        self.sequential || self.check_handlers
+    }
 }
 
 #[derive(Clone)]
@@ -218,6 +229,7 @@ impl Work {
             job: scenario.job.clone(),
             out: path::absolute(self.out()).while_("finding --out")?,
             workers: self.workers,
+            cores: Vec::new(),
             options: Options { optimism, memory, until, ..Options::default() },
             delay: self.delay_messages,
             leash: self.leash.as_ref().map(path::absolute).transpose().while_("finding --leash")?.map(Leash),

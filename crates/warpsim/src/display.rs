@@ -155,6 +155,11 @@ impl Display {
         ));
     }
 
+    /// Tells scripts that a signal has stopped the run, and at which commit if it has made one since.
+    pub fn preempted(&self, saved: Option<Time>) {
+        self.json(&json!({ "type": "preempted", "time_ps": saved.map(|time| time.0) }));
+    }
+
     /// Tells how the hosts' run has ended.
     pub fn ending(&self, out: &Path, ending: Ending) -> Result<(), Failure> {
         match ending {

@@ -2,19 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::sync::mpsc::RecvTimeoutError;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Bulletin, Dismissal, Folder, Host, Place, Publication, Settings, Tidings};
+use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Host, Place, Publication, Settings, Tidings};
 use warpsim_links::{Hosts, Secret};
 use warpsim_recovery::{Ending, HostId};
 use warpsim_runtime::Simulation;
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
+use crate::preemption::{Notices, Order, Preemption};
 use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, directory, launch, publish};
+
+/// How often signals are looked for.
+const TICK: Duration = Duration::from_millis(20);
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, work) = (Instant::now(), HostId(arguments.index), &arguments.work);
@@ -36,7 +41,9 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
 
     let (folder, mut display) = (Folder::open(&out, me)?, work.display(&scenario));
     let place = Place { me, cluster: Some((hosts.clone(), secret)), hearsay: folder.hearsay() };
-    let ending = supervise(work.settings(&scenario)?, place, &folder, &scenario, &mut display, launch)?;
+    // No one host may stop the run, so it catches no signal.
+    let (settings, notices) = (work.settings(&scenario)?, Notices::default());
+    let ending = supervise(settings, place, &folder, &scenario, &mut display, launch, notices)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
     {
@@ -66,12 +73,28 @@ pub(crate) fn supervise(
     scenario: &Scenario,
     display: &mut Display,
     launch: Instant,
+    notices: Notices,
 ) -> Result<Ending, Failure> {
-    let show = |bulletin: Bulletin| display.show(bulletin.item);
-    Ok(serve(settings, place, scenario.simulation.clone(), launch, folder, drop, show)?)
+    let mut preemption = Preemption::new(notices);
+    let attend = |bulletin: Option<Bulletin>, dismissal: &Dismissal| {
+        if let Some(Bulletin { item, .. }) = bulletin {
+            preemption.observe(&item);
+            display.show(item);
+        }
+        match preemption.poll() {
+            Some(Order::Hurry) => dismissal.foretell(),
+            Some(Order::Stop) => dismissal.serve(),
+            None => {}
+        }
+    };
+    match serve(settings, place, scenario.simulation.clone(), launch, folder, |_| {}, attend) {
+        Err(Error::Dismissed) => Err(preemption.conclude(display)),
+        ending => Ok(ending?),
+    }
 }
 
 /// Runs a host on a thread of its own, so that a slow reader of its bulletins can't stall it.
+/// `attend` is called with each bulletin, and often enough with none.
 pub(crate) fn serve(
     settings: Settings,
     place: Place,
@@ -79,17 +102,23 @@ pub(crate) fn serve(
     launch: Instant,
     folder: &Folder,
     on_start: impl FnOnce(Dismissal) + Send,
-    show: impl FnMut(Bulletin),
-) -> Result<Ending, warpsim_cluster::Error> {
+    mut attend: impl FnMut(Option<Bulletin>, &Dismissal),
+) -> Result<Ending, Error> {
     let (out, model) = (settings.out.clone(), simulation.clone());
     let publisher = Arc::new(move |outcome, tally| {
         publish::outcome(&out, &*model, outcome, tally, launch).map_err(|failure| failure.to_string())
     });
     let (bulletins, to_show) = mpsc::channel();
     let host = Host { settings, place, simulation, publisher, bulletins };
+    let dismissal = OnceLock::new();
     std::thread::scope(|scope| {
-        let running = scope.spawn(|| host.run(folder, on_start));
-        to_show.iter().for_each(show);
+        let running =
+            scope.spawn(|| host.run(folder, |given| on_start(dismissal.get_or_init(|| given).clone())));
+        while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(TICK) {
+            if let Some(dismissal) = dismissal.get() {
+                attend(heard.ok(), dismissal);
+            }
+        }
         running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }

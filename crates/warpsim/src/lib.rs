@@ -6,10 +6,12 @@ mod display;
 mod failure;
 mod host;
 mod launch;
+mod preemption;
 mod publish;
 mod run;
 mod scenario;
 mod sequential;
+mod slurm;
 mod spending;
 mod sweep;
 mod tables;
@@ -70,6 +72,8 @@ fn check(scenario: &Scenario) -> Result<(), Failure> {
 }
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {
+    // Its host needs it for the last checkpoint.
+    preemption::Notices::for_part()?;
     let enlistment = Enlistment::receive().while_("waiting for a host's orders")?;
     scenario::rebuild(enlistment.job(), models)?.work(enlistment).while_("working for a host")
 }

@@ -2,24 +2,54 @@
 
 use std::time::Instant;
 
-use warpsim_cluster::{Folder, Place, Publication};
+use warpsim_cluster::{Folder, Place, Publication, Settings};
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
 use crate::failure::Failure;
 use crate::launch::{self, Fleet};
+use crate::preemption::Notices;
 use crate::scenario::{ModelKind, Scenario};
+use crate::slurm::{self, Allocation};
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    let (launch, work) = (Instant::now(), &arguments.work);
-    let scenario = Scenario::load(&work.source, models)?;
-    let is_sequential = arguments.sequential || arguments.check_handlers;
-    let fleet = match arguments.hosts.as_ref().filter(|_| !is_sequential) {
+    let notices = match arguments.hosts {
+        // It has no checkpoints.
+        _ if arguments.is_sequential() => Notices::default(),
+        // These hosts outlive their launcher.
+        Some(HostsFlag::File(_)) => Notices::for_part()?,
+        _ => Notices::for_whole()?,
+    };
+    let outcome = conduct(arguments, models, notices.clone());
+    if arguments.requeue && matches!(outcome, Err(Failure::Other(_))) {
+        slurm::requeue_if_warned(&notices);
+    }
+    outcome
+}
+
+/// The hosts to launch, unless this process is the only one, and the cores allotted to each.
+fn muster(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>), Failure> {
+    let fleet = match &arguments.hosts {
+        _ if arguments.is_sequential() => None,
         Some(HostsFlag::Count(count)) => Some(Fleet::local(*count)?),
         Some(HostsFlag::File(file)) => Some(Fleet::remote(host::read_hosts(file)?, &arguments.launch)?),
-        None => None,
+        None => match Allocation::find()? {
+            Some(Allocation::Here(cores)) => return Ok((None, vec![cores])),
+            Some(Allocation::Nodes(nodes)) => {
+                let cores = nodes.iter().map(|node| node.cores).collect();
+                return Ok((Some(Fleet::allotted(nodes)?), cores));
+            }
+            None => None,
+        },
     };
+    Ok((fleet, Vec::new()))
+}
+
+fn conduct(arguments: &arguments::Run, models: &[ModelKind], notices: Notices) -> Result<(), Failure> {
+    let (launch, work) = (Instant::now(), &arguments.work);
+    let scenario = Scenario::load(&work.source, models)?;
+    let (fleet, cores) = muster(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
@@ -31,15 +61,15 @@ pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<()
     }
 
     let mut display = work.display(&scenario);
-    if is_sequential {
+    if arguments.is_sequential() {
         return sequential::run(arguments, &scenario, &mut display, launch);
     }
     if Publication::is_in(&out) {
         return display.verdict(&out);
     }
-    let settings = work.settings(&scenario)?;
+    let settings = Settings { cores, ..work.settings(&scenario)? };
     let ending = match fleet {
-        Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch),
+        Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch, notices),
         None => host::supervise(
             settings,
             Place { me: HostId(0), cluster: None, hearsay: None },
@@ -47,6 +77,7 @@ pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<()
             &scenario,
             &mut display,
             launch,
+            notices,
         )?,
     };
     display.ending(&out, ending)

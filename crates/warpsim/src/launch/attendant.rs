@@ -17,12 +17,13 @@ use warpsim_recovery::{Announcement, Ending, HostId};
 
 use super::audience::Audience;
 use super::dispatch::{self, Briefing, Dispatch};
+use super::reprieve::Reprieve;
 use crate::failure::{Failure, While};
 use crate::scenario::{self, ModelKind};
 use crate::{directory, host};
 
 pub(crate) fn attend(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
-    let audience = Arc::new(Audience::default());
+    let (audience, reprieve) = (Arc::new(Audience::default()), Arc::new(Reprieve::new()?));
     audience.admit(io::stdout());
     let mut line = String::new();
     io::stdin().read_line(&mut line).while_("waiting for a launcher")?;
@@ -50,7 +51,7 @@ pub(crate) fn attend(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
             pulse.tell(&Dispatch::Ready);
         }
     });
-    let ending = serve(me, briefing, &door, &audience, models);
+    let ending = serve(me, briefing, &door, &audience, &reprieve, models);
     audience.tell(&Dispatch::Ended(ending));
     audience.close();
     Ok(())
@@ -61,6 +62,7 @@ fn serve(
     briefing: Briefing,
     door: &Path,
     audience: &Arc<Audience>,
+    reprieve: &Arc<Reprieve>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
     let Briefing { settings, hosts, secret, is_local, age } = briefing;
@@ -74,13 +76,16 @@ fn serve(
     // A launcher needs the files, so if their keepers are lost, they must be computed again.
     let place = Place { me, cluster: Some((hosts, secret.clone())), hearsay: None };
     let on_start = |dismissal: Dismissal| {
+        let orderly = Orderly { dismissal, reprieve: reprieve.clone() };
         if let (false, Ok(listener)) = (is_local, listener) {
-            let (audience, dismissal) = (audience.clone(), dismissal.clone());
-            thread::spawn(move || answer(&listener, &secret, &audience, &dismissal));
+            let (audience, orderly) = (audience.clone(), orderly.clone());
+            thread::spawn(move || answer(&listener, &secret, &audience, &orderly));
         }
-        thread::spawn(move || obey(io::stdin().lock(), &dismissal, is_local));
+        thread::spawn(move || orderly.obey(io::stdin().lock(), is_local));
     };
-    let pass_on = |bulletin: Bulletin| {
+    let pass_on = |bulletin: Option<Bulletin>, dismissal: &Dismissal| {
+        reprieve.mind(audience, dismissal);
+        let Some(bulletin) = bulletin else { return };
         let is_wanted = match bulletin.item {
             Item::Files(_) => !is_local,
             Item::Announcement(Announcement::Notice(_)) => true,
@@ -93,10 +98,24 @@ fn serve(
     host::serve(settings, place, simulation, launch, &folder, on_start, pass_on)
 }
 
-/// Stops the host if its launcher says so, or if a launcher that it can't outlive is gone.
-fn obey(mut launcher: impl BufRead, dismissal: &Dismissal, is_local: bool) {
-    if launcher.read_line(&mut String::new()).is_ok_and(|read| read > 0) || is_local {
-        dismissal.serve();
+/// Carries out launchers' orders.
+#[derive(Clone)]
+struct Orderly {
+    dismissal: Dismissal,
+    reprieve: Arc<Reprieve>,
+}
+
+impl Orderly {
+    /// Stops the host if its launcher says so, or if a launcher that it can't outlive is gone.
+    fn obey(&self, launcher: impl BufRead, is_local: bool) {
+        let mut lines = launcher.lines().map_while(Result::ok).peekable();
+        while lines.next_if(|line| line == dispatch::HURRY.trim_end()).is_some() {
+            self.reprieve.extend();
+            self.dismissal.foretell();
+        }
+        if lines.next().is_some() || is_local {
+            self.dismissal.serve();
+        }
     }
 }
 
@@ -114,7 +133,7 @@ fn knock(door: &Path, secret: &Secret) -> io::Result<BufReader<UnixStream>> {
     if host.fill_buf()?.is_empty() { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(host) }
 }
 
-fn answer(listener: &UnixListener, secret: &Secret, audience: &Audience, dismissal: &Dismissal) {
+fn answer(listener: &UnixListener, secret: &Secret, audience: &Audience, orderly: &Orderly) {
     for caller in listener.incoming().flatten() {
         let (Ok(output), mut input, mut line) = (caller.try_clone(), BufReader::new(caller), String::new())
         else {
@@ -123,10 +142,10 @@ fn answer(listener: &UnixListener, secret: &Secret, audience: &Audience, dismiss
         match input.read_line(&mut line).ok().and_then(|_| dispatch::decode::<Secret>(&line)) {
             Some(theirs) if theirs == *secret => {
                 audience.admit(output);
-                let dismissal = dismissal.clone();
-                thread::spawn(move || obey(input, &dismissal, false));
+                let orderly = orderly.clone();
+                thread::spawn(move || orderly.obey(input, false));
             }
-            Some(_) => dismissal.serve(),
+            Some(_) => orderly.dismissal.serve(),
             None => {}
         }
     }

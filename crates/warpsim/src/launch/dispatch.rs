@@ -10,10 +10,14 @@ use warpsim_cluster::{Bulletin, Error, Settings};
 use warpsim_links::{Hosts, Secret};
 use warpsim_recovery::Ending;
 
+use crate::preemption::Notice;
+
+/// The line with which a launcher asks for a last checkpoint.
+pub(super) const HURRY: &str = "hurry\n";
 pub(super) const PULSE: Duration = Duration::from_secs(5);
 const MARK: &str = "warpsim>";
 
-/// The launcher's first line. Any further line dismisses the host; the end of input does not.
+/// The launcher's first line. Any further line but [`HURRY`] dismisses the host; the end of input does not.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Briefing {
     pub settings: Settings,
@@ -31,6 +35,8 @@ pub(super) enum Dispatch {
     /// It is running, so the command that starts it works. It says so every [`PULSE`].
     Ready,
     Bulletin(Bulletin),
+    /// A signal has told it to stop.
+    Noticed(Notice),
     /// A line that is not marked.
     Remark(String),
     /// Its last word.

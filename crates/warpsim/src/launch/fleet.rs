@@ -10,40 +10,47 @@ use warpsim_links::{Address, Hosts};
 use warpsim_recovery::HostId;
 
 use crate::failure::{Failure, While};
+use crate::slurm::Node;
 
 /// Given to `warpsim host` as its scenario, it means that a launcher will brief it.
 pub(crate) const BRIEFED: &str = "-";
 
-/// Hosts on this machine listen here: below the ports that outgoing connections take.
-const LOCAL_PORTS: Range<u16> = 17_000..32_000;
+/// Hosts that no file gives a port listen here: below the ports that outgoing connections take.
+const PORTS: Range<u16> = 17_000..32_000;
 
 pub(crate) struct Fleet {
     pub(super) hosts: Hosts,
-    /// The words that go before a host's command, unless the hosts are this process's children.
-    template: Option<Vec<String>>,
+    starter: Starter,
+}
+
+enum Starter {
+    /// The hosts are this process's children.
+    Local,
+    /// The words that go before a host's command.
+    Template(Vec<String>),
+    Slurm(Vec<Node>),
 }
 
 impl Fleet {
     pub fn local(count: usize) -> Result<Self, Failure> {
-        let first = (warpsim_links::random() % LOCAL_PORTS.len() as u64) as usize;
-        let ports = LOCAL_PORTS.cycle().skip(first).take(LOCAL_PORTS.len());
-        let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
-        let hosts: Vec<_> =
-            free.take(count).map(|port| Address { name: Ipv4Addr::LOCALHOST.to_string(), port }).collect();
-        if hosts.len() < count {
-            return Err(Failure::BadInput(miette!("this machine has no {count} free ports for hosts")));
-        }
-        Ok(Self { hosts: Hosts(hosts), template: None })
+        let hosts = with_free_ports(std::iter::repeat_n(Ipv4Addr::LOCALHOST.to_string(), count))?;
+        Ok(Self { hosts, starter: Starter::Local })
+    }
+
+    /// Other jobs may share the nodes, so the usual port won't do. Those that are free here are a good guess.
+    pub fn allotted(nodes: Vec<Node>) -> Result<Self, Failure> {
+        let hosts = with_free_ports(nodes.iter().map(|node| node.address.clone()))?;
+        Ok(Self { hosts, starter: Starter::Slurm(nodes) })
     }
 
     pub fn remote(hosts: Hosts, template: &str) -> Result<Self, Failure> {
         let words =
             shlex::split(template).ok_or_else(|| Failure::BadInput(miette!("--launch has an open quote")))?;
-        Ok(Self { hosts, template: Some(words) })
+        Ok(Self { hosts, starter: Starter::Template(words) })
     }
 
     pub fn is_local(&self) -> bool {
-        self.template.is_none()
+        matches!(self.starter, Starter::Local)
     }
 
     pub fn machines(&self) -> usize {
@@ -53,14 +60,19 @@ impl Fleet {
     /// Only plain words follow the program's path, so it matters little whether a shell reads them.
     pub(super) fn command(&self, host: HostId) -> Result<Command, Failure> {
         let (program, index) = (std::env::current_exe().while_("finding this program")?, host.0.to_string());
-        let mut command = match &self.template {
-            None => {
+        let mut command = match &self.starter {
+            Starter::Local => {
                 // Not the program's path, at which another build may have been installed since.
                 let mut command = Command::new("/proc/self/exe");
                 command.arg0(program);
                 command
             }
-            Some(template) => {
+            Starter::Slurm(nodes) => {
+                let mut command = nodes[host.index()].srun();
+                command.arg(program).process_group(0);
+                command
+            }
+            Starter::Template(template) => {
                 let fill =
                     |word: &String| word.replace("{host}", &self.hosts[host].name).replace("{index}", &index);
                 let mut words =
@@ -74,4 +86,15 @@ impl Fleet {
         command.args(["host", BRIEFED, "--hosts", BRIEFED, "--index", &index]);
         Ok(command)
     }
+}
+
+fn with_free_ports(names: impl ExactSizeIterator<Item = String>) -> Result<Hosts, Failure> {
+    let (count, first) = (names.len(), (warpsim_links::random() % PORTS.len() as u64) as usize);
+    let ports = PORTS.cycle().skip(first).take(PORTS.len());
+    let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let hosts = Vec::from_iter(names.zip(free).map(|(name, port)| Address { name, port }));
+    if hosts.len() < count {
+        return Err(Failure::BadInput(miette!("this machine has no {count} free ports for hosts")));
+    }
+    Ok(Hosts(hosts))
 }

@@ -8,6 +8,7 @@ mod attendant;
 mod audience;
 mod dispatch;
 mod fleet;
+mod reprieve;
 mod slot;
 
 use std::path::Path;
@@ -29,6 +30,7 @@ use warpsim_store::Store;
 use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
+use crate::preemption::{Notices, Order, Preemption};
 
 const TICK: Duration = Duration::from_millis(20);
 /// While a quorum was heard from this recently, hosts that work apart from it are not shown.
@@ -46,6 +48,7 @@ struct Launcher<'a> {
     records: Option<(Store, tokio::runtime::Runtime)>,
     quorum_heard: Option<Instant>,
     committed: Option<Time>,
+    preemption: Preemption,
 }
 
 pub(crate) fn run(
@@ -54,6 +57,7 @@ pub(crate) fn run(
     out: &Path,
     display: &mut Display,
     launch: Instant,
+    notices: Notices,
 ) -> Result<(), Failure> {
     let (mut secret, mut records) = (Secret::generate(), None);
     if !fleet.is_local() {
@@ -82,14 +86,24 @@ pub(crate) fn run(
 
     let (post, inbox) = mpsc::channel();
     let slots = (0..fleet.hosts.0.len() as u32).map(|host| Slot::new(HostId(host), post.clone())).collect();
-    let mut launcher =
-        Launcher { fleet, out, display, slots, inbox, records, quorum_heard: None, committed: None };
+    let mut launcher = Launcher {
+        fleet,
+        out,
+        display,
+        slots,
+        inbox,
+        records,
+        quorum_heard: None,
+        committed: None,
+        preemption: Preemption::new(notices),
+    };
     let ending = loop {
         briefing.age = launch.elapsed();
         match launcher.tend(&briefing).and_then(|()| launcher.listen()) {
             Ok(None) if interrupted.load(Relaxed) => {
                 break Err(Failure::Other(miette!("interrupted; run again to resume")));
             }
+            Ok(None) if launcher.heed_notices() => break Err(launcher.preemption.conclude(launcher.display)),
             Ok(None) => {}
             Ok(Some(ending)) => break launcher.display.ending(out, ending),
             Err(failure) => break Err(failure),
@@ -122,6 +136,21 @@ impl Launcher<'_> {
         if hopeless.len() * 2 > self.slots.len() { Err(hopeless[0].clone().into()) } else { Ok(()) }
     }
 
+    /// Returns whether to stop for a signal. One that only a few hosts got is just a failure of theirs.
+    fn heed_notices(&mut self) -> bool {
+        let notices = Vec::from_iter(self.slots.iter().filter_map(Slot::notice));
+        let running = self.slots.iter().filter(|slot| slot.is_running()).count();
+        if notices.len() * 2 > running {
+            notices.into_iter().for_each(|notice| self.preemption.notices.serve(notice));
+        }
+        match self.preemption.poll() {
+            Some(Order::Hurry) => self.slots.iter_mut().for_each(Slot::hurry),
+            Some(Order::Stop) => return true,
+            None => {}
+        }
+        running == 0 && self.preemption.notices.gravest().is_some()
+    }
+
     /// Listens for a tick. Returns the run's ending, once all that it left is in the folder.
     fn listen(&mut self) -> Result<Option<Ending>, Failure> {
         let deadline = Instant::now() + TICK;
@@ -130,7 +159,7 @@ impl Launcher<'_> {
         {
             let slot = &mut self.slots[host.index()];
             match slot.hear(heard) {
-                None | Some(Dispatch::Ready) => {}
+                None | Some(Dispatch::Ready | Dispatch::Noticed(_)) => {}
                 Some(Dispatch::Remark(text)) => self.display.warn(&format!("{host}: {text}")),
                 Some(Dispatch::Bulletin(bulletin)) => self.relay(bulletin)?,
                 Some(Dispatch::Ended(Ok(Ending::Failed(why)))) => slot.retire(Error::Other(why)),
@@ -153,6 +182,7 @@ impl Launcher<'_> {
     }
 
     fn relay(&mut self, Bulletin { voice, item }: Bulletin) -> Result<(), Failure> {
+        self.preemption.observe(&item);
         if voice == Voice::Leader {
             self.quorum_heard = Some(Instant::now());
         }

@@ -11,7 +11,8 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 
-use super::dispatch::{Dispatch, PULSE};
+use super::dispatch::{Dispatch, HURRY, PULSE};
+use crate::preemption::Notice;
 
 /// The wait before a restart, which doubles while the host keeps dying young.
 const WAITS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
@@ -50,6 +51,7 @@ struct Process {
     quiet: Option<Duration>,
     has_hung_up: bool,
     has_ended: bool,
+    notice: Option<Notice>,
 }
 
 impl Slot {
@@ -91,6 +93,7 @@ impl Slot {
             quiet: None,
             has_hung_up: false,
             has_ended: false,
+            notice: None,
         });
         Ok(())
     }
@@ -109,6 +112,7 @@ impl Slot {
         };
         match dispatch {
             Dispatch::Ready if !self.has_ever_run => (self.has_ever_run, self.failures) = (true, 0),
+            Dispatch::Noticed(notice) => self.process.as_mut()?.notice = Some(notice),
             Dispatch::Ended(_) => self.process.as_mut()?.has_ended = true,
             _ => {}
         }
@@ -139,7 +143,8 @@ impl Slot {
             self.last_error =
                 Some(Error::Other(format!("most hosts can't be started; {}: {status}", self.host)));
         }
-        (!has_ended).then(|| format!("{} has ended ({status}), and will be started again", self.host))
+        (!has_ended && self.due.is_some())
+            .then(|| format!("{} has ended ({status}), and will be started again", self.host))
     }
 
     /// Counts a failure that the host has explained.
@@ -157,6 +162,21 @@ impl Slot {
     /// Why it is not expected to run, if it isn't.
     pub fn hopeless(&self) -> Option<&Error> {
         self.last_error.as_ref().filter(|_| self.failures >= TRIES)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// The signal that its process has told of.
+    pub fn notice(&self) -> Option<Notice> {
+        self.process.as_ref()?.notice
+    }
+
+    /// Asks for a last checkpoint. The host is not started again.
+    pub fn hurry(&mut self) {
+        self.due = None;
+        _ = self.process.as_ref().map(|process| process.input.send(HURRY.into()));
     }
 
     pub fn dismiss(&mut self) {

@@ -68,7 +68,7 @@ impl<'a> Board<'a> {
             bar.set_message(format!("{} ended · {} running · {waiting} waiting", self.ended, trials.len()));
         } else {
             let running = Vec::from_iter(runs.map(|(point, heard)| {
-                self.about(point, json!({ "time_ps": heard.time.0, "committed_ps": heard.committed.0 }))
+                self.about(point, json!({ "started": heard.has_started, "time_ps": heard.time.0, "committed_ps": heard.committed.0 }))
             }));
             self.tell(
                 json!({ "type": "progress", "ended": self.ended, "waiting": waiting, "running": running }),

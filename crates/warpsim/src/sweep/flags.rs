@@ -45,6 +45,10 @@ pub(crate) struct Flags {
     #[arg(long)]
     pub json: bool,
 
+    /// In a Slurm job: after SIGUSR1 and its checkpoints, put the job back in the queue
+    #[arg(long)]
+    pub requeue: bool,
+
     /// Further flags for each `warpsim run`, such as --optimism none
     #[arg(last = true, value_name = "RUN FLAGS")]
     run_flags: Vec<OsString>,

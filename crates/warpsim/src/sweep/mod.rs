@@ -32,7 +32,9 @@ use table::Table;
 use trial::Trial;
 
 use crate::failure::{Failure, While};
+use crate::preemption::Notices;
 use crate::scenario::ModelKind;
+use crate::slurm;
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -45,8 +47,9 @@ struct Sweep<'a> {
     waiting: VecDeque<usize>,
     /// Each with its claim.
     running: Vec<(Trial, File)>,
-    /// How many runs this process has begun and left unfinished.
+    /// How many runs this process has given up, because of a signal.
     abandoned: usize,
+    is_preempted: bool,
 }
 
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
@@ -54,9 +57,11 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     plan.publish()?;
     let interrupted = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(signal_hook::consts::SIGINT, interrupted.clone()).while_("starting")?;
+    let notices = Notices::for_whole()?;
 
+    let cores = thread::available_parallelism().map_or(1, usize::from);
     let all = Room {
-        cores: flags.workers.or(thread::available_parallelism().ok()).map_or(1, usize::from),
+        cores: flags.workers.map_or(cores.min(slurm::cores_here().unwrap_or(cores)), usize::from),
         memory: flags.total_memory.unwrap_or_else(packing::free_memory),
     };
     let is_open = |&index: &usize| !Standing::of(&plan.path(&plan.points[index])).is_final();
@@ -65,17 +70,30 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     waiting.sort_by_key(|&index| Reverse(plan.points[index].lps));
     let mut sweep = Sweep {
         plan: &plan,
-        packing: Packing { all, workers_per_run: flags.workers_per_run.map(usize::from) },
+        packing: Packing {
+            all,
+            workers_per_run: flags.workers_per_run.map(usize::from),
+            tasks: slurm::count_tasks().max(1),
+        },
         run_flags,
         board: Board::new(&plan, flags.json, plan.points.len() - waiting.len(), all.cores),
         waiting: waiting.into(),
         running: Vec::new(),
         abandoned: 0,
+        is_preempted: false,
     };
     while !interrupted.load(Relaxed) && sweep.step()? {
         thread::sleep(TICK);
+        if notices.gravest().is_some() {
+            sweep.preempt();
+        }
     }
-    sweep.conclude()
+    let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
+    let outcome = sweep.conclude(left);
+    if flags.requeue && left > 0 {
+        slurm::requeue_if_warned(&notices);
+    }
+    outcome
 }
 
 impl Sweep<'_> {
@@ -127,8 +145,16 @@ impl Sweep<'_> {
         Ok(())
     }
 
-    fn conclude(mut self) -> Result<(), Failure> {
-        let left = self.abandoned + self.waiting.len() + self.running.drain(..).count();
+    /// Starts no more runs, and has the others stop at a checkpoint.
+    fn preempt(&mut self) {
+        if !std::mem::replace(&mut self.is_preempted, true) {
+            self.abandoned += self.waiting.drain(..).count();
+            self.running.iter_mut().for_each(|(trial, _)| trial.preempt());
+        }
+    }
+
+    /// `left` runs were this process's to do, and are not over.
+    fn conclude(self, left: usize) -> Result<(), Failure> {
         let table = Table::publish(self.plan)?;
         self.board.conclude(&table);
         let of = |count: usize| format!("{count} of the {} runs", table.rows.len());

@@ -22,6 +22,8 @@ pub(super) struct Room {
 pub(super) struct Packing {
     pub all: Room,
     pub workers_per_run: Option<usize>,
+    /// How many processes, with as much room each, share the sweep.
+    pub tasks: usize,
 }
 
 impl Packing {
@@ -31,7 +33,10 @@ impl Packing {
         let need = |cores: usize| Bytes(2 * footprint.0 + PROCESS.0 * (cores as u64 + 1));
         let free_cores = self.all.cores.saturating_sub(running.iter().map(|room| room.cores).sum());
         let free_memory = self.all.memory.0.saturating_sub(running.iter().map(|room| room.memory.0).sum());
-        let abreast = (waiting + running.len()).min((self.all.memory.0 / need(1).0) as usize).max(1);
+        let abreast = (waiting + running.len())
+            .div_ceil(self.tasks)
+            .min((self.all.memory.0 / need(1).0) as usize)
+            .max(1);
         let fair = (self.all.cores / abreast).min(lps / LPS_FOR_A_WORKER).min(free_cores).max(1);
         let cores = self.workers_per_run.unwrap_or(fair);
         let fits = cores <= free_cores && need(cores).0 <= free_memory;
@@ -39,7 +44,7 @@ impl Packing {
     }
 }
 
-/// What the machine can give without swapping, or a container's limit if that is less.
+/// What the machine can give without swapping, or a container's or a job's limit if that is less.
 pub(super) fn free_memory() -> Bytes {
     let number_after = |file, label| {
         let text = fs::read_to_string(file).ok()?;
@@ -49,6 +54,7 @@ pub(super) fn free_memory() -> Bytes {
         number_after("/proc/meminfo", "MemAvailable:").map(|kibibytes| kibibytes << 10),
         number_after("/sys/fs/cgroup/memory.max", ""),
         number_after("/sys/fs/cgroup/memory/memory.limit_in_bytes", ""),
+        crate::slurm::memory_here().map(|memory| memory.0),
     ];
     Bytes(limits.into_iter().flatten().min().unwrap_or(u64::MAX))
 }
@@ -59,7 +65,8 @@ mod tests {
 
     /// The workers of the runs that start at once, on 32 cores and 64 GiB.
     fn first_wave(runs: usize, lps: usize, gibibytes: u64) -> Vec<usize> {
-        let packing = Packing { all: Room { cores: 32, memory: Bytes(64 << 30) }, workers_per_run: None };
+        let packing =
+            Packing { all: Room { cores: 32, memory: Bytes(64 << 30) }, workers_per_run: None, tasks: 1 };
         let mut running = Vec::new();
         while running.len() < runs
             && let Some(room) = packing.fit(lps, Bytes(gibibytes << 30), runs - running.len(), &running)

@@ -9,7 +9,7 @@ use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use warpsim_model::Time;
 
@@ -17,6 +17,7 @@ use super::packing::Room;
 use super::plan::Point;
 use crate::directory;
 use crate::failure::{Failure, While};
+use crate::slurm::Allocation;
 
 /// Gets the run's standard error.
 const LOG: &str = "log.txt";
@@ -34,9 +35,12 @@ pub(super) struct Trial {
 /// What a run's JSON lines have said.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Heard {
+    /// Whether its workers have.
+    pub has_started: bool,
     pub time: Time,
     /// The last checkpoint that it committed or resumed from.
     pub committed: Time,
+    is_preempted: bool,
 }
 
 impl Trial {
@@ -55,6 +59,7 @@ impl Trial {
         command.arg("run").arg(&point.source.scenario).arg("--out").arg(folder);
         command.args(point.source.overrides.iter().map(|setting| format!("--set={setting}")));
         command.args(["--json", &format!("--workers={}", room.cores)]).args(flags);
+        Allocation::hide_from(&mut command);
         let log = File::create(folder.join(LOG)).while_("opening its log")?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         let mut child = warpsim_cluster::tether(&mut command).spawn().while_("starting it")?;
@@ -70,6 +75,13 @@ impl Trial {
         *lock(&self.heard)
     }
 
+    /// Has it take a checkpoint and stop.
+    pub fn preempt(&mut self) {
+        if let Ok(None) = self.child.try_wait() {
+            _ = kill_process(Pid::from_child(&self.child), Signal::USR1);
+        }
+    }
+
     /// Whether it has exited, and all its lines have been read.
     pub fn has_ended(&mut self) -> bool {
         self.listener.is_finished() && !matches!(self.child.try_wait(), Ok(None))
@@ -77,8 +89,10 @@ impl Trial {
 
     /// Why it has failed, unless it has ended well or was asked to stop.
     pub fn complaint(&mut self) -> Option<String> {
+        let requests = [Signal::INT, Signal::TERM, Signal::USR1].map(|signal| Some(signal.as_raw()));
+        let is_preempted = self.heard().is_preempted;
         let is_excused =
-            |status: &ExitStatus| status.success() || status.signal() == Some(Signal::INT.as_raw());
+            |status: &ExitStatus| status.success() || is_preempted || requests.contains(&status.signal());
         let status = self.child.wait().ok().filter(|status| !is_excused(status))?;
         let log = fs::read_to_string(self.folder.join(LOG)).unwrap_or_default();
         // An error's report is indented, and its first word is a cross.
@@ -103,6 +117,8 @@ fn listen(lines: ChildStdout, heard: &Mutex<Heard>) {
     for line in lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok()) {
         let (mut heard, time) = (lock(heard), Time(line["time_ps"].as_u64().unwrap_or(0)));
         heard.time = heard.time.max(time);
+        heard.has_started |= line["type"] == "started";
+        heard.is_preempted |= line["type"] == "preempted";
         if let Some("commit" | "resumed") = line["type"].as_str() {
             heard.committed = time;
         }

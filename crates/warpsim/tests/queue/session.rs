@@ -40,6 +40,8 @@ impl Desk {
             .args(flags.split_whitespace())
             .current_dir(self.path(""))
             .process_group(0);
+        // The tests may themselves be in a Slurm job.
+        command.env_remove("SLURM_JOB_ID");
         command
     }
 
@@ -64,6 +66,13 @@ impl Desk {
         let desk = Self::new();
         assert_eq!(desk.start("run", &format!("--sequential {flags}")).finish().0, Some(0));
         desk.read("out/result.json")
+    }
+
+    /// Checks a `commit` line against the sequential run's.
+    pub fn assert_true(commit: &Value) {
+        let desk = Self::new();
+        let (_, lines) = desk.start("run", &format!("--sequential --until {}ps", commit["time_ps"])).finish();
+        assert_eq!(of_type(&lines, "commit"), [commit]);
     }
 
     /// Checks that the sweep has so many runs, and that each has the result of its own values.

@@ -1,0 +1,120 @@
+//! Stopping at a signal, with a checkpoint. Stopping without one is always safe; this only saves work.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use miette::miette;
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGTERM, SIGUSR1};
+use warpsim_cluster::Item;
+use warpsim_model::Time;
+use warpsim_recovery::Announcement;
+
+use crate::display::Display;
+use crate::failure::{Failure, While};
+use crate::slurm;
+
+/// How long a run waits for its last commit. Slurm may be less patient, but `kill` must work.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A signal that asks for a checkpoint and an exit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// The job's time is nearly up.
+    Warning,
+    /// The job is being ended: pre-empted, timed out or cancelled.
+    Termination,
+}
+
+/// The notices that this process has been given, none of which ends it.
+#[derive(Clone, Default)]
+pub(crate) struct Notices([Arc<AtomicBool>; 2]);
+
+impl Notices {
+    /// For a process that a whole run or sweep dies with.
+    pub fn for_whole() -> Result<Self, Failure> {
+        Self::catch(&[(SIGUSR1, Notice::Warning), (SIGTERM, Notice::Termination)])
+    }
+
+    /// For a process that a run can do without. SIGTERM is meant for it alone, except in a Slurm job,
+    /// where every process gets it.
+    pub fn for_part() -> Result<Self, Failure> {
+        if slurm::is_in_job() { Self::for_whole() } else { Self::catch(&[(SIGUSR1, Notice::Warning)]) }
+    }
+
+    fn catch(signals: &[(i32, Notice)]) -> Result<Self, Failure> {
+        let notices = Self::default();
+        for &(signal, notice) in signals {
+            signal_hook::flag::register(signal, notices.0[notice as usize].clone())
+                .while_("catching signals")?;
+        }
+        Ok(notices)
+    }
+
+    /// Takes one that other processes of the run have been given.
+    pub fn serve(&self, notice: Notice) {
+        self.0[notice as usize].store(true, Relaxed);
+    }
+
+    pub fn gravest(&self) -> Option<Notice> {
+        [Notice::Termination, Notice::Warning]
+            .into_iter()
+            .find(|&notice| self.0[notice as usize].load(Relaxed))
+    }
+}
+
+/// Follows a run from a notice to the commit that it can stop at.
+pub(crate) struct Preemption {
+    pub notices: Notices,
+    has_started: bool,
+    noticed: Option<Instant>,
+    /// The first commit since the notice. Its cut may be a moment older than that.
+    saved: Option<Time>,
+    is_stopping: bool,
+}
+
+pub(crate) enum Order {
+    Hurry,
+    Stop,
+}
+
+impl Preemption {
+    pub fn new(notices: Notices) -> Self {
+        Self { notices, has_started: false, noticed: None, saved: None, is_stopping: false }
+    }
+
+    pub fn observe(&mut self, item: &Item) {
+        match item {
+            Item::Announcement(Announcement::Started { .. }) => self.has_started = true,
+            Item::Announcement(Announcement::Commit(commit)) if self.noticed.is_some() => {
+                self.saved = Some(commit.time())
+            }
+            _ => {}
+        }
+    }
+
+    /// What the hosts are to do now. Each order is given once.
+    pub fn poll(&mut self) -> Option<Order> {
+        self.notices.gravest().filter(|_| !self.is_stopping)?;
+        match self.noticed {
+            None if self.has_started => {
+                self.noticed = Some(Instant::now());
+                Some(Order::Hurry)
+            }
+            Some(noticed) if self.saved.is_none() && noticed.elapsed() < PATIENCE => None,
+            _ => {
+                self.is_stopping = true;
+                Some(Order::Stop)
+            }
+        }
+    }
+
+    /// Tells how the run has stopped.
+    pub fn conclude(&self, display: &Display) -> Failure {
+        display.preempted(self.saved);
+        let place =
+            self.saved.map_or("with no new checkpoint".into(), |time| format!("with a checkpoint at {time}"));
+        Failure::Other(miette!("stopped by a signal, {place}; run again to resume"))
+    }
+}

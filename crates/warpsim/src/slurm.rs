@@ -1,0 +1,173 @@
+//! What Slurm has allotted to this job, and the commands that it is asked things with.
+
+use std::collections::HashMap;
+use std::env;
+use std::process::{Command, Stdio};
+
+use warpsim_model::Bytes;
+
+use crate::display;
+use crate::failure::{Failure, While};
+use crate::preemption::{Notice, Notices};
+
+const NODE_LIST: &str = "SLURM_JOB_NODELIST";
+/// Step numbers from here on name the batch script, `salloc`'s shell and the like.
+const SPECIAL_STEPS: usize = 0xffff_fff0;
+/// Defaults for `srun` that would garble a host's lines, echo its briefing, or narrow it to one task's cores.
+const UNWANTED: [&str; 8] = [
+    "SLURM_LABELIO",
+    "SLURM_UNBUFFEREDIO",
+    "SLURM_STDINMODE",
+    "SLURM_STDOUTMODE",
+    "SLURM_STDERRMODE",
+    "SLURM_CPUS_PER_TASK",
+    "SRUN_CPUS_PER_TASK",
+    "SLURM_TRES_PER_TASK",
+];
+
+pub(crate) enum Allocation {
+    /// So many cores of the machine that this process is on.
+    Here(usize),
+    Nodes(Vec<Node>),
+}
+
+pub(crate) struct Node {
+    /// What Slurm calls it, which other programs may not be able to look up.
+    pub name: String,
+    pub address: String,
+    pub cores: usize,
+}
+
+impl Allocation {
+    /// What this process may use, if it is in a job.
+    pub fn find() -> Result<Option<Self>, Failure> {
+        let Some(list) = env::var(NODE_LIST).ok().filter(|_| is_in_job()) else { return Ok(None) };
+        // Whoever says `srun warpsim run` has chosen its place, and may have other plans for the rest.
+        let is_placed = number("SLURM_STEP_ID").is_some_and(|step| step < SPECIAL_STEPS)
+            && env::var_os("SLURM_PTY_PORT").is_none();
+        if let Some(cores) = cores_here().filter(|_| is_placed || number("SLURM_JOB_NUM_NODES") == Some(1)) {
+            return Ok(Some(Self::Here(cores)));
+        }
+        let doing = "finding the Slurm job's nodes";
+        let names = scontrol(&["show", "hostnames", &list]).while_(doing)?;
+        let cores = env::var("SLURM_JOB_CPUS_PER_NODE").ok().and_then(|counts| expand(&counts));
+        let cores = cores.filter(|cores| cores.len() == names.lines().count());
+        let cores = cores.ok_or("SLURM_JOB_CPUS_PER_NODE does not match them").while_(doing)?;
+        // A site may keep this from its users, and then the names must do.
+        let details = scontrol(&["--oneliner", "show", "node", &list]).unwrap_or_default();
+        let addresses: HashMap<_, _> = details
+            .lines()
+            .filter_map(|line| field(line, "NodeName=").zip(field(line, "NodeAddr=")))
+            .collect();
+        let node = |(name, cores): (&str, usize)| Node {
+            name: name.into(),
+            address: addresses.get(name).unwrap_or(&name).to_string(),
+            cores,
+        };
+        Ok(Some(Self::Nodes(names.lines().zip(cores).map(node).collect())))
+    }
+
+    /// Keeps a child from spreading over the job's nodes.
+    pub fn hide_from(command: &mut Command) {
+        command.env_remove(NODE_LIST);
+    }
+}
+
+impl Node {
+    /// Each host is a step of its own, so that it can fail, and be started again, alone.
+    pub fn srun(&self) -> Command {
+        let mut srun = Command::new("srun");
+        srun.args([
+            "--quiet",
+            "--nodes=1",
+            "--ntasks=1",
+            "--ntasks-per-node=1",
+            &format!("--nodelist={}", self.name),
+        ]);
+        srun.args([
+            "--overlap",
+            "--whole",
+            "--cpu-bind=none",
+            "--mpi=none",
+            "--export=ALL",
+            "--job-name=warpsim",
+        ]);
+        UNWANTED.iter().for_each(|variable| _ = srun.env_remove(variable));
+        srun
+    }
+}
+
+pub(crate) fn is_in_job() -> bool {
+    env::var_os("SLURM_JOB_ID").is_some()
+}
+
+/// The job's cores on this machine. `salloc` may leave its user on a machine where it has none.
+pub(crate) fn cores_here() -> Option<usize> {
+    env::var_os("SLURMD_NODENAME").and(number("SLURM_CPUS_ON_NODE"))
+}
+
+/// The job's memory on this machine, if it is limited.
+pub(crate) fn memory_here() -> Option<Bytes> {
+    let mebibytes =
+        number("SLURM_MEM_PER_NODE").or_else(|| Some(number("SLURM_MEM_PER_CPU")? * cores_here()?));
+    mebibytes.filter(|&mebibytes| mebibytes > 0).map(|mebibytes| Bytes((mebibytes as u64) << 20))
+}
+
+/// How many processes Slurm starts with this one's command, as a job array or as a step's tasks.
+pub(crate) fn count_tasks() -> usize {
+    ["SLURM_ARRAY_TASK_COUNT", "SLURM_STEP_NUM_TASKS"].map(|name| number(name).unwrap_or(1)).iter().product()
+}
+
+/// Puts the job back in the queue, if it has stopped because its time was nearly up. Slurm sees to a
+/// job that it has pre-empted, and one that was cancelled must stay so.
+pub(crate) fn requeue_if_warned(notices: &Notices) {
+    // One task of an array has the whole array's number for its own.
+    let task =
+        env::var("SLURM_ARRAY_JOB_ID").and_then(|array| Ok(array + "_" + &env::var("SLURM_ARRAY_TASK_ID")?));
+    if let (Some(Notice::Warning), Ok(job)) = (notices.gravest(), task.or_else(|_| env::var("SLURM_JOB_ID")))
+    {
+        display::warn(&format!("requeueing job {job}"));
+        if let Err(why) = scontrol(&["requeue", &job]) {
+            display::warn(&why);
+        }
+    }
+}
+
+fn scontrol(arguments: &[&str]) -> Result<String, String> {
+    let output = Command::new("scontrol").args(arguments).stdin(Stdio::null()).output();
+    let output = output.map_err(|error| format!("can't run scontrol: {error}"))?;
+    match output.status.success() {
+        true => Ok(String::from_utf8_lossy(&output.stdout).into()),
+        false => {
+            Err(format!("scontrol ({}): {}", output.status, String::from_utf8_lossy(&output.stderr).trim()))
+        }
+    }
+}
+
+fn number(variable: &str) -> Option<usize> {
+    env::var(variable).ok()?.parse().ok()
+}
+
+fn field<'a>(line: &'a str, label: &str) -> Option<&'a str> {
+    line.split_whitespace().find_map(|word| word.strip_prefix(label))
+}
+
+/// `8(x2),4` is 8, 8 and 4.
+fn expand(counts: &str) -> Option<Vec<usize>> {
+    let run = |part: &str| {
+        let (count, times) = part.trim_end_matches(')').split_once("(x").unwrap_or((part, "1"));
+        Some(vec![count.parse().ok()?; times.parse::<u16>().ok()?.into()])
+    };
+    Some(counts.split(',').map(run).collect::<Option<Vec<_>>>()?.concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_core_counts_are_spelt_out() {
+        assert_eq!(expand("8(x2),4,72(x1)"), Some(vec![8, 8, 4, 72]));
+        assert_eq!(expand("8(x)"), None);
+    }
+}

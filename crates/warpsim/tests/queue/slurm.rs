@@ -1,0 +1,142 @@
+//! A real Slurm, in a folder of its own and run by whoever runs the tests, with five nodes on this machine.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::session::{Desk, SCENARIO, WARPSIM, eventually};
+
+/// The cores of nodes n1, n2 and so on.
+const CORES: [usize; 5] = [2, 2, 3, 2, 2];
+
+pub struct Slurm {
+    pub desk: Desk,
+    daemons: Vec<Child>,
+}
+
+impl Slurm {
+    pub fn start() -> Self {
+        let mut slurm = Self { desk: Desk::new(), daemons: Vec::new() };
+        let key = slurm.desk.path("munge.key");
+        fs::write(&key, (0..8).map(|_| warpsim_links::random().to_string()).collect::<String>()).unwrap();
+        fs::set_permissions(&key, fs::Permissions::from_mode(0o600)).unwrap();
+        let here = slurm.desk.path("").display().to_string();
+        let files =
+            ["socket=munge.socket", "key-file=munge.key", "pid-file=munge.pid", "seed-file=munge.seed"];
+        let files = files.map(|file| format!("--{}", file.replace('=', &format!("={here}")))).join(" ");
+        slurm.daemon("munged", &format!("munged --foreground --force {files}"));
+        eventually(|| slurm.desk.path("munge.socket").exists());
+
+        fs::write(slurm.desk.path("slurm.conf"), slurm.configuration(&here)).unwrap();
+        slurm.daemon("slurmctld", "slurmctld -D");
+        for node in (1..=CORES.len()).map(|number| format!("n{number}")) {
+            fs::create_dir(slurm.desk.path(&node)).unwrap();
+            slurm.daemon(&node, &format!("slurmd -D -N {node}"));
+        }
+        eventually(|| {
+            slurm.ask("sinfo --noheader --partition=low --format=%t:%D") == format!("idle:{}", CORES.len())
+        });
+        slurm
+    }
+
+    fn configuration(&self, here: &str) -> String {
+        // Below those that outgoing connections, hosts and etcd take.
+        let candidates = std::iter::repeat_with(|| 8000 + (warpsim_links::random() % 4000) as u16);
+        let listeners = candidates.filter_map(|port| TcpListener::bind(("0.0.0.0", port)).ok());
+        let listeners = Vec::from_iter(listeners.take(CORES.len() + 1));
+        let port = |number: usize| listeners[number].local_addr().unwrap().port();
+        let nodes = (1..).zip(CORES).map(|(number, cores)| {
+            format!(
+                "NodeName=n{number} NodeAddr=127.0.0.{} Port={} CPUs={cores}\n",
+                100 + number,
+                port(number)
+            )
+        });
+        let settings =
+            include_str!("slurm.conf").replace("{here}", here).replace("{user}", &self.ask("id -un"));
+        settings.replace("{port}", &port(0).to_string()).replace("{nodes}", &nodes.collect::<String>())
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut words = shlex::split(line).unwrap().into_iter();
+        let mut command = Command::new(words.next().unwrap());
+        // The tests may themselves be in some other Slurm's job.
+        command.args(words).env_clear().env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin");
+        command
+            .env("SLURM_CONF", self.desk.path("slurm.conf"))
+            .current_dir(self.desk.path(""))
+            .stdin(Stdio::null());
+        command
+    }
+
+    fn daemon(&mut self, name: &str, line: &str) {
+        let (log, mut command) =
+            (File::create(self.desk.path(&format!("{name}.log"))).unwrap(), self.command(line));
+        let daemon = warpsim_cluster::tether(command.stdout(log.try_clone().unwrap()).stderr(log)).spawn();
+        self.daemons
+            .push(daemon.unwrap_or_else(|error| panic!("{line}: {error}; scripts/test installs Slurm")));
+    }
+
+    /// What a command prints, whether or not it succeeds.
+    pub fn ask(&self, line: &str) -> String {
+        String::from_utf8(self.command(line).output().unwrap().stdout).unwrap().trim().into()
+    }
+
+    pub fn order(&self, line: &str) {
+        let output = self.command(line).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+    }
+
+    /// Submits the script of docs/cluster.md with another command, and returns the job's number.
+    pub fn submit(&self, options: &str, verb: &str, flags: &str) -> String {
+        let script = include_str!("../../../../docs/cluster.md").split_once("#!/bin/bash").unwrap().1;
+        let header = script.split_once("exec warpsim").unwrap().0;
+        let command = format!("exec '{WARPSIM}' {verb} '{SCENARIO}' --out out --json --requeue {flags}");
+        fs::write(self.desk.path("job.sh"), format!("#!/bin/bash{header}{command}\n")).unwrap();
+        let job = self.ask(&format!("sbatch --parsable --output=job.out --error=job.err {options} job.sh"));
+        assert!(!job.is_empty(), "sbatch has refused the job");
+        job
+    }
+
+    /// The JSON lines that jobs have printed so far.
+    pub fn lines(&self) -> Vec<Value> {
+        self.desk.read("job.out").lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    }
+
+    /// Waits until the job is back in the queue, and spares it the two minutes that Slurm would keep it there.
+    pub fn readmit(&self, job: &str) {
+        eventually(|| self.ask(&format!("squeue --noheader --jobs={job} --format=%T")) == "PENDING");
+        // A node refuses a job in the very second in which it was ended there.
+        self.order(&format!("scontrol update JobId={job} StartTime=now+2"));
+    }
+
+    /// Waits until the job has left the queue, and returns its tasks' last states.
+    pub fn outcome(&self, job: &str) -> String {
+        eventually(|| self.ask(&format!("squeue --noheader --jobs={job}")).is_empty());
+        self.ask(&format!("squeue --noheader --jobs={job} --states=all --format=%T"))
+    }
+}
+
+impl Drop for Slurm {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for name in ["job.out", "job.err", "slurmctld.log", "n1.log", "munged.log"] {
+                eprintln!("--- {name}\n{}", self.desk.read(name));
+            }
+        }
+        self.daemons.iter_mut().for_each(|daemon| _ = daemon.kill().and(daemon.wait()));
+        // Steps outlive their node's daemon. All that this Slurm has started knows its configuration.
+        let ours = format!("SLURM_CONF={}\0", self.desk.path("slurm.conf").display());
+        for process in fs::read_dir("/proc").unwrap().flatten() {
+            let environment = fs::read(process.path().join("environ")).unwrap_or_default();
+            let pid = process.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
+            if let Some(pid) = pid.filter(|_| String::from_utf8_lossy(&environment).contains(&ours)) {
+                _ = kill_process(pid, Signal::KILL);
+            }
+        }
+    }
+}

@@ -1,4 +1,0 @@
-//! Sweeps, through the command line and on real processes.
-
-mod session;
-mod sweeps;
