@@ -1,0 +1,62 @@
+# Slurm, signals and sweeps
+
+Slurm is the queue, so warpsim has no scheduler. What was left to decide: how hosts are started, how a run stops at a signal, and how the
+tasks of an array share a sweep. Times are from Slurm 22.05 with five nodes on one busy 32-core machine, and are single readings.
+
+## One step for each host
+
+One `srun` for all nodes would be one request to the controller in place of a hundred. But Slurm can't restart one task of a step, and a
+step's tasks share one standard input. A step for each host is just what `--launch` already does, with its restarts and its briefing, so the secret stays off
+command lines at no cost. It has not been tried on a large allocation.
+
+- `--unbuffered` looked right for a line protocol. It gives the task a terminal, which would echo the briefing, secret and all.
+- `--cpu-bind=none` is there because a site may bind each task to one core, and all of a host's workers would inherit that.
+- Ports are random, since two jobs can share a node. Addresses come from `NodeAddr`, since a node's name need not be in the DNS.
+
+## A signal only changes the pace
+
+The obvious design is a new ending in the recovery protocol: "cut, commit, and all exit". It would have to survive the loss of the leader
+half way, like every other ending. But a run may already be killed at any instant. So a signal only shortens the checkpoint interval to one
+heartbeat (`Input::Hurry`), and whoever shows the run dismisses the hosts after the next `commit` line. No message and no state is new, so the
+promises rest on what they rested on before. The price: that commit may be of a cut that was under way when the signal came.
+
+| signal, on corvane-19k and three nodes | who gets it | until the commit is announced |
+| --- | --- | --- |
+| `scancel --signal=USR1 --batch` | the launcher | 0.26 s |
+| `scancel --signal=TERM` | hosts, workers, etcd | 4.7 s |
+| `scontrol requeue` (as for pre-emption) | all of those, the launcher and each `srun` | 4.9 s |
+
+The difference is etcd, which installs its own SIGTERM handler whatever it inherits. All three members exit; the hosts find them gone, seat a new
+council, and announce the next checkpoint. That is the ordinary path for a lost council, and it fits in the usual 30 s of `KillWait`. The first
+checkpoint is recorded on the hosts' disks before etcd is asked, so a shorter wait should lose only the line.
+
+We expected `srun` to be the trouble, since it answers SIGTERM with "forcing job termination". Once the job is ending, its steps in fact live out
+`KillWait`, and their input and output still flow.
+
+A host can't tell a job that is ending from its own node being shut down: both are SIGTERM. If any one host could stop the run, a reboot would. So
+a host reports the signal and the launcher stops the run only for a majority, or for a signal of its own. Workers and hosts catch SIGTERM only inside a job, so
+that elsewhere `kill` means what it did.
+
+The exit status stays 1, since the interface fixes the statuses. A script then can't tell a warning from a failure, so `--requeue` has warpsim
+call `scontrol requeue` itself. It never does so after SIGTERM, which `scancel` sends too. One task of an array has the whole array's job number, and so must be named as `ARRAY_TASK`.
+
+Real time limits, with and without `--signal`, were tried by hand. Slurm counts them in minutes, so the tests send the same signals with `scancel`.
+
+## Tasks claim runs
+
+Giving task *i* every *n*-th run needs no locks, but it breaks with sparse task numbers, and leaves cores idle when runs differ in length.
+So each run's folder has a lock, and every task walks the whole list. A task that dies lets go of its runs. Each writes the table as it ends, under one more lock, from what
+is in the folders; so the last to end writes all of it, and there is no collecting job.
+
+## One worker for each run
+
+Eight runs of corvane-1k on eight workers in all, twice each, on a machine with a load of 55, which hurts runs of several workers most:
+
+| workers for each run | runs side by side | wall time |
+| --- | --- | --- |
+| 1 | 8 | 2.3 s, 1.6 s |
+| 2 | 4 | 4.2 s, 1.9 s |
+| 8 | 1 | 9.1 s, 4.5 s |
+
+So a run gets more than one worker only when runs or memory are short. The limit of a worker for every 256 LPs is a guess. When the last runs of
+a sweep are long, cores go idle; they could be stopped by SIGUSR1 and resumed with more workers, which is not done.
