@@ -46,14 +46,17 @@ All three had the same blocks, the same pile for other blocks' events, and strea
 | HyperX | 311 | 260 | 246 | 323 |
 | torus | 407 | 292 | 243 | 275 |
 
-65,536 was no better than 32,768, which is now the size. We had chosen 8,192 so that a block would fit in a core's own cache, and streamed it in at the
-start of its turn. Two things were wrong with that:
+65,536 was no better, so 4a2a4f7 chose 32,768. **That was wrong.** The table is from 8 workers, where more blocks mean more piles for incoming events, and
+where the memory system has room. With all 32 cores at work, the main job's first 100 µs took 14.1, 11.7 and 14.5 s at 8,192, against 16.7, 13.8 and 16.7 s at
+32,768, in turn on a busy host. The size is 8,192 again, at which a block nearly fits in a core's own cache.
+
+We used to stream a block in at the start of its turn. Two things were wrong with that:
 
 - **The processor drops prefetches that come in a burst.** After prefetching 256 KiB, a walk through it still took 27 ns a line, and 88 ns with huge
   pages; after reading it, 6 ns. That may be why huge pages once seemed to hurt.
 - A turn touches about 1.3 MB with its queue, so what was streamed in had often left again.
 
-Streaming by real reads (ec86728) and fetching a few events ahead then came out level on the dragonfly, at 217 and 208 ns. Fetching ahead suits every
+Streaming by real reads (ec86728) and fetching a few events ahead then came out level on the dragonfly, at 217 and 212 ns. Fetching ahead suits every
 topology, so streaming went. A router now also fetches the port that a packet will *leave* by. That took the HyperX from 271 to 222 ns and the torus from
 282 to 240, and with no streaming the fat tree went from 356 to 268. The sequential run fetches ahead too, and its first 21 M events went from 28.7 to 13.3 s.
 

@@ -60,7 +60,7 @@ impl Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            block_weight: 32_768,
+            block_weight: 8192,
             safe_stretch: 16_384,
             speculative_stretch: 256,
             round: 256,
