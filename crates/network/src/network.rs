@@ -126,8 +126,8 @@ impl Model for Network {
         }
     }
 
-    fn conclude(&self, _: Time, output: &mut Output<Totals>) -> Summary {
-        report::conclude(self, output)
+    fn conclude(&self, end: Time, output: &mut Output<Totals>) -> Summary {
+        report::conclude(end, self, output)
     }
 
     fn tables(&self) -> Vec<Table> {

@@ -49,6 +49,12 @@ pub(crate) enum Command {
     Check(Source),
     /// Print the keys that a scenario may have, as a JSON Schema for editors or as a page to read
     Schema(crate::scenario::schema::Arguments),
+    /// Draw runs or sweeps, side by side, on one page that opens offline: report.html in the first DIR
+    Report {
+        /// The folders of runs, or of sweeps
+        #[arg(required = true, value_name = "DIR")]
+        folders: Vec<PathBuf>,
+    },
     /// Be one of a run's worker processes
     #[command(name = warpsim_runtime::WORKER_COMMAND, hide = true)]
     Worker,

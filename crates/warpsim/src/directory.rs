@@ -64,3 +64,9 @@ pub(crate) fn job_in(out: &Path) -> std::io::Result<Job> {
 pub(crate) fn of_launcher(out: &Path) -> PathBuf {
     out.join("launcher")
 }
+
+/// The folders that hold checkpoints or commit records of the job with this fingerprint.
+pub(crate) fn stores(out: &Path, job: &str) -> Vec<PathBuf> {
+    let owners = Folder::all(out).into_iter().map(|(_, host)| host).chain([of_launcher(out)]);
+    owners.map(|owner| owner.join(job)).filter(|store| store.exists()).collect()
+}

@@ -8,6 +8,7 @@ mod host;
 mod launch;
 mod preemption;
 mod publish;
+mod report;
 mod run;
 mod scenario;
 mod sequential;
@@ -38,6 +39,7 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
         Command::Verify(arguments) => verify::verify(&arguments, models),
         Command::Check(source) => Scenario::load(&source, models).and_then(|scenario| check(&scenario)),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
+        Command::Report { folders } => report::report(&folders),
         Command::Worker => work(models),
     };
     outcome.map_or_else(Failure::report, |()| 0).into()

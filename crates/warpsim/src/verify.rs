@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use miette::miette;
-use warpsim_cluster::{Folder, Publication};
+use warpsim_cluster::Publication;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::{Diagnostic, Totals, check};
 use warpsim_model::Time;
@@ -62,8 +62,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
 /// Reads every commit record, and checks every parcel against its checksum.
 async fn read_stores(out: &Path, job: &str) -> Result<Commits, warpsim_store::Error> {
     let mut commits = Commits::new();
-    let folders = Folder::all(out).into_iter().map(|(_, host)| host).chain([directory::of_launcher(out)]);
-    for folder in folders.map(|folder| folder.join(job)).filter(|folder| folder.exists()) {
+    for folder in directory::stores(out, job) {
         let store = Store::folder(&folder)?;
         for checkpoint in store.checkpoints().await? {
             commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);

@@ -19,7 +19,7 @@ const BASE: &str = r#"
 const DRAGONFLY: &str = "kind = 'dragonfly', groups = 6, routers_per_group = 3, endpoints_per_router = 2, global_links_per_router = 2";
 const UNIFORM: &str = "{ kind = 'uniform', messages = 8, size = '2500B', load = 0.4 }";
 const OUTAGE: &str = "{ kind = 'link-down', at = '500ns', random = 3, repair_at = '7us' }";
-const TABLES: [&str; 5] = ["links", "endpoints", "time_series", "messages", "events"];
+const TABLES: [&str; 7] = ["links", "endpoints", "time_series", "latency", "outages", "messages", "events"];
 
 /// The ways of running that must all agree with the sequential one.
 const WAYS: [&str; 3] =

@@ -31,6 +31,9 @@ pub struct Endpoint {
     pub messages_received: u64,
     /// Payload.
     pub bytes_received: u64,
+    /// Of the messages received.
+    pub total_latency: Time,
+    pub worst_latency: Time,
     /// A planted bug.
     duplicates_next_ack: bool,
 }
@@ -49,6 +52,8 @@ impl Endpoint {
             roles,
             messages_received: 0,
             bytes_received: 0,
+            total_latency: Time::ZERO,
+            worst_latency: Time::ZERO,
             duplicates_next_ack: false,
         }
     }
@@ -114,8 +119,10 @@ impl Endpoint {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let Manifest { entry, tag, .. } = manifest;
+        let Manifest { entry, tag, created, .. } = manifest;
         self.messages_received += 1;
+        self.total_latency = self.total_latency.saturating_add(cx.now() - created);
+        self.worst_latency = self.worst_latency.max(cx.now() - created);
         cx.observe(Observation::Completed(Message::new(source, self.interface.id, manifest, cx.now())));
         let pattern = &network.traffic[entry.index()];
         if !pattern.reacts() {

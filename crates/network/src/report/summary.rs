@@ -11,8 +11,10 @@ use crate::Network;
 use crate::ids::EntryId;
 use crate::traffic::Account;
 
-pub fn conclude(network: &Network, output: &mut Output<Totals>) -> Summary {
+pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     tables::record_series(network, output);
+    tables::record_latency(output);
+    tables::record_outages(end, network, output);
     let totals = &mut output.statistics;
     totals.entries.resize_with(network.traffic.len(), Messages::default);
     let (mut packets, mut messages) = (Sample::default(), Messages::default());

@@ -15,7 +15,10 @@ use crate::router::Router;
 const LINKS: TableId = TableId(0);
 const ENDPOINTS: TableId = TableId(1);
 const SERIES: TableId = TableId(2);
-const MESSAGES: TableId = TableId(3);
+const LATENCY: TableId = TableId(3);
+const OUTAGES: TableId = TableId(4);
+const MESSAGES: TableId = TableId(5);
+const MEASURED: &[&str] = &["packet", "message"];
 const NODES: &[&str] = &["router", "endpoint"];
 
 /// Intervals in which nothing happened get a row too, unless there would be more rows than this.
@@ -44,7 +47,7 @@ pub fn tables(network: &Network) -> Vec<Table> {
                 integers(&["endpoint", "router", "messages_sent", "messages_received", "bytes_received"]),
                 integers(&["packets_retransmitted", "wire_bytes"]),
                 real("utilisation"),
-                integers(&["stalls"]),
+                integers(&["stalls", "mean_message_latency_ps", "max_message_latency_ps"]),
             ],
         ),
         table(
@@ -57,6 +60,8 @@ pub fn tables(network: &Network) -> Vec<Table> {
                 integers(&["max_packet_latency_ps"]),
             ],
         ),
+        table("latency", &[label("of", MEASURED), integers(&["traffic", "latency_ps", "count"])]),
+        table("outages", &[integers(&["router", "port", "down_ps", "up_ps"])]),
     ];
     if network.recording.messages {
         let columns =
@@ -112,6 +117,7 @@ pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut
 
 pub fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &mut Output<Totals>) {
     let (interface, port) = (&endpoint.interface, &endpoint.interface.port);
+    let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
     output.statistics.credits_owed += u64::from(port.used[0]);
     output.statistics.capacity += u128::from(network.links[port.link].bandwidth.0);
     output.record(
@@ -126,6 +132,8 @@ pub fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output
             port.bytes_sent.into(),
             port.utilisation(end, network).into(),
             port.stalls.into(),
+            mean_latency.into(),
+            mean_latency.map(|_| endpoint.worst_latency.0).into(),
         ],
     );
     endpoint.leave_traces(network, &mut output.statistics.traces);
@@ -157,6 +165,28 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
                 (delivered > 0).then_some(latency_max).into(),
             ],
         );
+    }
+}
+
+/// The bins of the histograms that `result.json` takes its percentiles from.
+pub(super) fn record_latency(output: &mut Output<Totals>) {
+    let totals = &output.statistics;
+    let messages = (0..).zip(&totals.entries).map(|(entry, sent)| (Cell(1), Cell(entry), &sent.latency));
+    let histograms = [(Cell(0), Cell::NULL, &totals.packet_latency)].into_iter().chain(messages);
+    let rows = histograms.flat_map(|(of, entry, histogram)| {
+        histogram.bins().map(move |(latency, count)| [of, entry, latency.into(), count.into()])
+    });
+    rows.collect::<Vec<_>>().iter().for_each(|row| output.record(LATENCY, row));
+}
+
+/// The routers' ports that went down before the run's `end`.
+pub(super) fn record_outages(end: Time, network: &Network, output: &mut Output<Totals>) {
+    for (lp, port, outages) in network.faults.outages() {
+        let Node::Router(router) = network.placement.node(lp) else { continue };
+        for outage in outages.iter().filter(|outage| outage.start <= end) {
+            let up = (outage.end <= end).then_some(outage.end.0);
+            output.record(OUTAGES, &[router.0.into(), Cell(port.0.into()), outage.start.0.into(), up.into()]);
+        }
     }
 }
 

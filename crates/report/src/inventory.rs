@@ -1,0 +1,52 @@
+//! What can be said of any model's tables, without knowing what they mean.
+
+use std::fs;
+use std::path::Path;
+
+use serde::Serialize;
+
+use crate::Unreadable;
+use crate::table::Table;
+
+const TIME: &str = "time_ps";
+const INTERVALS: usize = 100;
+
+#[derive(Serialize)]
+pub struct Entry {
+    name: String,
+    rows: usize,
+    columns: Vec<String>,
+    timeline: Option<Timeline>,
+}
+
+/// How many of a table's rows fall in each of some equal intervals, from time zero.
+#[derive(Serialize)]
+struct Timeline {
+    interval_ps: f64,
+    rows: Vec<u64>,
+}
+
+/// The tables in a folder, by name.
+pub fn list(folder: &Path, with_timelines: bool) -> Result<Vec<Entry>, Unreadable> {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut names: Vec<_> = files
+        .filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".parquet")?.to_owned()))
+        .collect();
+    names.sort();
+    let entry = |name: String| {
+        let table = Table::open(folder, &name)?;
+        let is_timed = with_timelines && table.rows() > 0 && table.columns().contains(&TIME);
+        let timeline = is_timed.then(|| table.numbers([TIME])).transpose()?.map(|times| timeline(&times));
+        let columns = table.columns().into_iter().map(str::to_owned).collect();
+        Ok(Entry { name, rows: table.rows(), columns, timeline })
+    };
+    names.into_iter().map(entry).collect()
+}
+
+fn timeline(times: &[[f64; 1]]) -> Timeline {
+    let times = || times.as_flattened().iter().filter(|time| time.is_finite());
+    let interval_ps = times().fold(1.0, |last, &time| time.max(last)) / INTERVALS as f64;
+    let mut rows = vec![0; INTERVALS];
+    times().for_each(|time| rows[((time / interval_ps) as usize).min(INTERVALS - 1)] += 1);
+    Timeline { interval_ps, rows }
+}

@@ -1,0 +1,95 @@
+//! How the routers' outputs were used: as maps, as a spread, and the worst by name.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+
+use super::floor_plan::FloorPlan;
+use super::heat_map::{HeatMap, Layout};
+use super::ranking;
+use crate::table::Table;
+use crate::{Unreadable, rounded};
+
+const KINDS: [&str; 3] = ["endpoint", "local", "global"];
+/// The points of a spread.
+const POINTS: usize = 200;
+
+/// One direction of a link, out of a router.
+#[derive(Clone, Default, Serialize)]
+pub struct Link {
+    pub router: usize,
+    pub port: usize,
+    pub kind: &'static str,
+    /// A router, or an endpoint if that is the kind.
+    pub to: usize,
+    pub utilisation: f64,
+    pub stalls: f64,
+    pub peak_queue_bytes: f64,
+    /// Whether it was ever down.
+    pub failed: bool,
+}
+
+pub fn read(links: &Table, outages: &Table) -> Result<Vec<Link>, Unreadable> {
+    let outages = outages.numbers(["router", "port"])?;
+    let failed: BTreeSet<_> = outages.iter().map(|port| port.map(|number| number as usize)).collect();
+    let rows = links.numbers(["router", "port", "to", "utilisation", "stalls", "peak_queue_bytes"])?;
+    let link = |(kind, [router, port, to, utilisation, stalls, peak_queue_bytes]): (usize, [f64; 6])| {
+        let [router, port, to] = [router, port, to].map(|number| number as usize);
+        let (kind, failed) = (KINDS[kind], failed.contains(&[router, port]));
+        Link { router, port, kind, to, utilisation, stalls, peak_queue_bytes, failed }
+    };
+    Ok(links.labels("kind", &KINDS)?.into_iter().zip(rows).map(link).collect())
+}
+
+#[derive(Serialize)]
+pub struct Charts {
+    maps: Vec<HeatMap>,
+    spreads: Vec<Spread>,
+    by_queue: Vec<Link>,
+    by_stalls: Vec<Link>,
+    by_utilisation: Vec<Link>,
+}
+
+/// The utilisation of all links of one kind, from the idlest to the busiest, at equal steps.
+#[derive(Serialize)]
+struct Spread {
+    kind: &'static str,
+    links: usize,
+    utilisation: Vec<f64>,
+}
+
+impl Charts {
+    /// No map has more than so many `cells`.
+    pub fn new(links: &[Link], plan: &FloorPlan, cells: usize) -> Self {
+        let (edge, fabric): (Vec<_>, Vec<_>) = links.iter().partition(|link| link.kind == "endpoint");
+        let (unit, size) = plan.unit();
+        let (from, to) = (format!("from {unit}"), format!("to {unit}"));
+        let (floor, ports) = (plan.layout(), Layout::plain("router", "port"));
+        let all: Vec<_> = links.iter().collect();
+        let maps = [
+            HeatMap::new("fabric", &fabric, floor.clone(), cells, |link| plan.place(link.router)),
+            HeatMap::new("edge", &edge, floor, cells, |link| plan.place(link.router)),
+            HeatMap::new("ports", &all, ports, cells, |link| [link.router, link.port]),
+            HeatMap::new("pairs", &fabric, Layout::plain(&to, &from), cells / 2, |link| {
+                [link.to / size, link.router / size]
+            }),
+        ];
+        Self {
+            maps: maps.into_iter().flatten().collect(),
+            spreads: KINDS.into_iter().filter_map(|kind| spread(links, kind)).collect(),
+            by_queue: ranking(links, |link| link.peak_queue_bytes),
+            by_stalls: ranking(links, |link| link.stalls),
+            by_utilisation: ranking(links, |link| link.utilisation),
+        }
+    }
+}
+
+fn spread(links: &[Link], kind: &'static str) -> Option<Spread> {
+    let mut all: Vec<_> =
+        links.iter().filter(|link| link.kind == kind).map(|link| link.utilisation).collect();
+    all.sort_by(f64::total_cmp);
+    let last = all.len().checked_sub(1)?;
+    let steps = last.clamp(1, POINTS);
+    let utilisation = (0..=steps).map(|step| rounded(all[step * last / steps])).collect();
+    Some(Spread { kind, links: all.len(), utilisation })
+}

@@ -1,0 +1,65 @@
+//! The network model's tables, boiled down to what its charts show.
+
+mod endpoints;
+mod floor_plan;
+mod heat_map;
+mod latency;
+mod links;
+mod series;
+mod timetable;
+
+use std::path::Path;
+
+use serde::Serialize;
+
+use self::floor_plan::FloorPlan;
+use crate::Unreadable;
+use crate::table::Table;
+
+pub const MODEL: &str = "network";
+
+/// How many rows a ranking has.
+const RANKED: usize = 10;
+
+/// The cells of each heat map and the points of each time series: for three runs or fewer, and the
+/// least that more runs are cut down to.
+const CELLS: [usize; 2] = [16_384, 512];
+const POINTS: [usize; 2] = [1000, 100];
+
+#[derive(Serialize)]
+pub struct Charts {
+    latency: Vec<latency::Distribution>,
+    series: series::Series,
+    timetable: timetable::Timetable,
+    links: links::Charts,
+    endpoints: endpoints::Slowest,
+}
+
+impl Charts {
+    /// Reads the tables of one of `company` runs that share a page.
+    pub fn read(folder: &Path, scenario: &toml::Value, company: usize) -> Result<Self, Unreadable> {
+        let table = |name| Table::open(folder, name);
+        let share = |[most, least]: [usize; 2]| (3 * most / company).clamp(least, most);
+        let links = links::read(&table("links")?, &table("outages")?)?;
+        let routers = links.iter().map(|link| link.router).max().unwrap_or(0) + 1;
+        let plan = FloorPlan::new(scenario.get("topology"), routers);
+        let timetable = timetable::Timetable::new(scenario);
+        Ok(Self {
+            latency: latency::read(&table("latency")?)?,
+            series: series::read(&table("time_series")?, timetable.sample_every_ps, share(POINTS))?,
+            links: links::Charts::new(&links, &plan, share(CELLS)),
+            endpoints: endpoints::read(&table("endpoints")?)?,
+            timetable,
+        })
+    }
+}
+
+/// The items with the highest scores above zero, highest first. Of equals, the earlier comes first.
+fn ranking<T: Clone>(items: &[T], score: impl Fn(&T) -> f64) -> Vec<T> {
+    let mut best: Vec<&T> = Vec::new();
+    for item in items.iter().filter(|item| score(item) > 0.0) {
+        best.insert(best.partition_point(|other| score(other) >= score(item)), item);
+        best.truncate(RANKED);
+    }
+    best.into_iter().cloned().collect()
+}

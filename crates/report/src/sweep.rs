@@ -1,0 +1,35 @@
+//! `sweep.json`, which lists a sweep's runs.
+
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::run::Source;
+use crate::{Unreadable, read_json};
+
+#[derive(Deserialize)]
+pub struct Sweep {
+    pub scenario: String,
+    runs: Vec<Point>,
+}
+
+#[derive(Deserialize)]
+struct Point {
+    /// Relative to the sweep's own.
+    folder: PathBuf,
+    values: Map<String, Value>,
+}
+
+impl Sweep {
+    /// The sweep in a folder, if it holds one.
+    pub fn read(folder: &Path) -> Result<Option<Self>, Unreadable> {
+        read_json(&folder.join("sweep.json"))
+    }
+
+    pub fn sources(self, home: &Path, name: &str) -> Vec<Source> {
+        let source =
+            |Point { folder, values }| Source { folder: home.join(folder), name: name.to_owned(), values };
+        self.runs.into_iter().map(source).collect()
+    }
+}

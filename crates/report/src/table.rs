@@ -1,0 +1,91 @@
+//! Reading a Parquet table, a column at a time.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::data_type::{ByteArray, DataType};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+
+use crate::Unreadable;
+
+/// A table that a run left. One that is absent has no rows, and an absent column is all nulls, so
+/// that the run of an older version still gets what charts it can.
+pub struct Table {
+    path: PathBuf,
+    file: Option<SerializedFileReader<File>>,
+}
+
+impl Table {
+    pub fn open(folder: &Path, name: &str) -> Result<Self, Unreadable> {
+        let path = folder.join(format!("{name}.parquet"));
+        let file = path.exists().then(|| SerializedFileReader::try_from(path.as_path())).transpose();
+        Ok(Self { file: file.map_err(|error| Unreadable::new(&path, error))?, path })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.file.as_ref().map_or(0, |file| file.metadata().file_metadata().num_rows() as usize)
+    }
+
+    pub fn columns(&self) -> Vec<&str> {
+        let columns =
+            self.file.iter().flat_map(|file| file.metadata().file_metadata().schema_descr().columns());
+        columns.map(|column| column.name()).collect()
+    }
+
+    /// Some columns of numbers, row by row. A null is NaN.
+    pub fn numbers<const N: usize>(&self, names: [&str; N]) -> Result<Vec<[f64; N]>, Unreadable> {
+        let columns = names.iter().map(|name| self.column(name, &[])).collect::<Result<Vec<_>, _>>()?;
+        Ok((0..self.rows()).map(|row| std::array::from_fn(|column| columns[column][row])).collect())
+    }
+
+    /// A column of words, each as its place among `words`.
+    pub fn labels(&self, name: &str, words: &[&str]) -> Result<Vec<usize>, Unreadable> {
+        Ok(self.column(name, words)?.into_iter().map(|place| place as usize).collect())
+    }
+
+    fn column(&self, name: &str, words: &[&str]) -> Result<Vec<f64>, Unreadable> {
+        let place = self.columns().iter().position(|&found| found == name);
+        let Some((file, place)) = self.file.as_ref().zip(place) else {
+            return Ok(vec![f64::NAN; self.rows()]);
+        };
+        match read_column(file, place, words) {
+            Ok(cells) if cells.len() == self.rows() => Ok(cells),
+            Ok(_) => Err(Unreadable::new(&self.path, format!("its column {name} is of the wrong length"))),
+            Err(error) => Err(Unreadable::new(&self.path, error)),
+        }
+    }
+}
+
+fn read_column(file: &SerializedFileReader<File>, place: usize, words: &[&str]) -> Result<Vec<f64>> {
+    let label = |word: ByteArray| {
+        words.iter().position(|known| known.as_bytes() == word.data()).map_or(f64::NAN, |place| place as f64)
+    };
+    let mut cells = Vec::new();
+    for group in 0..file.num_row_groups() {
+        let group = file.get_row_group(group)?;
+        let rows = group.metadata().num_rows() as usize;
+        cells.extend(match group.get_column_reader(place)? {
+            ColumnReader::Int64ColumnReader(reader) => read_chunk(reader, rows, |value| value as f64),
+            ColumnReader::DoubleColumnReader(reader) => read_chunk(reader, rows, |value| value),
+            ColumnReader::ByteArrayColumnReader(reader) => read_chunk(reader, rows, label),
+            _ => Err(ParquetError::General("a column is of a type that warpsim does not write".into())),
+        }?);
+    }
+    Ok(cells)
+}
+
+fn read_chunk<T: DataType>(
+    mut reader: ColumnReaderImpl<T>,
+    rows: usize,
+    number: impl Fn(T::T) -> f64,
+) -> Result<Vec<f64>> {
+    let (mut present, mut values) = (Vec::new(), Vec::new());
+    reader.read_records(rows, Some(&mut present), None, &mut values)?;
+    let mut values = values.into_iter().map(number);
+    Ok(present
+        .iter()
+        .map(|&level| (level > 0).then(|| values.next()).flatten().unwrap_or(f64::NAN))
+        .collect())
+}

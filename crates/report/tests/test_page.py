@@ -1,0 +1,233 @@
+"""The report, in a real browser. Every test fails on any script error and any request for the network."""
+
+import json
+import shutil
+
+import pandas
+import pytest
+from conftest import HERE, WARPSIM
+from playwright.sync_api import sync_playwright
+
+ROOT = HERE / "../../.."
+PHOLD = ROOT / "scenarios/phold-remote.toml"
+SMALL_PHOLD = ["phold.lps=64", "phold.end=1us", "phold.mean=10ns", "phold.lookahead=10ns"]
+
+# What Plotly has put on the screen for the chart's data.
+MARKS = ".scatterlayer .js-line, .scatterlayer .point, .barlayer .point, .heatmaplayer image"
+
+
+@pytest.fixture(scope="session")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def report(warpsim, browser):
+    """Reports on some folders, and opens the page."""
+    page, complaints = browser.new_page(viewport={"width": 1360, "height": 900}), []
+    page.on("pageerror", lambda error: complaints.append(error.stack))
+    page.on("console", lambda message: message.type == "error" and complaints.append(message.text))
+
+    def open_report(*folders, **how):
+        warpsim("report", *folders, **how)
+        address = (folders[0] / "report.html").as_uri()
+        page.on("request", lambda request: request.url == address or complaints.append(request.url))
+        page.goto(address)
+        assert complaints == []
+        check_drawn(page)
+        return page
+
+    yield open_report
+    page.close()
+    assert complaints == []
+
+
+def check_drawn(page):
+    for chart in page.locator(".chart").all():
+        chart.locator(MARKS).first.wait_for(state="attached")
+    text = page.inner_text("main")
+    assert not any(slip in text for slip in ("undefined", "NaN", "null", "Infinity", "[object")), text
+
+
+def press_every_button(page):
+    for button in page.locator(".choice button").all():
+        button.dispatch_event("click")
+        check_drawn(page)
+
+
+def card(page, title):
+    return page.locator(".card", has=page.get_by_role("heading", name=title, exact=True)).first
+
+
+def traces(page, title):
+    return card(page, title).locator(".chart").evaluate("chart => chart.data")
+
+
+def result(folder):
+    return json.loads((folder / "result.json").read_text())["network"]
+
+
+def test_a_run_shows_its_tails_faults_hot_spots_and_workers_time(run, report):
+    folder = run("out", flags=("--workers", "2"))
+    page, expected = report(folder), result(folder)
+
+    packets = traces(page, "Tail")[0]
+    assert packets["y"][packets["x"].index(100)] == expected["packet_latency_ps"]["p99"]
+    assert packets["y"][-1] == pytest.approx(expected["packet_latency_ps"]["max"], rel=0.01)
+    assert sum(traces(page, "Distribution")[0]["y"]) == pytest.approx(1, rel=0.001)
+
+    marks = card(page, "Accepted load over time").locator(".annotation-text").all_text_contents()
+    assert marks == ["2 links down, 12 µs", "repaired, 30 µs"]
+
+    links = pandas.read_parquet(folder / "tables/links.parquet")
+    heat, rings = traces(page, "Heat map")
+    busiest = links[links["kind"] != "endpoint"].groupby("router")["utilisation"].max()
+    assert [heat["z"][router % 4][router // 4] for router in range(36)] == pytest.approx(
+        list(busiest), rel=0.001
+    )
+    assert len(rings["x"]) == pandas.read_parquet(folder / "tables/outages.parquet")["router"].nunique()
+
+    worst = links.loc[links["peak_queue_bytes"].idxmax()]
+    assert (
+        f"router {worst['router']} →" in card(page, "Most congested links").locator("td").first.inner_text()
+    )
+    slowest = pandas.read_parquet(folder / "tables/endpoints.parquet")["mean_message_latency_ps"].idxmax()
+    assert card(page, "Slowest endpoints").locator("td").first.inner_text() == f"endpoint {slowest}"
+    assert sum(traces(page, "Where the workers' time went")[0]["x"]) == pytest.approx(1)
+    press_every_button(page)
+
+
+@pytest.mark.parametrize(
+    "topology",
+    [
+        "kind='fat-tree', radix=4, tiers=3",
+        "kind='fat-tree', radix=8, tiers=2",
+        "kind='torus', dimensions=[4, 4], endpoints_per_router=1",
+        "kind='hyperx', dimensions=[3, 3, 3], endpoints_per_router=1",
+        "kind='mesh', dimensions=[1], endpoints_per_router=16",
+        f"kind='graph', file='{ROOT}/scenarios/booksim/fattree64.csv', endpoints_per_router=1",
+    ],
+)
+def test_every_topology_has_a_cell_for_each_router(run, report, topology):
+    folder = run("out", f"topology={{ {topology} }}", "faults=[]")
+    page = report(folder)
+    cells = [cell for row in traces(page, "Heat map")[0]["z"] for cell in row if cell is not None]
+    assert len(cells) == result(folder)["routers"]
+    press_every_button(page)
+
+
+def test_a_network_of_the_main_jobs_size_makes_a_small_page_with_cells_large_enough_to_see(run, report):
+    few = "{ kind='uniform', messages=1, size='1KiB', load=0.5 }"
+    folder = run("out", f"traffic=[{few}]", "transport.kind=none", scenario=ROOT / "scenarios/corvane.toml")
+    page = report(folder)
+    assert (folder / "report.html").stat().st_size < 10_000_000
+    for view in "Between routers", "To endpoints", "By port", "From–to":
+        page.get_by_role("button", name=view).click()
+        rows = traces(page, "Heat map")[0]["z"]
+        assert 32 <= len(rows) <= 96 and 32 <= len(rows[0]) <= 256
+
+
+def write_sweep(folder, points):
+    runs = [{"folder": name, "values": values} for name, values in points.items()]
+    folder.mkdir(exist_ok=True)
+    (folder / "sweep.json").write_text(json.dumps({"scenario": "design", "varied": [], "runs": runs}))
+    return folder
+
+
+def test_a_sweep_has_a_curve_of_latency_against_load_for_each_design(run, report, tmp_path):
+    points = {
+        f"{kind}/{load}": {"routing.kind": kind, "traffic.0.load": load}
+        for kind in ("minimal", "ugal")
+        for load in ("0.6", "0.2", "0.4")
+    }
+    for name, values in list(points.items())[:-1]:
+        run(f"sweep/{name}", *(f"{key}={value}" for key, value in values.items()))
+    page = report(write_sweep(tmp_path / "sweep", points))
+
+    minimal, ugal = traces(page, "Latency against load")
+    assert (minimal["name"], minimal["x"], ugal["name"], ugal["x"]) == (
+        "minimal",
+        [0.2, 0.4, 0.6],
+        "ugal",
+        [0.2, 0.6],
+    )
+    assert ugal["y"][1] == result(tmp_path / "sweep/ugal/0.6")["message_latency_ps"]["p99"]
+    assert [trace["name"] for trace in traces(page, "Tails")] == ["minimal, load 0.2", "ugal, load 0.2"]
+    assert "ugal, load 0.4" in page.inner_text("#still-to-come")
+    page.select_option(".picker select", label="ugal, load 0.2")
+    assert "ugal routing" in page.inner_text("#overview")
+    press_every_button(page)
+
+
+def test_a_sweep_that_has_only_begun_says_so(report, tmp_path):
+    assert "1 run" in report(write_sweep(tmp_path / "sweep", {"0": {"seed": "1"}})).inner_text("main")
+
+
+def test_runs_side_by_side_show_only_what_differs(run, report):
+    first, second = run("small"), run("large", "router.buffer=64KiB")
+    page = report(first, second)
+    assert card(page, "What differs").locator("th, td").all_inner_texts() == [
+        *("run", "router.buffer"),
+        *("small", "16KiB"),
+        *("large", "64KiB"),
+    ]
+    assert [trace["name"] for trace in traces(page, "Tails")] == ["small", "large"]
+    assert not (second / "report.html").exists()
+
+
+def test_every_kind_of_ending_has_its_story_and_all_share_a_page(run, report):
+    ring = "topology={ kind='torus', dimensions=[8], endpoints_per_router=2 }"
+    jam = "traffic=[{ kind='shift', by=6, messages=50, size='4KiB', load=1.0 }]"
+    bug = "faults=[{ kind='duplicate-credit', at='1us', router=3 }]"
+    stories = {
+        "impossible state": run("bug", bug, status=3),
+        "deadlocked": run("jam", ring, jam, "faults=[]", "router.virtual_channels=1", "transport.kind=none"),
+        "no traffic": run("idle", "traffic=[]"),
+        "last checkpoint is at 5 µs": run("begun", flags=("--workers", "2", "--until", "5us")),
+        "real events": run("phold", *SMALL_PHOLD, scenario=PHOLD),
+        "Percentiles": run("late", "output.measure.from=1s"),
+    }
+    page = report(*stories.values())
+    for story, folder in stories.items():
+        page.select_option(".picker select", label=folder.name)
+        check_drawn(page)
+        assert story in page.inner_text(".picker + div")
+
+
+def test_phold_shows_its_events_over_time(run, report):
+    folder = run("out", *SMALL_PHOLD, "output.records=['events']", scenario=PHOLD)
+    events = json.loads((folder / "result.json").read_text())["events"]["real"]
+    assert sum(traces(report(folder), "The events table over time")[0]["y"]) == events
+
+
+def test_a_users_own_program_reports_on_its_own_model(run, report):
+    program = WARPSIM.parent / "examples/relay_race"
+    folder = run("out", scenario=ROOT / "crates/warpsim/examples/relay_race.toml", program=program)
+    text = report(folder, program=program).inner_text("main")
+    assert "runners" in text and json.loads((folder / "result.json").read_text())["digest"] in text
+
+
+def test_nothing_from_input_is_read_as_markup(run, report, tmp_path):
+    attack = "</script><!--<script><img src=x onerror=alert(1)><a href='http://x'>x</a> /* data */ &amp;"
+    folder = run("sweep/a")
+    job = json.loads((folder / "job.json").read_text())
+    job["scenario"] = (
+        job["scenario"].replace('"incast"', json.dumps(attack)).replace('"link-down"', json.dumps(attack))
+    )
+    (folder / "job.json").write_text(json.dumps({**job, "files": {attack: attack}}))
+    named = shutil.copytree(folder, tmp_path / "<b>bold<a href='x'>")
+    run("sweep/b", "seed=2")
+    page = report(
+        write_sweep(tmp_path / "sweep", {"a": {attack: attack}, "b": {}, "c": {"k": attack}}), named
+    )
+    assert page.locator("main a, main img, main b, main script, h1 *").count() == 0
+    assert any(attack in label for label in card(page, "Tails").locator(".legendtext").all_text_contents())
+    assert named.name in page.inner_text("h1")
+
+
+def test_what_holds_no_readable_run_is_refused_by_name(run, warpsim, tmp_path):
+    assert "nowhere" in warpsim("report", run("out"), "nowhere", status=2).stderr
+    (tmp_path / "out/tables/links.parquet").write_text("torn")
+    assert "links.parquet" in warpsim("report", "out", status=2).stderr
+    assert not (tmp_path / "out/report.html").exists()

@@ -1,0 +1,53 @@
+// Lays out the page: the runs side by side if there are several, and then one run in full.
+
+/**
+ * A view draws runs that have a result: `sections(run)` one, and `comparison(runs)` several. Its
+ * `conditions(runs)` are the keys that say how a design was tried, and are not part of the design.
+ */
+const viewOf = (run) => (run.network ? networkView : anyModelView);
+
+function comparisonSection(runs) {
+  const finished = runs.filter((run) => run.result);
+  const views = [...new Set(finished.map(viewOf))];
+  const results = views.map((view) => view.comparison(finished.filter((run) => viewOf(run) === view)));
+  return section("Side by side", differencesCard(runs), results, executionsCard(runs));
+}
+
+function pendingSection(pending) {
+  if (!pending.length) return null;
+  const title = `Left out, as not finished: ${plural(pending.length, "run")}.`;
+  return section("Still to come", notice("wary", title, element("pre", pending.map(labelOf).join("\n"))));
+}
+
+function showRun(box, run) {
+  box.querySelectorAll(".chart").forEach((old) => Plotly.purge(old));
+  const outcome = run.result ? viewOf(run).sections(run) : section("Outcome", outcomeNotice(run));
+  box.replaceChildren(element("div", outcome, executionSection(run), recordSection(run)));
+  const link = (part) => Object.assign(element("a", part.firstChild.textContent), { href: `#${part.id}` });
+  document.querySelector("nav").replaceChildren(...[...document.querySelectorAll("section")].map(link));
+}
+
+function runPicker(runs, box) {
+  const list = element(
+    "select",
+    runs.map((run) => element("option", run.label)),
+  );
+  list.addEventListener("change", () => showRun(box, runs[list.selectedIndex]));
+  return element("label.picker", "One run in full", list);
+}
+
+function showStudy({ title, runs, pending }) {
+  document.title = `${title} · warpsim`;
+  document.querySelector("h1").textContent = title;
+  runs.forEach((run) => (run.label = labelOf(run)));
+  colourRuns(
+    runs,
+    [networkView, anyModelView].flatMap((view) => view.conditions(runs)),
+  );
+  const box = element("div");
+  const several = runs.length > 1 && [comparisonSection(runs), runPicker(runs, box)];
+  document.querySelector("main").replaceChildren(element("div", pendingSection(pending), several, box));
+  if (runs.length) showRun(box, runs[0]);
+}
+
+showStudy(JSON.parse(document.getElementById("study").textContent));

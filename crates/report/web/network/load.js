@@ -1,0 +1,142 @@
+// Several networks side by side: latency against load, and their tails and throughput laid over each other.
+
+const STATISTICS = [
+  ["p99", "p99"],
+  ["p99.9", "p999"],
+  ["p50", "p50"],
+  ["mean", "mean"],
+];
+const MEASURED = [
+  ["Messages", "message"],
+  ["Packets", "packet"],
+];
+
+/** The first key of offered load that varies among runs that all have it, in a list; or an empty list. */
+function loadKeys(runs) {
+  const isLoad = (key) => /^traffic\.\d+\.load$/.test(key) && runs.every((run) => key in run.settings);
+  return differingKeys(runs).filter(isLoad).slice(0, 1);
+}
+
+/** A line for each design, through `measure` of its runs in order of `load`. */
+function designLines(designs, load, measure, format) {
+  return designs.map(({ label, runs }) => {
+    const points = runs.map((run) => [load(run), measure(run.result.network), run]).sort(([a], [b]) => a - b);
+    const describe = (_, value, run) => `${plain(run.label)}: ${format(value)}`;
+    return line(label, runs[0].colour, points, describe, { mode: "lines+markers", hoverinfo: "text" });
+  });
+}
+
+/** Against the offered load if that is what varies, and otherwise against the load that was accepted. */
+function loadCards(runs) {
+  const keys = loadKeys(runs);
+  const [key] = keys;
+  const designs = designsOf(runs, keys);
+  const load = (run) => (key ? Number(run.settings[key]) : run.result.network.accepted_load);
+  const xaxis = () => shareAxis(key ? `offered load (${key})` : "accepted load");
+
+  const box = chartBox();
+  const pickers = choices({ of: MEASURED, statistic: STATISTICS }, ({ of, statistic }) => {
+    const lines = designLines(
+      designs,
+      load,
+      (network) => network[`${of}_latency_ps`][statistic] || null,
+      time,
+    );
+    draw(box, lines, {
+      xaxis: xaxis(),
+      yaxis: logTimeAxis(
+        `${of} latency`,
+        lines.flatMap((trace) => trace.y),
+      ),
+    });
+  });
+  const latency = card({ title: "Latency against load", controls: pickers }, box);
+  if (!key) return [latency, completionCard(runs)];
+  const accepted = designLines(designs, load, (network) => network.accepted_load, percent);
+  const layout = { xaxis: xaxis(), yaxis: shareAxis("accepted load") };
+  const hasWindow = runs.every((run) => run.network.timetable.measure_to_ps !== null);
+  const caption = !hasWindow && "This includes the time to drain. For the steady state, set output.measure.";
+  return [latency, card({ title: "Accepted against offered load", caption }, chart(accepted, layout))];
+}
+
+function completionCard(runs) {
+  const times = runs.map((run) => run.result.network.completion_time_ps);
+  const { unit, axis: xaxis } = clock(greatest(times) || 1);
+  const places = runs.map((_, place) => place);
+  const bars = {
+    type: "bar",
+    orientation: "h",
+    x: times.map((finish) => finish / unit),
+    y: places,
+    text: times.map(time),
+    hoverinfo: "skip",
+    marker: { color: runs.map((run) => run.colour) },
+  };
+  const names = {
+    tickvals: places,
+    ticktext: runs.map((run) => `${plain(run.label)} `),
+    autorange: "reversed",
+  };
+  const layout = { height: Math.max(320, 18 * runs.length), xaxis, yaxis: axis("", names) };
+  return card({ title: "Time to the last delivery" }, chart([bars], layout));
+}
+
+/** [label, runs] pairs. Several designs at several loads would be a tangle, so they are shown a load at a time. */
+function overlays(runs) {
+  const keys = loadKeys(runs);
+  const designs = designsOf(runs, keys).length;
+  if (!keys.length || designs === 1 || designs === runs.length) return [["all", runs]];
+  const load = (run) => Number(run.settings[keys[0]]);
+  const loads = [...new Set(runs.map(load))].sort((a, b) => a - b);
+  return loads.map((value) => [percent(value), runs.filter((run) => load(run) === value)]);
+}
+
+function overlayCards(all) {
+  const [tails, throughputs] = [chartBox(), chartBox()];
+  const tailControls = choices({ of: MEASURED, runs: overlays(all) }, ({ of, runs }) => {
+    const whole = (run) => run.network.latency.filter((found) => found.of === of && found.traffic === null);
+    drawTails(
+      tails,
+      runs.flatMap((run) => whole(run).map((found) => tailLine(run.label, run.colour, found))),
+    );
+  });
+  const throughputControls = choice(overlays(all), (runs) => {
+    const end = greatest(runs.map(seriesEnd));
+    const { unit, axis: xaxis } = clock(end);
+    const lines = runs.map((run) => loadLine(run.label, run.colour, run.network, unit));
+    draw(throughputs, lines, { xaxis, yaxis: loadAxis(lines), ...faultMarks(runs, end, unit) });
+  });
+  return [
+    card({ title: "Tails", controls: tailControls }, tails),
+    card({ title: "Accepted load over time", controls: throughputControls }, throughputs),
+  ];
+}
+
+function resultsCard(runs) {
+  const row = (run) => {
+    const { network } = run.result;
+    const [packet, message] = [network.packet_latency_ps, network.message_latency_ps];
+    return [
+      [badge(run), network.deadlocked && element("span.flag", "deadlocked")],
+      percent(network.accepted_load),
+      ...[packet.p50, packet.p99, message.p50, message.p99, message.p999].map((latency) =>
+        time(latency || null),
+      ),
+      time(network.completion_time_ps),
+      figure(network.mean_hops),
+      count(network.packets.dropped),
+      count(network.messages.failed),
+    ];
+  };
+  const latencies = ["packet p50", "packet p99", "message p50", "message p99", "message p99.9"];
+  const headings = [
+    "run",
+    "accepted load",
+    ...latencies,
+    "last delivery",
+    "hops",
+    "packets dropped",
+    "messages failed",
+  ];
+  return card({ title: "Results", wide: true }, table(headings, runs.map(row)));
+}

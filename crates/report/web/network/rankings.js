@@ -1,0 +1,55 @@
+// The most congested links and the slowest endpoints, by name.
+
+/** A table that can be ranked in several ways, each a [label, rows]. Empty rankings are not offered. */
+function rankingCard(heading, rankings, headings, describe) {
+  const offered = rankings.filter(([, rows]) => rows.length > 0);
+  if (!offered.length) return null;
+  const box = element("div");
+  const controls = choice(offered, (rows) => box.replaceChildren(table(headings, rows.map(describe))));
+  return card({ ...heading, controls }, box);
+}
+
+function congestedLinksCard({ by_queue, by_stalls, by_utilisation }) {
+  const describe = (link) => [
+    [
+      `router ${link.router} → ${link.kind === "endpoint" ? "endpoint" : "router"} ${link.to}`,
+      link.failed && element("span.flag", "failed"),
+    ],
+    link.kind,
+    bytes(link.peak_queue_bytes),
+    count(link.stalls),
+    percent(link.utilisation),
+  ];
+  return rankingCard(
+    {
+      title: "Most congested links",
+      caption: "A stall is a packet that found no credit for the next buffer.",
+    },
+    [
+      ["Peak queue", by_queue],
+      ["Stalls", by_stalls],
+      ["Utilisation", by_utilisation],
+    ],
+    ["link", "kind", "peak queue", "stalls", "utilisation"],
+    describe,
+  );
+}
+
+function slowestEndpointsCard({ by_mean, by_max }) {
+  const describe = (one) => [
+    `endpoint ${one.endpoint}`,
+    `${one.router}`,
+    count(one.received),
+    time(one.mean_ps),
+    time(one.max_ps),
+  ];
+  return rankingCard(
+    { title: "Slowest endpoints", caption: "By the latency of all the messages that each received." },
+    [
+      ["Mean", by_mean],
+      ["Worst", by_max],
+    ],
+    ["endpoint", "router", "messages", "mean latency", "worst latency"],
+    describe,
+  );
+}

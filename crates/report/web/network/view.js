@@ -1,0 +1,58 @@
+// The view of the network model.
+
+const hasTraffic = (run) => run.result.network.messages.sent > 0;
+
+function networkNotice({ deadlocked, deadlock_cycle, packets, messages }) {
+  if (deadlocked) {
+    const story = "Each of these buffers waits for room in the next, and the last for the first.";
+    const title = `The network deadlocked, with ${plural(packets.stuck, "packet")} stuck in it.`;
+    return notice("bad", title, element("p", story), element("pre", deadlock_cycle.join("\n")));
+  }
+  if (!messages.sent) return notice("wary", "This scenario has no traffic, so there is nothing to measure.");
+  return messages.failed > 0 && notice("wary", `${plural(messages.failed, "message")} never arrived whole.`);
+}
+
+function overviewSection({ result, settings }) {
+  const { network } = result;
+  const { messages, packets } = network;
+  const tail = (of, latency) => [
+    `${of} latency, p99`,
+    time(latency.p99 || null),
+    `median ${time(latency.p50 || null)}`,
+  ];
+  const design = `${settings["topology.kind"]}, ${settings["routing.kind"] ?? "minimal"} routing`;
+  return section(
+    "Overview",
+    networkNotice(network),
+    tiles(
+      [`endpoints, on ${plural(network.routers, "router")}`, count(network.endpoints), design],
+      ["messages delivered", roughly(messages.delivered), `${count(messages.failed)} failed`],
+      ["accepted load", percent(network.accepted_load), `${figure(network.mean_hops)} routers on a path`],
+      tail("packet", network.packet_latency_ps),
+      tail("message", network.message_latency_ps),
+      ["last delivery", time(network.completion_time_ps), `${plural(packets.dropped, "packet")} dropped`],
+    ),
+  );
+}
+
+const networkView = {
+  sections(run) {
+    if (!hasTraffic(run)) return overviewSection(run);
+    const { links, endpoints } = run.network;
+    const hasLinks = links.maps.length > 0;
+    return [
+      overviewSection(run),
+      latencySection(run),
+      throughputSection(run),
+      section("Link use", hasLinks && [heatMapCard(links.maps), spreadCard(run)]),
+      section("Hot spots", congestedLinksCard(links), slowestEndpointsCard(endpoints)),
+    ];
+  },
+
+  conditions: loadKeys,
+
+  comparison(runs) {
+    const busy = runs.filter(hasTraffic);
+    return [busy.length > 0 && [loadCards(busy), overlayCards(busy)], resultsCard(runs)];
+  },
+};
