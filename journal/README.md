@@ -26,3 +26,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Events on the wire, and where a round's time goes](wire.md)
 - [Direct links, or relaying over a grid](relaying.md)
 - [Slurm, signals and sweeps](slurm.md)
+- [The report: a million links on one page](report.md)

@@ -135,15 +135,14 @@ def write_sweep(folder, points):
     return folder
 
 
-def test_a_sweep_has_a_curve_of_latency_against_load_for_each_design(run, report, tmp_path):
-    points = {
-        f"{kind}/{load}": {"routing.kind": kind, "traffic.0.load": load}
-        for kind in ("minimal", "ugal")
-        for load in ("0.6", "0.2", "0.4")
-    }
-    for name, values in list(points.items())[:-1]:
-        run(f"sweep/{name}", *(f"{key}={value}" for key, value in values.items()))
-    page = report(write_sweep(tmp_path / "sweep", points))
+def test_a_sweep_has_a_curve_of_latency_against_load_for_each_design(warpsim, report, tmp_path):
+    axes = ["--vary", "routing.kind=minimal,ugal", "--vary", "traffic.0.load=0.6,0.2,0.4"]
+    warpsim("sweep", HERE / "design.toml", *axes, "--workers", "2", "--out", "sweep")
+    sweep = tmp_path / "sweep"
+    runs = json.loads((sweep / "sweep.json").read_text())["runs"]
+    folders = {tuple(run["values"].values()): sweep / run["folder"] for run in runs}
+    (folders["ugal", "0.4"] / "result.json").unlink()
+    page = report(sweep)
 
     minimal, ugal = traces(page, "Latency against load")
     assert (minimal["name"], minimal["x"], ugal["name"], ugal["x"]) == (
@@ -152,7 +151,7 @@ def test_a_sweep_has_a_curve_of_latency_against_load_for_each_design(run, report
         "ugal",
         [0.2, 0.6],
     )
-    assert ugal["y"][1] == result(tmp_path / "sweep/ugal/0.6")["message_latency_ps"]["p99"]
+    assert ugal["y"][1] == result(folders["ugal", "0.6"])["message_latency_ps"]["p99"]
     assert [trace["name"] for trace in traces(page, "Tails")] == ["minimal, load 0.2", "ugal, load 0.2"]
     assert "ugal, load 0.4" in page.inner_text("#still-to-come")
     page.select_option(".picker select", label="ugal, load 0.2")

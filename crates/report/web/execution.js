@@ -13,10 +13,10 @@ const PHASES = [
 const workersTime = (account) => sum(Object.values(account.worker_time_s ?? {}));
 const rolledBack = (account) => account.events_rolled_back / Math.max(account.events_processed, 1);
 
+/** A sequential run keeps no such account. */
 function spendingCard(account) {
   const title = "Where the workers' time went";
   const total = workersTime(account);
-  if (!total) return card({ title, caption: "A sequential run has no workers, and keeps no such account." });
   const spent = PHASES.map(([key]) => account.worker_time_s[key]);
   const bars = {
     type: "bar",
@@ -58,8 +58,8 @@ function executionSection({ account, result }) {
       ["rolled back", percent(rolledBack(account)), "of the events processed"],
       ["recoveries", count(account.recoveries), plural(account.checkpoints, "checkpoint")],
     ),
-    spendingCard(account),
-    card({ title: "Counters" }, table(null, facts)),
+    workersTime(account) > 0 && spendingCard(account),
+    card({ title: "Counters", wide: !workersTime(account) }, table(null, facts)),
   );
 }
 

@@ -42,7 +42,7 @@ function recordSection(run) {
   return section(
     "Scenario and files",
     card(
-      { title: `Settings of the ${run.model} model` },
+      { title: `Settings of the ${run.model} model`, wide: !files.length },
       table(null, Object.entries(run.settings), { words: true }),
     ),
     files.length > 0 &&

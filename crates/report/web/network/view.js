@@ -2,17 +2,20 @@
 
 const hasTraffic = (run) => run.result.network.messages.sent > 0;
 
-function networkNotice({ deadlocked, deadlock_cycle, packets, messages }) {
+function networkNotice({ deadlocked, deadlock_cycle, packets, messages, traffic }, summary) {
   if (deadlocked) {
     const story = "Each of these buffers waits for room in the next, and the last for the first.";
     const title = `The network deadlocked, with ${plural(packets.stuck, "packet")} stuck in it.`;
     return notice("bad", title, element("p", story), element("pre", deadlock_cycle.join("\n")));
   }
+  if (traffic.some((entry) => entry.trace?.finished === false)) {
+    return notice("bad", "A trace could not finish.", element("pre", summary));
+  }
   if (!messages.sent) return notice("wary", "This scenario has no traffic, so there is nothing to measure.");
   return messages.failed > 0 && notice("wary", `${plural(messages.failed, "message")} never arrived whole.`);
 }
 
-function overviewSection({ result, settings }) {
+function overviewSection({ result, settings, summary }) {
   const { network } = result;
   const { messages, packets } = network;
   const tail = (of, latency) => [
@@ -23,7 +26,7 @@ function overviewSection({ result, settings }) {
   const design = `${settings["topology.kind"]}, ${settings["routing.kind"] ?? "minimal"} routing`;
   return section(
     "Overview",
-    networkNotice(network),
+    networkNotice(network, summary),
     tiles(
       [`endpoints, on ${plural(network.routers, "router")}`, count(network.endpoints), design],
       ["messages delivered", roughly(messages.delivered), `${count(messages.failed)} failed`],
