@@ -81,7 +81,7 @@ def test_a_run_shows_its_tails_faults_hot_spots_and_workers_time(run, report):
     assert marks == ["2 links down, 12 µs", "repaired, 30 µs"]
 
     links = pandas.read_parquet(folder / "tables/links.parquet")
-    heat, rings = traces(page, "Heat map")
+    heat, rings, _ = traces(page, "Heat map")
     busiest = links[links["kind"] != "endpoint"].groupby("router")["utilisation"].max()
     assert [heat["z"][router % 4][router // 4] for router in range(36)] == pytest.approx(
         list(busiest), rel=0.001

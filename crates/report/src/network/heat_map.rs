@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn one_hot_link_among_a_million_keeps_its_heat_and_its_name() {
-        let link = |n| Link { router: n / 64, port: n % 64, utilisation: 0.1, ..Link::default() };
+        let link = |n: usize| Link { router: n / 64, port: n % 64, utilisation: 0.1, ..Link::default() };
         let mut links: Vec<_> = (0..1 << 20).map(link).collect();
         links[9000 * 64 + 5].utilisation = 0.9;
         let links: Vec<_> = links.iter().collect();

@@ -104,15 +104,15 @@ function drawMap(box, map, metric) {
   const failed = each((cell, x, y) => cell.failed && [x, y])
     .flat()
     .filter(Boolean);
-  const rings = {
+  const rings = (color, width) => ({
     mode: "markers",
     x: failed.map(([x]) => middle(map, 0, x) - (isLabelled ? 0.38 * map.step[0] : 0)),
     y: failed.map(([, y]) => middle(map, 1, y)),
-    marker: { symbol: "circle-open", size: 11, color: "#1b2430", line: { width: 1.5 } },
+    marker: { symbol: "circle-open", size: 12, color, line: { width } },
     hoverinfo: "skip",
-  };
+  });
   const height = Math.min(440, 160 + 40 * down);
-  draw(box, [heat, rings], {
+  draw(box, [heat, rings("white", 3.5), rings("#1b2430", 1.5)], {
     height,
     xaxis: mapAxis(map, 0),
     yaxis: mapAxis(map, 1),

@@ -18,19 +18,23 @@ function networkNotice({ deadlocked, deadlock_cycle, packets, messages, traffic 
 function overviewSection({ result, settings, summary }) {
   const { network } = result;
   const { messages, packets } = network;
+  const routing = `${settings["routing.kind"] ?? "minimal"} routing`;
   const tail = (of, latency) => [
     `${of} latency, p99`,
     time(latency.p99 || null),
     `median ${time(latency.p50 || null)}`,
   ];
-  const design = `${settings["topology.kind"]}, ${settings["routing.kind"] ?? "minimal"} routing`;
   return section(
     "Overview",
     networkNotice(network, summary),
     tiles(
-      [`endpoints, on ${plural(network.routers, "router")}`, count(network.endpoints), design],
+      [
+        `${settings["topology.kind"]} endpoints`,
+        count(network.endpoints),
+        `on ${plural(network.routers, "router")}`,
+      ],
       ["messages delivered", roughly(messages.delivered), `${count(messages.failed)} failed`],
-      ["accepted load", percent(network.accepted_load), `${figure(network.mean_hops)} routers on a path`],
+      ["accepted load", percent(network.accepted_load), `${routing}, ${figure(network.mean_hops)} hops`],
       tail("packet", network.packet_latency_ps),
       tail("message", network.message_latency_ps),
       ["last delivery", time(network.completion_time_ps), `${plural(packets.dropped, "packet")} dropped`],
