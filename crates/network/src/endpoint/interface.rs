@@ -30,11 +30,12 @@ pub struct Interface {
     acks: VecDeque<Packet>,
     outbox: Outbox,
     in_flight: InFlight,
-    /// When the retransmission timer will next go off. It is not moved when packets are acknowledged.
-    timeout_at: Option<Time>,
+    /// When the retransmission timer will next go off, or [`Time::MAX`]. It is not moved when packets are
+    /// acknowledged.
+    timeout_at: Time,
     pub next_sequence: u32,
     pub messages_sent: u64,
-    pub retransmitted: u64,
+    pub retransmitted: u32,
 }
 
 /// Why no data is being booked.
@@ -60,7 +61,7 @@ impl Interface {
             acks: VecDeque::new(),
             outbox: Outbox::default(),
             in_flight: InFlight::default(),
-            timeout_at: None,
+            timeout_at: Time::MAX,
             next_sequence: 0,
             messages_sent: 0,
             retransmitted: 0,
@@ -134,7 +135,9 @@ impl Interface {
 
     pub fn on_timeout(&mut self, network: &Network, cx: &mut Context) {
         let transport = &network.transport;
-        self.timeout_at.take_if(|at| *at == cx.now());
+        if self.timeout_at == cx.now() {
+            self.timeout_at = Time::MAX;
+        }
         self.in_flight.expire(cx.now(), transport, |piece| self.outbox.open_window(piece, transport));
         if let Some(deadline) = self.in_flight.next_deadline(transport) {
             self.set_timer(deadline, cx);
@@ -168,7 +171,7 @@ impl Interface {
         let transport = &network.transport;
         let start = self.port.free_at.max(cx.now());
         let deadline = if retry {
-            self.retransmitted += 1;
+            self.retransmitted = self.retransmitted.saturating_add(1);
             self.in_flight.take_retry(start, transport)
         } else {
             if let Some(manifest) = self.outbox.take(piece, &self.in_flight, transport) {
@@ -210,8 +213,8 @@ impl Interface {
 
     #[inline]
     fn set_timer(&mut self, deadline: Time, cx: &mut Context) {
-        if self.timeout_at.is_none_or(|pending| deadline < pending) {
-            self.timeout_at = Some(deadline);
+        if deadline < self.timeout_at {
+            self.timeout_at = deadline;
             cx.schedule(deadline - cx.now(), Event::Timeout);
         }
     }
