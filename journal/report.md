@@ -30,7 +30,7 @@ them, so labels are escaped a second time; a content security policy backs both 
 
 `latency` (the histograms that it already kept) and `outages` are written once, at the end. "Slowest endpoints" needed something
 new: each endpoint keeps the sum and the greatest of its messages' latencies. Those 16 bytes took an endpoint from 368 to 384, and
-eleven pairs of runs of `corvane-19k` had it slower in ten, by about 4%. So two other fields gave up 16 bytes. Then four builds ran
+fourteen pairs of runs of `corvane-19k` had it slower in twelve, by about 3%. So two other fields gave up 16 bytes. Then four builds ran
 at once, six times, on three workers each, on a shared machine with a load of about 60:
 
 | build | ns of useful work an event, mean (range) |
@@ -40,4 +40,4 @@ at once, six times, on three workers each, on a shared machine with a load of ab
 | with the latencies, 368 bytes: kept | 164 (148–180) |
 | without the latencies, 352 bytes | 169 (156–180) |
 
-The 4% did not come back, and none of the four can be told from another in that noise. `result.json` is unchanged.
+The 3% did not come back, and none of the four can be told from another in that noise. `result.json` is unchanged.

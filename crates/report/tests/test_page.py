@@ -175,13 +175,16 @@ def test_runs_side_by_side_show_only_what_differs(run, report):
     assert not (second / "report.html").exists()
 
 
-def test_every_kind_of_ending_has_its_story_and_all_share_a_page(run, report):
+def test_every_kind_of_ending_has_its_story_and_all_share_a_page(run, report, tmp_path):
+    goal = tmp_path / "stuck.goal"
+    goal.write_text("num_ranks 2\nrank 0 {\nl1: recv 8b from 1 tag 0\n}\nrank 1 {\nl1: calc 5\n}\n")
     ring = "topology={ kind='torus', dimensions=[8], endpoints_per_router=2 }"
     jam = "traffic=[{ kind='shift', by=6, messages=50, size='4KiB', load=1.0 }]"
     bug = "faults=[{ kind='duplicate-credit', at='1us', router=3 }]"
     stories = {
         "impossible state": run("bug", bug, status=3),
         "deadlocked": run("jam", ring, jam, "faults=[]", "router.virtual_channels=1", "transport.kind=none"),
+        "trace could not finish": run("stuck", f"traffic=[{{ kind='trace', file='{goal}' }}]"),
         "no traffic": run("idle", "traffic=[]"),
         "last checkpoint is at 5 µs": run("begun", flags=("--workers", "2", "--until", "5us")),
         "real events": run("phold", *SMALL_PHOLD, scenario=PHOLD),
@@ -202,7 +205,7 @@ def test_phold_shows_its_events_over_time(run, report):
 
 def test_a_users_own_program_reports_on_its_own_model(run, report):
     program = WARPSIM.parent / "examples/relay_race"
-    folder = run("out", scenario=ROOT / "crates/warpsim/examples/relay_race.toml", program=program)
+    folder = run("out", scenario=ROOT / "crates/warpsim/tests/fixtures/relay_race.toml", program=program)
     text = report(folder, program=program).inner_text("main")
     assert "runners" in text and json.loads((folder / "result.json").read_text())["digest"] in text
 
