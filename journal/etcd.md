@@ -19,3 +19,7 @@ it; only `commit` lines do. So its start costs a run nothing, and a site's etcd 
 and waits a second for any that listens but does not answer yet. A refused connection costs nothing, so members now start 80 ms apart.
 
 **TLS** needs nothing handed out: every host derives the same certificate authority from the run's secret, and signs its own certificates, etcd's included.
+
+**A gap in keeping ports.** With dozens of runs starting on one machine, a test once never saw the third member, though its run ended well. Its log was lost, so the
+cause is inferred: a host let its two ports go up to half a second before etcd bound them, and another host could take them meanwhile. A host now holds the UDP
+ports of the same numbers for as long as it lives, and others keep off those.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::net::{IpAddr, TcpListener};
+use std::net::{IpAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
@@ -46,6 +46,24 @@ pub struct Bench {
     usher: Option<(mpsc::Sender<Order>, JoinHandle<()>)>,
 }
 
+/// Keeps a TCP port for etcd. It has to be let go some time before etcd binds it, and is free again between
+/// members, so the UDP port of the same number tells this machine's other hosts that it is spoken for.
+struct Claim {
+    _token: UdpSocket,
+    port: Option<TcpListener>,
+}
+
+impl Claim {
+    fn stake(interface: IpAddr, port: u16) -> io::Result<Self> {
+        let _token = UdpSocket::bind((interface, port))?;
+        Ok(Self { _token, port: Some(TcpListener::bind((interface, port))?) })
+    }
+
+    fn make_way(&mut self) {
+        self.port = None;
+    }
+}
+
 struct Usher {
     hosts: Hosts,
     interface: IpAddr,
@@ -65,13 +83,13 @@ impl Bench {
         let candidates = PORTS.cycle().skip(first).take(PORTS.len());
         let mut free = candidates
             .filter(|port| hosts.0.iter().all(|host| host.port != *port))
-            .filter_map(|port| Some((port, TcpListener::bind((interface, port)).ok()?)));
+            .filter_map(|port| Some((port, Claim::stake(interface, port).ok()?)));
         let Some(((client, one), (peer, other))) = free.next().zip(free.next()) else {
             return Err(Error::Other(format!("there are no two free ports for etcd in {PORTS:?}")));
         };
         let usher = Usher { hosts: hosts.clone(), interface, credentials, folder };
         let (orders, queue) = mpsc::channel();
-        let thread = thread::spawn(move || usher.serve(&queue, vec![one, other]));
+        let thread = thread::spawn(move || usher.serve(&queue, [one, other]));
         Ok(Self { ports: Ports { client, peer }, usher: Some((orders, thread)) })
     }
 
@@ -90,12 +108,12 @@ impl Drop for Bench {
 }
 
 impl Usher {
-    fn serve(&self, orders: &mpsc::Receiver<Order>, mut reserved: Vec<TcpListener>) {
+    fn serve(&self, orders: &mpsc::Receiver<Order>, mut claims: [Claim; 2]) {
         let mut member = None;
         for (seat, context) in orders {
             self.dismiss(member.take());
             if let Some((council, seat)) = seat {
-                reserved.clear();
+                claims.iter_mut().for_each(Claim::make_way);
                 thread::sleep(STAGGER * seat as u32);
                 let started = self.start(&council, seat);
                 member = started.map_err(|error| context.notice(format!("can't start etcd: {error}"))).ok();
@@ -150,5 +168,20 @@ impl Usher {
         etcd.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
         let log = File::create(self.folder.with_extension("log"))?;
         tether(etcd.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log)).spawn()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_other_host_takes_a_port_while_its_member_is_starting() {
+        let here = IpAddr::from([127, 0, 0, 1]);
+        let (port, mut claim) =
+            PORTS.into_iter().find_map(|port| Some((port, Claim::stake(here, port).ok()?))).unwrap();
+        claim.make_way();
+        assert!(Claim::stake(here, port).is_err());
+        assert!(TcpListener::bind((here, port)).is_ok());
     }
 }
