@@ -41,3 +41,6 @@ at once, six times, on three workers each, on a shared machine with a load of ab
 | without the latencies, 352 bytes | 169 (156–180) |
 
 The 3% did not come back, and none of the four can be told from another in that noise. `result.json` is unchanged.
+
+The main job itself was timed twice each way, on 16 workers, while the machine's load swung between 40 and 125. It took 535 and
+540 s of CPU before, and 503 and 549 s after. The wall times (134 and 34 s, against 86 and 41 s) say nothing.
