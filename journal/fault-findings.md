@@ -123,6 +123,14 @@ between deciding on a line and writing it, while the others go on without it; do
 
 Test: `a_minority_that_a_restarted_host_joins_does_not_claim_to_resume`.
 
+## A run that moved for ever
+
+Found by reading. A move waits for its checkpoint only so long, and then goes back to the last one. Each relief doubles the loss that the next one takes,
+but four times at most. So if checkpoints took longer than that wait, and slowness followed the work from host to host, every epoch was given up whole: in the
+simulation, a run of 20 s had moved 13 times after 400 s and gained nothing. Now, after a run's third move, an epoch is left only once it has settled a checkpoint.
+
+Test: `slowness_that_follows_the_work_around_does_not_keep_a_run_with_slow_checkpoints_from_ending`.
+
 ## A partition test that raced a lone host
 
 `a_leader_that_is_deaf_and_a_follower_that_is_mute_are_left_out` failed once, at `4babe45`, with a load average of 350 on 32 cores. A new etcd was so

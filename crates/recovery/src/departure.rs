@@ -17,11 +17,15 @@ const CHECKPOINT_GUESS: (Duration, Duration) = (Duration::from_millis(200), Dura
 const MISFIT: f64 = 3.0;
 /// Each move doubles the price of the next, up to so many times. A load that has shifted once tends to go on.
 const MOST_DOUBLINGS: u32 = 3;
+/// Only so many moves may give up all of an epoch's work. With slow checkpoints, a run might else move for ever.
+const FRUITLESS_MOVES: u32 = 3;
 
 pub(crate) struct Departure {
     began: Duration,
     /// When the workers were at the last checkpoint that was settled, or at the origin.
     durable: Duration,
+    /// Whether the epoch must settle a checkpoint before it may be left.
+    owes_progress: bool,
     /// How long a checkpoint takes to settle.
     checkpoint: Duration,
     /// How long the workers took to be first measured.
@@ -36,9 +40,11 @@ pub(crate) struct Departure {
 impl Departure {
     pub fn new(now: Duration, plan: &Plan, config: &Config) -> Self {
         let weight: f64 = config.layout.iter().map(|segment| f64::from(segment.weight)).sum();
-        let checkpoint = CHECKPOINT_GUESS.0 + CHECKPOINT_GUESS.1.mul_f64(weight / plan.members.len() as f64);
+        let checkpoint =
+            CHECKPOINT_GUESS.0 + CHECKPOINT_GUESS.1.mul_f64(weight / plan.crews().count() as f64);
+        let owes_progress = plan.moves >= FRUITLESS_MOVES;
         let (start_took, measured, balance, deadline) = Default::default();
-        Self { began: now, durable: now, checkpoint, start_took, measured, balance, deadline }
+        Self { began: now, durable: now, owes_progress, checkpoint, start_took, measured, balance, deadline }
     }
 
     pub fn is_planned(&self) -> bool {
@@ -46,7 +52,7 @@ impl Departure {
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
-        self.deadline.is_some_and(|deadline| now >= deadline)
+        !self.owes_progress && self.deadline.is_some_and(|deadline| now >= deadline)
     }
 
     /// Whether it waits for a checkpoint that nobody has asked for, given when one last was.
@@ -55,6 +61,7 @@ impl Departure {
     }
 
     pub fn note_checkpoint(&mut self, now: Duration, asked: Option<Duration>) {
+        self.owes_progress = false;
         if let Some(asked) = asked.filter(|&asked| asked > self.durable) {
             (self.durable, self.checkpoint) = (asked, now - asked);
         }

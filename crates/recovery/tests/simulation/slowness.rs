@@ -91,6 +91,18 @@ fn slowness_that_follows_the_work_around_moves_it_ever_less_often() {
 }
 
 #[test]
+fn slowness_that_follows_the_work_around_does_not_keep_a_run_with_slow_checkpoints_from_ending() {
+    let mut world = under_way(4);
+    world.parcels_stall = true;
+    while world.machines[0].disk.published.is_none() {
+        assert!(world.now < 400 * SECOND, "it has moved {} times", last_plan(&world).moves);
+        let victim = crews(&world)[1] as usize;
+        world.machines.iter_mut().enumerate().for_each(|(host, machine)| machine.is_slow = host == victim);
+        world.run_for(SECOND / 5);
+    }
+}
+
+#[test]
 fn a_host_that_is_paused_again_and_again_is_not_taken_back_each_time() {
     let mut world = under_way(5);
     for _ in 0..4 {

@@ -41,6 +41,8 @@ pub struct World {
     pub checkpoint_every: Duration,
     /// How long a host takes to fetch the published files.
     pub collecting_time: Duration,
+    /// Whether no parcel is ever stored, though disks answer roll calls.
+    pub parcels_stall: bool,
     pub until: Option<Time>,
     pub disks_lost: usize,
     pub runaway: Option<Runaway>,
@@ -65,6 +67,7 @@ impl World {
             hot_spot: None,
             checkpoint_every: Duration::from_millis(700),
             collecting_time: Duration::ZERO,
+            parcels_stall: false,
             until: None,
             disks_lost: 0,
             runaway: (seed.is_multiple_of(5))
@@ -317,7 +320,7 @@ impl World {
             let synced = self.promises.synced.get(&(label.checkpoint, label.rank));
             synced.is_some_and(|at| plan.replicas(host).iter().chain([&host]).all(|host| at.contains(host)))
         };
-        let stored = copying.filter(is_synced);
+        let stored = copying.filter(is_synced).filter(|_| !self.parcels_stall);
 
         let shift = self.machines[host.index()].shift_in(round).unwrap();
         if let Some(peer) = away {
