@@ -131,6 +131,13 @@ simulation, a run of 20 s had moved 13 times after 400 s and gained nothing. Now
 
 Test: `slowness_that_follows_the_work_around_does_not_keep_a_run_with_slow_checkpoints_from_ending`.
 
+## A relieved leader that wrote `run.json`
+
+Found by reading. At `--until`, every host whose last epoch was one that it led wrote `run.json`. A leader that had been relieved, and left out since, so wrote
+the account of its old epoch, with no events, and in a shared folder could overwrite the true one. Now only the leader of the epoch that cut the commit writes it.
+
+Test: `a_relieved_leader_leaves_the_account_of_until_to_its_heir`.
+
 ## A partition test that raced a lone host
 
 `a_leader_that_is_deaf_and_a_follower_that_is_mute_are_left_out` failed once, at `4babe45`, with a load average of 350 on 32 cores. A new etcd was so

@@ -12,6 +12,7 @@ use warpsim_recovery::{Announcement, HostId, Input, Round};
 use warpsim_runtime::{Progress, Simulation};
 use warpsim_store::Store;
 
+use crate::career::Career;
 use crate::harvest::Harvest;
 use crate::{Error, Publication, Settings};
 
@@ -65,6 +66,7 @@ pub(crate) struct Context {
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub lobby: Arc<Lobby>,
+    pub career: Career,
     pub events: mpsc::Sender<Event>,
 }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::Diagnostic;
 use warpsim_recovery::{HostId, Plan, Trouble};
-use warpsim_runtime::{Ending, Usage};
+use warpsim_runtime::{Effort, Ending, Usage};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, Item, offload};
@@ -26,7 +26,7 @@ pub enum Outcome {
     Reached,
 }
 
-/// What the last epoch's hosts did and used, in all.
+/// What the last epoch's hosts did and used, in all their epochs.
 #[derive(Default)]
 pub struct Tally {
     /// What their workers left. Its processor time includes the hosts' own.
@@ -53,6 +53,8 @@ pub struct Tally {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Harvest {
     ending: Ending,
+    /// What its workers did in earlier epochs.
+    earlier: Effort,
     diagnostic: Option<Diagnostic>,
     traffic: (u64, u64),
 }
@@ -62,6 +64,7 @@ impl Harvest {
         ending.usage.cpu += Usage::own().cpu + Usage::of_past_children();
         Self {
             ending,
+            earlier: context.career.record().effort,
             diagnostic,
             traffic: context.network.as_ref().map_or((0, 0), |network| network.sent()),
         }
@@ -80,8 +83,8 @@ impl Harvest {
 /// The leader's harvests of one epoch.
 pub(crate) struct Barn {
     pub plan: Arc<Plan>,
-    /// The events of the epochs before it that ended only to move work.
-    pub carried: u64,
+    /// Earlier epochs processed at least so many events, though a host that is now relieved can't tell its part.
+    pub kept_events: u64,
     pub harvests: BTreeMap<HostId, Box<Harvest>>,
 }
 
@@ -105,13 +108,16 @@ impl Barn {
             launch,
             ..Tally::default()
         };
-        tally.ending.activity.processed = self.carried;
+        let mut before = Effort::default();
         for (host, harvest) in std::mem::take(&mut self.harvests) {
-            let Harvest { ending, diagnostic, traffic: (bytes, messages) } = *harvest;
+            let Harvest { ending, earlier, diagnostic, traffic: (bytes, messages) } = *harvest;
             outcome = diagnostic.map_or(outcome, Outcome::Halted);
             tally.ending.merge(ending);
+            before.merge(earlier);
             tally.traffic.push((host, bytes, messages));
         }
+        before.activity.processed = before.activity.processed.max(self.kept_events);
+        tally.ending.effort.append(before);
         (outcome, tally)
     }
 }

@@ -61,8 +61,6 @@ struct Supervisor {
     voice: Voice,
     /// The harvests of the last epoch that this host led.
     barn: Option<Barn>,
-    /// The last plan, and the events that moves of work have carried into it.
-    past: Option<(Arc<Plan>, u64)>,
     checkpoints: u64,
     /// When the run began, as far as the node knows.
     launch: Option<Instant>,
@@ -124,6 +122,7 @@ impl Host {
             shared,
             network,
             lobby: Arc::default(),
+            career: Default::default(),
             events,
         });
         let timing = Timing::for_hosts(machines.len());
@@ -161,7 +160,6 @@ impl Host {
             shift: None,
             voice: Voice::Follower,
             barn: None,
-            past: None,
             checkpoints: 0,
             launch: None,
             publisher,
@@ -249,7 +247,10 @@ impl Supervisor {
             }
             (Action::Announce(announcement), _) => self.show(Item::Announcement(announcement)),
             (Action::End(ending), _) => {
-                if let (Ending::Reached(_), Some(barn)) = (&ending, &mut self.barn) {
+                // A leader that has been replaced, and has not worked since, still has its old barn.
+                if let (Ending::Reached(commit), Some(barn)) = (&ending, &mut self.barn)
+                    && barn.plan.round == commit.checkpoint.round
+                {
                     (self.publisher)(Outcome::Reached, barn.empty(self.checkpoints, self.launch).1)
                         .map_err(Error::Other)?;
                 }
@@ -273,12 +274,9 @@ impl Supervisor {
             (false, _) => Voice::Follower,
         };
         self.context.network.iter().filter(|_| plan.quorate).for_each(|network| network.establish());
-        let moved_from = self.past.take().filter(|(last, _)| last.recoveries == plan.recoveries);
-        let carried = moved_from.map_or(0, |(last, carried)| {
-            carried + plan.events_at_start().saturating_sub(last.events_at_start())
-        });
-        self.past = Some((plan.clone(), carried));
-        self.barn = leads.then(|| Barn { plan: plan.clone(), carried, harvests: Default::default() });
+        self.context.career.begin_epoch(&plan);
+        let kept_events = self.context.career.record().kept_events;
+        self.barn = leads.then(|| Barn { plan: plan.clone(), kept_events, harvests: Default::default() });
         self.shift = Some(Shift::start(self.context.clone(), plan, silence));
     }
 

@@ -9,9 +9,10 @@
 //! | start an epoch: link up, load, run the workers, store their cuts | `shift`, `parcels` |
 //! | list, record and prune | `clerk` |
 //! | register an epoch or a commit | `etcd` |
-//! | publish | `harvest`, `publication`, `tidings` |
+//! | publish | `harvest`, `career`, `publication`, `tidings` |
 
 mod bulk;
+mod career;
 mod clerk;
 mod context;
 mod etcd;

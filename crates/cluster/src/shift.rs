@@ -173,8 +173,9 @@ impl Work {
 
 impl Drop for Work {
     fn drop(&mut self) {
+        let Some(crew) = self.crew.take() else { return };
+        self.context.career.end_epoch(crew.effort());
         // Waiting for workers to die takes as long as freeing their memory.
-        let crew = self.crew.take();
         tokio::task::spawn_blocking(move || drop(crew));
     }
 }

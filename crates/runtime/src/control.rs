@@ -10,7 +10,7 @@ use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Options};
 use warpsim_engine::{Diagnostic, Load};
 
-use crate::{Ending, Job, Leash, Progress};
+use crate::{Effort, Ending, Job, Leash, Progress};
 
 /// What all of a host's workers are told when they start. Each is then sent its [`Post`].
 #[derive(Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub(crate) type Post = (usize, Option<Checkpoint>);
 pub(crate) enum Dispatch {
     Progress(Progress),
     Load(Load),
+    /// All that it has done so far. It comes before each load and each cut.
+    Effort(Effort),
     Cut(Checkpoint),
     Halted(Diagnostic),
     /// Its last word.

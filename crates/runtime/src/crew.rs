@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_engine::gvt::Report;
 use warpsim_engine::partition::HostPlan;
-use warpsim_engine::worker::{Activity, Checkpoint, Options, Shard};
+use warpsim_engine::worker::{Checkpoint, Options, Shard};
 use warpsim_engine::{Diagnostic, Load};
 use warpsim_model::Time;
 
@@ -23,7 +23,7 @@ use crate::control::{self, Dispatch, Orders, Post};
 use crate::gateway::{self, Doorstep};
 use crate::shared::Region;
 use crate::starvation::{self, Starvation};
-use crate::{Ailment, Job, Leash, Limits, Timesheet, Usage, WORKER_COMMAND, Watch};
+use crate::{Ailment, Effort, Job, Leash, Limits, Usage, WORKER_COMMAND, Watch};
 
 /// How long workers with cores of their own stay awake for news. Alone, a longer wait means that one of
 /// them has stalled; in a cluster, that they are waiting for the network, which needs the cores.
@@ -100,20 +100,17 @@ pub struct Ending {
     /// the run ended well.
     pub ledgers: Vec<ByteBuf>,
     /// What they did.
-    pub activity: Activity,
+    pub effort: Effort,
     /// What they used.
     pub usage: Usage,
-    /// Where their time went.
-    pub time: Timesheet,
 }
 
 impl Ending {
     /// Adds what other workers left.
     pub fn merge(&mut self, other: Self) {
         self.ledgers.extend(other.ledgers);
-        self.activity.merge(other.activity);
+        self.effort.merge(other.effort);
         self.usage.merge(other.usage);
-        self.time.merge(other.time);
     }
 }
 
@@ -122,6 +119,7 @@ pub struct Crew {
     workers: Vec<Child>,
     watches: Vec<Watch>,
     inlet: Inlet,
+    desk: Arc<Desk>,
 }
 
 /// Where frames from other hosts are handed in, from any thread.
@@ -167,12 +165,13 @@ impl Crew {
             workers,
             tell: Box::new(tell),
             loads: BTreeMap::new(),
+            efforts: vec![Effort::default(); workers],
             cuts: BTreeMap::new(),
             done: None,
         })));
         let inlet = Inlet(Arc::new((region, Doorstep::default())));
         let watches = (0..workers).map(|_| Watch::default()).collect();
-        let mut crew = Self { workers: Vec::new(), watches, inlet };
+        let mut crew = Self { workers: Vec::new(), watches, inlet, desk: desk.clone() };
 
         let checkpoint = Arc::new(checkpoint);
         for worker in 0..workers {
@@ -232,6 +231,13 @@ impl Crew {
     /// The workers' process ids.
     pub fn pids(&self) -> Vec<u32> {
         self.workers.iter().map(Child::id).collect()
+    }
+
+    /// What the workers had done when they last told of it.
+    pub fn effort(&self) -> Effort {
+        let mut all = Effort::default();
+        self.desk.with(|tally| tally.efforts.iter().for_each(|&effort| all.merge(effort)));
+        all
     }
 
     /// Where to hand in frames.
@@ -310,6 +316,7 @@ fn mind(socket: &UnixStream, orders: &Orders, post: Post, desk: &Desk) -> io::Re
             Dispatch::Progress(progress) => desk.tell(News::Progress(progress)),
             Dispatch::Halted(diagnostic) => desk.tell(News::Halted(diagnostic)),
             Dispatch::Load(load) => desk.with(|tally| tally.add_load(worker, load)),
+            Dispatch::Effort(effort) => desk.with(|tally| tally.efforts[worker] = effort),
             Dispatch::Cut(part) => desk.with(|tally| tally.add_cut(part)),
             Dispatch::Done(ending) => {
                 desk.with(|tally| tally.add_ending(ending));
@@ -326,6 +333,7 @@ struct Tally {
     workers: usize,
     tell: Box<dyn FnMut(News) + Send>,
     loads: BTreeMap<usize, Load>,
+    efforts: Vec<Effort>,
     /// What has come so far, and from how many workers.
     cuts: BTreeMap<Time, (usize, Vec<Shard>)>,
     done: Option<(usize, Ending)>,

@@ -6,6 +6,7 @@
 
 mod control;
 mod crew;
+mod effort;
 mod gateway;
 mod guard;
 mod job;
@@ -22,6 +23,7 @@ mod watch;
 mod worker;
 
 pub use crew::{Assignment, Crew, Ending, Inlet, News, Progress};
+pub use effort::Effort;
 pub use guard::guard;
 pub use job::Job;
 pub use leash::Leash;

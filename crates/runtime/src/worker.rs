@@ -18,7 +18,7 @@ use crate::meter::Meter;
 use crate::port::Port;
 use crate::shared::Region;
 use crate::timesheet::{Stopwatch, Timesheet};
-use crate::{Ending, Job, Progress, Usage};
+use crate::{Effort, Ending, Job, Progress, Usage};
 
 /// The argument with which the program is started as a worker. It should then call
 /// [`Enlistment::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
@@ -72,8 +72,7 @@ impl Enlistment {
             time: Timesheet::default(),
         };
         let ledgers = service.run()?.into_iter().collect();
-        let ending =
-            Ending { ledgers, activity: service.worker.activity(), usage: Usage::own(), time: service.time };
+        let ending = Ending { ledgers, effort: service.effort(), usage: Usage::own() };
         // The process is about to end, which frees millions of allocations faster than dropping them.
         std::mem::forget(service);
         control::write(&self.host, &Dispatch::Done(ending))
@@ -136,11 +135,16 @@ impl<M: Model> Service<'_, M> {
         }
     }
 
+    fn effort(&self) -> Effort {
+        Effort { activity: self.worker.activity(), time: self.time }
+    }
+
     fn hand_over(&self, outcome: Outcome<M::Statistics>) -> io::Result<ControlFlow<Option<ByteBuf>>> {
         let Enlistment { host, orders } = self.enlistment;
         match outcome {
             Outcome::Cut(checkpoint) => {
                 let is_last = orders.options.until.is_some_and(|until| checkpoint.time >= until);
+                control::write(host, &Dispatch::Effort(self.effort()))?;
                 control::write(host, &Dispatch::Cut(checkpoint))?;
                 Ok(if is_last { Break(None) } else { Continue(()) })
             }
@@ -157,6 +161,7 @@ impl<M: Model> Service<'_, M> {
 
     fn liaise(&mut self, run: &Report) -> io::Result<()> {
         if let Some(load) = self.meter.read(self.time.safe, self.worker.sent_by_lp()) {
+            control::write(&self.enlistment.host, &Dispatch::Effort(self.effort()))?;
             control::write(&self.enlistment.host, &Dispatch::Load(load))?;
         }
         let Some((region, due)) = &mut self.foreman else { return Ok(()) };

@@ -100,8 +100,8 @@ pub(crate) fn outcome(
     let network_by_host: Vec<_> =
         traffic.iter().map(|&(host, bytes, messages)| Traffic { host: host.0, bytes, messages }).collect();
     let network_bytes = network_by_host.iter().map(|host| host.bytes).sum();
-    let alone = Account::new(workers, ending.activity, ending.usage);
-    let worker_time_s = Spending::new(ending.time, ending.activity);
+    let alone = Account::new(workers, ending.effort.activity, ending.usage);
+    let worker_time_s = Spending::new(ending.effort.time, ending.effort.activity);
     let run = Account {
         worker_time_s,
         hosts,

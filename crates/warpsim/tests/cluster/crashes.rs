@@ -1,7 +1,6 @@
 //! Hosts started by hand, whose processes are killed or paused.
 
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -163,27 +162,4 @@ fn a_missing_etcd_gets_an_error_that_says_what_to_install() {
         .unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stderr).contains("etcd-server"));
-}
-
-#[test]
-fn a_leader_that_is_stopped_most_of_the_time_is_relieved_of_work_and_still_gets_the_result() {
-    // One of three is still needed for its copies, and one of four is not.
-    for hosts in [3, 4] {
-        let mut site = Site::under_way(Wiring::loopback(hosts));
-        let slow = site.leader();
-        let pid = site.pid(slow);
-        site.wait_until("it is relieved", |site| {
-            for (how, millis) in [(Signal::STOP, 150), (Signal::CONT, 50)] {
-                signal(&pid, how);
-                std::thread::sleep(Duration::from_millis(millis));
-            }
-            let roster = site.roster();
-            let is_idle = roster["workers"].as_array()?.iter().all(|worker| worker["host"] != slow);
-            let is_said =
-                site.lines().iter().any(|(_, line)| line["type"] == "moving" && line["hosts"][0] == slow);
-            (is_idle && is_said && roster["hosts"].as_array()?.len() == 3).then_some(())
-        });
-        site.await_commit();
-        site.finish();
-    }
 }

@@ -7,6 +7,7 @@ mod crashes;
 mod disks;
 mod endings;
 mod launcher;
+mod moves;
 mod one_machine;
 mod partitions;
 mod promises;

@@ -1,0 +1,66 @@
+//! Work that is moved off a slow host, and the account of a run that had several epochs.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::site::{Site, signal};
+use crate::wiring::Wiring;
+
+/// Keeps the leader stopped for most of the time, until three hosts go on without its workers. Returns it.
+fn relieve_the_leader(site: &mut Site) -> usize {
+    let slow = site.leader();
+    let pid = site.pid(slow);
+    site.wait_until("it is relieved", |site| {
+        for (how, millis) in [(Signal::STOP, 150), (Signal::CONT, 50)] {
+            signal(&pid, how);
+            std::thread::sleep(Duration::from_millis(millis));
+        }
+        let roster = site.roster();
+        let is_idle = roster["workers"].as_array()?.iter().all(|worker| worker["host"] != slow);
+        let is_said =
+            site.lines().iter().any(|(_, line)| line["type"] == "moving" && line["hosts"][0] == slow);
+        (is_idle && is_said && roster["hosts"].as_array()?.len() == 3).then_some(slow)
+    })
+}
+
+fn read(site: &Site, host: usize, name: &str) -> Option<Value> {
+    Some(serde_json::from_slice(&std::fs::read(site.disk(host).join(name)).ok()?).unwrap())
+}
+
+#[test]
+fn a_leader_that_is_stopped_most_of_the_time_is_relieved_of_work_and_still_gets_the_result() {
+    // One of three is still needed for its copies, and one of four is not.
+    for hosts in [3, 4] {
+        let mut site = Site::under_way(Wiring::loopback(hosts));
+        relieve_the_leader(&mut site);
+        site.await_commit();
+        site.finish();
+    }
+}
+
+#[test]
+fn a_relieved_leader_leaves_the_account_of_until_to_its_heir() {
+    let mut site = Site::new(Wiring::loopback(4));
+    site.flags = "--until 700us".into();
+    site.start_all();
+    relieve_the_leader(&mut site);
+    site.unleash();
+    (0..4).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    let accounts = Vec::from_iter((0..4).filter_map(|host| read(&site, host, "run.json")));
+    assert!(accounts.len() == 1 && accounts[0]["moves"] != 0, "{accounts:?}");
+}
+
+#[test]
+fn the_account_covers_the_epochs_before_the_last() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.run(&["--workers", "3"]);
+    site.await_line("commit", |line| line["time_ps"].as_u64() >= Some(300_000_000));
+    site.survive(1, |site| signal(&site.roster()["workers"][1]["pid"], Signal::KILL));
+    site.finish();
+    let [account, result] = ["run.json", "result.json"].map(|name| read(&site, 0, name).unwrap());
+    let count = |value: &Value| value.as_u64().unwrap();
+    let stood = count(&account["events_processed"]) - count(&account["events_rolled_back"]);
+    assert!(stood >= count(&result["events"]["real"]) + count(&result["events"]["maintenance"]), "{account}");
+}
