@@ -63,7 +63,7 @@ pub enum Action {
     Stop,
     /// Ask the workers for a checkpoint.
     Cut {
-        /// Whether a `commit` line or a newcomer waits for it.
+        /// Whether a `commit` line, a newcomer or a move waits for it. Only a leashed host heeds this.
         is_awaited: bool,
         /// The time of the one before it, if this epoch has cut one.
         after: Option<Time>,

@@ -1,43 +1,30 @@
 //! The leader: it keeps track of its followers, and meets every failure with a new roll call.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_engine::Profile;
-use warpsim_model::Time;
 
 use crate::epoch::{Running, Step};
+use crate::followers::Followers;
+use crate::inquest::{Finding, Inquest};
 use crate::message::{Duty, Orders, Outbox, Settled, Status};
 use crate::relief::{Legacy, Relief};
 use crate::roll_call::{Attendance, Decision, RollCall};
-use crate::{
-    Action, Announcement, Caution, Config, Ending, Entry, HostId, Input, Move, Plan, Round, Seat, Trouble,
-};
-
-/// How many faults in a row, with no commit between them, end the run.
-const FAULT_LIMIT: u32 = 5;
-/// And how many killed workers: a machine that is short of memory would kill them for ever.
-const KILL_LIMIT: u32 = 100;
+use crate::{Action, Announcement, Config, Ending, Entry, HostId, Input, Move, Plan, Round, Seat, Trouble};
 
 pub(crate) struct Leader {
-    /// This host is one of them.
-    followers: BTreeMap<HostId, Follower>,
+    pub followers: Followers,
     phase: Phase,
     settled: Option<Settled>,
     last_commit: Duration,
-    last_arrival: Duration,
     registered: Option<Entry>,
-    suspect: Option<Suspect>,
+    inquest: Inquest,
     relief: Relief,
     /// The load that work was last moved for.
     profile: Option<Arc<Profile>>,
     /// How many hosts the leader before this one has sent over to work.
     bequeathed: usize,
-    faults: u32,
-    kills: u32,
-    /// Whether a host has been to blame for a recovery, since the last commit.
-    has_judged: bool,
     /// Whether followers have yet to be sent a change of orders.
     pub has_news: bool,
 }
@@ -49,40 +36,18 @@ enum Phase {
     Convicting(Round),
 }
 
-struct Follower {
-    incarnation: u64,
-    heard: Duration,
-    status: Status,
-    offences: u32,
-    /// It is left out of plans until then.
-    benched_until: Duration,
-}
-
-/// An event whose handler ran away.
-#[derive(Clone, Copy)]
-struct Suspect {
-    time: Time,
-    /// Whether it did so without speculation too. It may still not be the run's first bug, or lie
-    /// past the run's end, so everything before it is committed before its last try.
-    repeated: bool,
-}
-
 impl Leader {
     pub fn new(now: Duration, out: &mut Outbox) -> Self {
         Self {
-            followers: BTreeMap::new(),
+            followers: Followers::new(now),
             phase: Phase::Calling(RollCall::new(now, out)),
             settled: None,
             last_commit: now,
-            last_arrival: now,
             registered: None,
-            suspect: None,
+            inquest: Inquest::default(),
             relief: Relief::default(),
             profile: None,
             bequeathed: 0,
-            faults: 0,
-            kills: 0,
-            has_judged: false,
             has_news: false,
         }
     }
@@ -100,41 +65,16 @@ impl Leader {
         if !self.relief.spares(config.me) || !matches!(self.phase, Phase::Calling(_)) {
             return None;
         }
-        let fit = Vec::from_iter(self.followers().filter(|&host| !self.relief.spares(host)));
-        let heir = fit.iter().min_by_key(|host| self.followers[host].offences)?;
+        let fit = Vec::from_iter(self.followers.hosts().filter(|&host| !self.relief.spares(host)));
+        let heir = fit.iter().min_by_key(|&&host| self.followers[host].offences)?;
         Some((*heir, self.relief.bequeath(fit.len())))
     }
 
-    pub fn followers(&self) -> impl ExactSizeIterator<Item = HostId> {
-        self.followers.keys().copied()
-    }
-
-    pub fn leads(&self, host: HostId) -> bool {
-        self.followers.contains_key(&host)
-    }
-
-    /// Returns whether the follower is new.
-    pub fn hear(&mut self, now: Duration, host: HostId, incarnation: u64, status: Status) -> bool {
-        if let Some(known) = self.followers.get_mut(&host).filter(|known| known.incarnation == incarnation) {
-            (known.heard, known.status) = (now, status);
-            return false;
-        }
-        let follower = Follower { incarnation, heard: now, status, offences: 0, benched_until: now };
-        self.followers.insert(host, follower);
-        self.last_arrival = now;
-        true
-    }
-
-    pub fn forget(&mut self, host: HostId) {
-        self.followers.remove(&host);
-    }
-
     pub fn forget_the_silent(&mut self, now: Duration, silence: Duration, out: &mut Outbox) {
-        let silent = self.followers.extract_if(.., |_, follower| now - follower.heard >= silence);
-        for (host, Follower { incarnation, .. }) in silent {
+        for (host, follower) in self.followers.take_the_silent(now, silence) {
             if let Phase::Running(epoch) = &self.phase
                 && epoch.plan.crews().any(|share| share.host == host)
-                && self.relief.lapse(now, host, incarnation, epoch.plan.crews().count())
+                && self.relief.lapse(now, host, follower.incarnation, epoch.plan.crews().count())
             {
                 out.announce(Announcement::Moving(Move::Relieve(vec![host])));
             }
@@ -145,7 +85,7 @@ impl Leader {
         let (round, duty, council) = match &self.phase {
             Phase::Calling(call) => (call.round, Duty::AnswerRollCall, None),
             Phase::Running(epoch) => {
-                (epoch.plan.round, epoch.duty(host, &self.followers[&host].status), epoch.council.clone())
+                (epoch.plan.round, epoch.duty(host, &self.followers[host].status), epoch.council.clone())
             }
             Phase::Convicting(round) => (*round, Duty::StandBy, None),
         };
@@ -201,17 +141,17 @@ impl Leader {
         let Phase::Calling(call) = &mut self.phase else { return None };
         let is_spared = |host| host != config.me && self.relief.spares(host);
         let (mut reports, mut is_anyone_late) = (Vec::new(), false);
-        for (&host, follower) in self.followers.iter().filter(|(_, follower)| follower.benched_until <= now) {
+        for (host, follower) in self.followers.eligible(now) {
             match &follower.status {
                 Status::Present(round, report) if *round == call.round => reports.push((host, report)),
                 // It still sends heartbeats, but its disk may hang for ever.
                 _ if host != config.me
-                    && now - call.began.max(self.last_arrival) > config.timing.patience => {}
+                    && now - call.began.max(self.followers.last_arrival) > config.timing.patience => {}
                 _ if is_spared(host) => is_anyone_late = true,
                 _ => return None,
             }
         }
-        let (quiet, registered) = (now - self.last_arrival, self.registered.as_ref());
+        let (quiet, registered) = (now - self.followers.last_arrival, self.registered.as_ref());
         let fit = reports.iter().filter(|(host, _)| !is_spared(*host)).count();
         if fit < self.bequeathed && quiet < config.timing.lull {
             return None;
@@ -240,19 +180,17 @@ impl Leader {
                 config.hosts()
             ));
         }
-        self.suspect = self.suspect.filter(|suspect| suspect.time >= plan.start());
-        plan.caution = self.suspect.map(|suspect| suspect.caution(plan.start()));
+        plan.caution = self.inquest.caution(plan.start());
         let seats = here.reports.iter().filter_map(|(&host, report)| {
-            Some(Seat { host, incarnation: self.followers[&host].incarnation, ports: report.ports? })
+            Some(Seat { host, incarnation: self.followers[host].incarnation, ports: report.ports? })
         });
         let mut epoch = Running::new(plan, here.sitting_council(), seats.collect(), now, config);
         epoch.claim(config, out);
-        for (&host, follower) in &mut self.followers {
-            if epoch.plan.rank_of(host).is_none() && !is_spared(host) && follower.benched_until <= now {
-                follower.offences += 1;
-                follower.bench(now, config);
-            }
-        }
+        self.followers.bench_the_absent(
+            now,
+            |host| epoch.plan.rank_of(host).is_none() && !is_spared(host),
+            config,
+        );
         self.bequeathed = 0;
         self.enter(Phase::Running(Box::new(epoch)));
         None
@@ -261,23 +199,10 @@ impl Leader {
     fn supervise(&mut self, now: Duration, config: &Config, out: &mut Outbox) -> Option<Ending> {
         let Phase::Running(epoch) = &mut self.phase else { return None };
         let plan = epoch.plan.clone();
-        let mut works = Vec::with_capacity(plan.members.len());
-        for host in plan.members.iter().map(|share| share.host) {
-            let trouble = match self.followers.get(&host).map(|follower| &follower.status) {
-                Some(Status::Present(round, _)) if *round == plan.round => continue,
-                Some(Status::Working(round, work)) if *round == plan.round => {
-                    works.push(work);
-                    let Some(trouble) = &work.trouble else { continue };
-                    trouble.clone()
-                }
-                Some(_) => Trouble::Mishap("it restarted, or lost touch".into()),
-                None => Trouble::Mishap("it does not answer".into()),
-            };
-            return self.recover(now, &plan, host, trouble, config, out);
-        }
-        if works.len() < plan.members.len() {
-            return None;
-        }
+        let works = match self.followers.works_in(&plan) {
+            Ok(works) => works?,
+            Err((host, trouble)) => return self.recover(now, &plan, host, trouble, config, out),
+        };
 
         if epoch.is_routine() {
             let crews = epoch.of_crews(&works);
@@ -293,10 +218,8 @@ impl Leader {
 
         // Newcomers wait for a checkpoint, so that a host that comes and goes can't stop all progress.
         let is_wanted = |host| !self.relief.spares(host) || !plan.may_announce(config);
-        let admitting = now - self.last_arrival >= config.timing.lull
-            && self.followers.iter().any(|(&host, follower)| {
-                follower.benched_until <= now && plan.rank_of(host).is_none() && is_wanted(host)
-            });
+        let admitting = now - self.followers.last_arrival >= config.timing.lull
+            && self.followers.eligible(now).any(|(host, _)| plan.rank_of(host).is_none() && is_wanted(host));
         let is_moving = epoch.departure.is_planned();
         match epoch.step(now, &works, config, out) {
             Step::None if epoch.departure.is_due(now) => self.call_roll_to_move(now, out),
@@ -316,8 +239,7 @@ impl Leader {
             Step::Failed(why) => return Some(Ending::Failed(why)),
             Step::Settled(settled) => {
                 let commit = settled.commit;
-                (self.settled, self.has_news, self.last_commit) = (Some(settled), true, now);
-                (self.faults, self.kills, self.has_judged) = (0, 0, false);
+                self.note_commit(now, settled);
                 if Some(commit.time()) == config.until {
                     return Some(Ending::Reached(commit));
                 }
@@ -334,6 +256,12 @@ impl Leader {
         None
     }
 
+    fn note_commit(&mut self, now: Duration, settled: Settled) {
+        (self.settled, self.has_news, self.last_commit) = (Some(settled), true, now);
+        self.followers.has_judged = false;
+        self.inquest.note_commit();
+    }
+
     fn recover(
         &mut self,
         now: Duration,
@@ -343,70 +271,18 @@ impl Leader {
         config: &Config,
         out: &mut Outbox,
     ) -> Option<Ending> {
-        let why = match trouble {
-            Trouble::Mishap(why) => why,
-            Trouble::Fault(why) => {
-                self.faults += 1;
-                if self.faults == FAULT_LIMIT {
-                    return Some(Ending::Failed(format!("{host}: {why}, {FAULT_LIMIT} times running")));
-                }
-                self.judge(now, &[host], config);
-                why
+        match self.inquest.examine(plan, host, trouble) {
+            Finding::GiveUp(why) => return Some(Ending::Failed(why)),
+            Finding::Convict(diagnostic) => {
+                out.act(Action::Convict(diagnostic));
+                self.enter(Phase::Convicting(plan.round));
             }
-            Trouble::Killed(why) => {
-                self.kills += 1;
-                if self.kills == KILL_LIMIT {
-                    return Some(Ending::Failed(format!("{host}: {why}, again and again; is memory short?")));
-                }
-                why
+            Finding::Recover { why, parties } => {
+                self.followers.judge(now, &parties, config);
+                out.notice(format!("recovering, because of {host}: {why}"));
+                self.call_roll(now, out);
             }
-            Trouble::Unreachable(peer) => {
-                self.judge(now, &[host, peer], config);
-                format!("it can't reach {peer}")
-            }
-            Trouble::Runaway { time, diagnostic } => {
-                if plan.caution.is_some() && time == plan.start() {
-                    out.act(Action::Convict(diagnostic));
-                    self.enter(Phase::Convicting(plan.round));
-                    return None;
-                }
-                self.suspect = Some(Suspect { time, repeated: plan.caution.is_some() });
-                format!("a handler ran away at {time}, which will be passed without speculation")
-            }
-        };
-        out.notice(format!("recovering, because of {host}: {why}"));
-        self.call_roll(now, out);
+        }
         None
-    }
-
-    /// A host that answers the leader may still spoil every epoch: it can't reach some peer, say. From
-    /// the second such failure on, the party that has been in more of them sits out.
-    fn judge(&mut self, now: Duration, parties: &[HostId], config: &Config) {
-        if !parties.iter().all(|party| self.leads(*party)) {
-            return;
-        }
-        let is_first = !std::mem::replace(&mut self.has_judged, true);
-        let others =
-            self.followers.iter_mut().filter(|(host, _)| parties.contains(host) && **host != config.me);
-        let counted = others.map(|(_, follower)| {
-            follower.offences += 1;
-            follower
-        });
-        if let Some(culprit) = counted.max_by_key(|follower| follower.offences).filter(|_| !is_first) {
-            culprit.bench(now, config);
-        }
-    }
-}
-
-impl Follower {
-    fn bench(&mut self, now: Duration, config: &Config) {
-        self.benched_until = now + config.timing.patience * (1 << self.offences.min(8));
-    }
-}
-
-impl Suspect {
-    fn caution(self, start: Time) -> Caution {
-        let stop_short = self.repeated && start < self.time;
-        Caution { until: if stop_short { self.time } else { self.time + Time(1) } }
     }
 }

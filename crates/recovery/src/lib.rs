@@ -27,6 +27,8 @@ mod conversation;
 mod departure;
 mod election;
 mod epoch;
+mod followers;
+mod inquest;
 mod leader;
 mod member;
 mod message;

@@ -148,8 +148,7 @@ impl Member {
         if self.book.keys().next_back().map(|id| id.time) > plan.latest.map(|commit| commit.time()) {
             return self.stand_down(out);
         }
-        let Plan { run, epoch, recoveries, moves, is_cold, .. } = *plan;
-        self.last_epoch = Some(Past { run, epoch, recoveries, moves, members: plan.members.len(), is_cold });
+        self.last_epoch = Some(Past::of(&plan));
         self.caught_up |= plan.quorate;
         self.setbacks += 1;
         // Work starts first, so that the records count as this plan's.

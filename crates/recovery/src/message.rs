@@ -85,6 +85,13 @@ pub(crate) struct Past {
     pub is_cold: bool,
 }
 
+impl Past {
+    pub fn of(plan: &Plan) -> Self {
+        let Plan { run, epoch, recoveries, moves, is_cold, .. } = *plan;
+        Self { run, epoch, recoveries, moves, members: plan.members.len(), is_cold }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Work {
     pub pids: Option<Pids>,

@@ -78,7 +78,7 @@ impl Node {
                 self.config.checkpoint_every = self.config.checkpoint_every.min(self.config.timing.heartbeat)
             }
             (Input::Letter(from, letter), _) => self.read(from, letter),
-            (Input::Gone(host), Role::Leading(leader, _)) => leader.forget(host),
+            (Input::Gone(host), Role::Leading(leader, _)) => leader.followers.forget(host),
             (Input::Gone(host), Role::Following { leader, .. }) if host == *leader => self.lead(Some(host)),
             (Input::Gone(host), Role::Ended(parting)) => parting.forget(host),
             (Input::Published(bytes), _) => self.end(Ending::Published(bytes)),
@@ -119,10 +119,10 @@ impl Node {
             }
 
             (Message::Hail { has_majority }, Role::Leading(leader, _)) => {
-                leader.forget(from);
-                let mine = leader.followers().len() >= config.majority();
+                leader.followers.forget(from);
+                let mine = leader.followers.are_a_majority(config);
                 if strength(from, has_majority) > strength(config.me, mine) {
-                    let others = leader.followers().filter(|&host| host != config.me);
+                    let others = leader.followers.hosts().filter(|&host| host != config.me);
                     others.for_each(|host| out.send(host, Message::Try(from)));
                     self.member.stand_down(out);
                     self.role = Role::Following { leader: from, heard: *now, told: None };
@@ -132,14 +132,11 @@ impl Node {
             }
             (Message::Try(other), Role::Leading(leader, _)) => {
                 if other != config.me && other.index() < config.hosts() {
-                    out.send(
-                        other,
-                        Message::Hail { has_majority: leader.followers().len() >= config.majority() },
-                    );
+                    out.send(other, Message::Hail { has_majority: leader.followers.are_a_majority(config) });
                 }
             }
             (Message::Status(status), Role::Leading(leader, _)) => {
-                if leader.hear(*now, from, incarnation, status) {
+                if leader.followers.hear(*now, from, incarnation, status) {
                     out.send(from, Message::Orders(Box::new(leader.orders(from))));
                 }
             }
@@ -192,11 +189,11 @@ impl Node {
         leader.forget_the_silent(*now, member.silence(config), out);
         loop {
             let status = member.status();
-            leader.hear(*now, config.me, config.incarnation, status.clone());
+            leader.followers.hear(*now, config.me, config.incarnation, status.clone());
             let ending = leader.advance(*now, config, out);
             let has_news = std::mem::take(&mut leader.has_news);
             if has_news || std::mem::take(&mut beat) {
-                for host in leader.followers().filter(|&host| host != config.me) {
+                for host in leader.followers.hosts().filter(|&host| host != config.me) {
                     out.send(host, Message::Orders(Box::new(leader.orders(host))));
                 }
             }
@@ -206,7 +203,7 @@ impl Node {
             }
             if let Some((heir, legacy)) = leader.heir(config) {
                 out.send(heir, Message::Succeed(legacy));
-                let others = leader.followers().filter(|host| ![heir, config.me].contains(host));
+                let others = leader.followers.hosts().filter(|host| ![heir, config.me].contains(host));
                 others.for_each(|host| out.send(host, Message::Try(heir)));
                 self.role = Role::Following { leader: heir, heard: *now, told: None };
                 return;
@@ -215,8 +212,8 @@ impl Node {
                 break;
             }
         }
-        let has_majority = leader.followers().len() >= config.majority();
-        for host in canvass.targets(*now, config, |host| leader.leads(host)) {
+        let has_majority = leader.followers.are_a_majority(config);
+        for host in canvass.targets(*now, config, |host| leader.followers.get(host).is_some()) {
             out.send(host, Message::Hail { has_majority });
         }
     }
@@ -224,7 +221,9 @@ impl Node {
     /// The other hosts that look to this one.
     fn followers(&self) -> Vec<HostId> {
         match &self.role {
-            Role::Leading(leader, _) => leader.followers().filter(|&host| host != self.config.me).collect(),
+            Role::Leading(leader, _) => {
+                leader.followers.hosts().filter(|&host| host != self.config.me).collect()
+            }
             Role::Collecting { followers, .. } => followers.clone(),
             _ => Vec::new(),
         }

@@ -190,17 +190,16 @@ impl Plan {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn plan_on(machines: &[u32]) -> Plan {
-        let share = |(host, &machine)| Share { host: HostId(host), machine: HostId(machine), workers: 1 };
-        Plan {
+impl Plan {
+    /// A run's first plan, among these hosts, each with its machine. Host 0 leads.
+    pub(crate) fn first_among(hosts: impl Iterator<Item = (u32, u32)>) -> Self {
+        let share = |(host, machine)| Share { host: HostId(host), machine: HostId(machine), workers: 1 };
+        Self {
             round: Round(1),
             epoch: Epoch(1),
             run: Round(1),
             leader: HostId(0),
-            members: (0..).zip(machines).map(share).collect(),
+            members: hosts.map(share).collect(),
             quorate: true,
             is_informed: true,
             is_cold: false,
@@ -212,6 +211,15 @@ mod tests {
             relieved: Vec::new(),
             profile: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan_on(machines: &[u32]) -> Plan {
+        Plan::first_among((0..).zip(machines.iter().copied()))
     }
 
     #[test]

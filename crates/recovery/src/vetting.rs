@@ -41,14 +41,7 @@ fn can_work_in(plan: &Plan, config: &Config) -> bool {
         && plan
             .rank_of(config.me)
             .is_some_and(|rank| [0, config.workers].contains(&plan.members[rank].workers))
-        && can_follow(Past {
-            run: plan.run,
-            epoch: plan.epoch,
-            recoveries: plan.recoveries,
-            moves: plan.moves,
-            members: 0,
-            is_cold: false,
-        })
+        && can_follow(Past::of(plan))
 }
 
 fn can_follow(past: Past) -> bool {
@@ -69,11 +62,12 @@ mod tests {
 
     use super::*;
     use crate::message::Orders;
-    use crate::{Action, Epoch, Input, Letter, Node, Registry, Round, Share, Stock, Timing};
+    use crate::{Action, Input, Letter, Node, Registry, Stock, Timing};
 
     /// Whether host 1 of 3 starts work, when its leader sends it a plan with these members.
     fn starts_with(members: &[u32]) -> bool {
-        let (leader, round) = (HostId(0), Round(9));
+        let plan = Plan::first_among(members.iter().map(|&host| (host, host)));
+        let Plan { leader, round, .. } = plan;
         let mut node = Node::new(Config {
             me: HostId(1),
             machines: (0..3).map(HostId).collect(),
@@ -86,24 +80,6 @@ mod tests {
             until: None,
             timing: Timing::for_hosts(3),
         });
-        let share = |&host: &u32| Share { host: HostId(host), machine: HostId(host), workers: 1 };
-        let plan = Plan {
-            round,
-            epoch: Epoch(1),
-            run: round,
-            leader,
-            members: members.iter().map(share).collect(),
-            quorate: true,
-            is_informed: true,
-            is_cold: false,
-            origin: None,
-            latest: None,
-            caution: None,
-            recoveries: 0,
-            moves: 0,
-            relieved: Vec::new(),
-            profile: None,
-        };
         let letter = |number, message| {
             Input::Letter(leader, Letter { incarnation: 7, number, age: Default::default(), message })
         };
