@@ -138,6 +138,14 @@ the account of its old epoch, with no events, and in a shared folder could overw
 
 Test: `a_relieved_leader_leaves_the_account_of_until_to_its_heir`.
 
+## A silent host, relieved on a machine where all were starved
+
+Found by reading. Nobody is to be relieved while many hosts are starved, but the rule for a host that falls silent twice did not look at the others. Now it does.
+The other rule was tried on the cluster tests' scenario, with four and five hosts: no move in 24 runs on 32 cores at a load average near 100, in 6 that shared two
+cores four at a time, or in 6 beside four busy programs on four cores. It stays possible, and right, when a scheduler starves one host for 0.6 s and no other at all.
+
+Test: `nobody_is_relieved_for_falling_silent_when_all_are_slow`.
+
 ## A partition test that raced a lone host
 
 `a_leader_that_is_deaf_and_a_follower_that_is_mute_are_left_out` failed once, at `4babe45`, with a load average of 350 on 32 cores. A new etcd was so

@@ -68,6 +68,14 @@ impl Followers {
         self.by_host.extract_if(.., |_, follower| now - follower.heard >= silence).collect()
     }
 
+    /// The work of all who have any.
+    pub fn works(&self) -> impl Iterator<Item = &Work> {
+        self.by_host.values().filter_map(|follower| match &follower.status {
+            Status::Working(_, work) => Some(work),
+            _ => None,
+        })
+    }
+
     /// Every member's work by rank, once all have begun; or else the first member that is in trouble.
     pub fn works_in(&self, plan: &Plan) -> Result<Option<Vec<&Work>>, (HostId, Trouble)> {
         let mut works = Vec::with_capacity(plan.members.len());

@@ -74,7 +74,12 @@ impl Leader {
         for (host, follower) in self.followers.take_the_silent(now, silence) {
             if let Phase::Running(epoch) = &self.phase
                 && epoch.plan.crews().any(|share| share.host == host)
-                && self.relief.lapse(now, host, follower.incarnation, epoch.plan.crews().count())
+                && self.relief.lapse(
+                    now,
+                    (host, follower.incarnation),
+                    epoch.plan.crews().count(),
+                    self.followers.works(),
+                )
             {
                 out.announce(Announcement::Moving(Move::Relieve(vec![host])));
             }

@@ -74,8 +74,7 @@ impl Relief {
     /// Relieves the members that hold the rest up, and returns them. `works` are those of the plan's crews.
     pub fn review(&mut self, now: Duration, plan: &Plan, works: &[&Work]) -> Vec<HostId> {
         let limit = Lag(INTOLERABLE + self.doublings);
-        // Those that are only on their way there count too, or on a crowded machine the first would go.
-        let lagging = works.iter().filter(|work| work.lag > Lag(0)).count();
+        let lagging = count_lagging(works.iter().copied());
         if works.len() < 2 || lagging > few(works.len()) || works.iter().all(|work| work.lag < limit) {
             return Vec::new();
         }
@@ -86,10 +85,19 @@ impl Relief {
         slow
     }
 
-    /// Notes that one of `working` hosts has fallen silent. Returns whether it is relieved for that.
-    pub fn lapse(&mut self, now: Duration, host: HostId, incarnation: u64, working: usize) -> bool {
+    /// Notes that one of `working` hosts has fallen silent. Returns whether it is relieved for that, which
+    /// depends on the `others` too.
+    pub fn lapse<'w>(
+        &mut self,
+        now: Duration,
+        (host, incarnation): (HostId, u64),
+        working: usize,
+        others: impl Iterator<Item = &'w Work>,
+    ) -> bool {
+        let is_exception = count_lagging(others) < few(working);
         let last = self.lapses.insert(host, (now, incarnation));
-        let is_habit = last.is_some_and(|(then, same)| same == incarnation && now - then < RELAPSE);
+        let is_habit =
+            is_exception && last.is_some_and(|(then, same)| same == incarnation && now - then < RELAPSE);
         if is_habit {
             self.relieve(now, &[host], working);
         }
@@ -114,6 +122,11 @@ impl Relief {
     fn rest(&self, working: u32) -> Duration {
         REST * working * (1 << self.doublings)
     }
+}
+
+/// Those that are only on their way to a limit count too, or on a crowded machine the first would go.
+fn count_lagging<'w>(works: impl Iterator<Item = &'w Work>) -> usize {
+    works.filter(|work| work.lag > Lag(0)).count()
 }
 
 fn few(hosts: usize) -> usize {

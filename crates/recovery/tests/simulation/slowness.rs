@@ -113,6 +113,19 @@ fn a_host_that_is_paused_again_and_again_is_not_taken_back_each_time() {
 }
 
 #[test]
+fn nobody_is_relieved_for_falling_silent_when_all_are_slow() {
+    let mut world = under_way(5);
+    world.machines.iter_mut().for_each(|machine| machine.is_slow = true);
+    for _ in 0..3 {
+        world.run_for(2 * SECOND);
+        world.machines[3].paused_until = world.now + 2 * SECOND;
+        world.run_for(2 * SECOND);
+    }
+    world.run_for(3 * SECOND);
+    assert_eq!(crews(&world).len(), 5);
+}
+
+#[test]
 fn a_host_that_was_slow_is_tried_again_after_a_rest() {
     let mut world = under_way(2);
     world.machines[1].is_slow = true;
