@@ -9,4 +9,5 @@
     gathered    makes a record from the logs and folders of real machines
     promises    checks a record against the sequential reference
     campaign    many trials side by side
+    sweeps      stops and resumes `warpsim sweep`, and checks its table
 """

@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, gathered, plan, test_checker
+from . import campaign, gathered, plan, sweeps, test_checker
 from .reference import Reference
 
 CORES = len(os.sched_getaffinity(0))
@@ -36,6 +36,9 @@ def parse():
     aimed.add_argument("seeds", type=seeds, nargs="+")
     aimed.add_argument("--fault", choices=["amnesia", "double-amnesia"], default="amnesia", help="one lost disk or two")
 
+    swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
+    swept.add_argument("seeds", type=seeds)
+
     check = commands.add_parser("check", parents=[shared], help="check real machines' output", epilog=gathered.__doc__)
     check.add_argument("scenario", type=Path)
     check.add_argument("folder", type=Path)
@@ -55,6 +58,8 @@ def main():
         plans = [plan.draw(seed, options.load) for span in options.seeds for seed in span]
         return campaign.run(campaign.Tools.prepare(program, folder, options.other_build), plans, options.jobs)
     tools = campaign.Tools.prepare(program, folder)
+    if options.command == "sweeps":
+        return sweeps.run(tools, options.seeds, options.jobs)
     if options.command == "amnesia":
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)

@@ -63,6 +63,7 @@ def judge(tools, plan):
         "load": plan.load,
         "faults": [(entry["fault"], entry["moment"]) for entry in trial.record.of("fault")],
         "commits": len({entry["time_ps"] for entry in trial.record.of("commit")}),
+        "stops": [entry.get("reason", entry["kind"]) for entry in trial.record.of("moving", "preempted")],
         "seconds": trial.record.entries[-1]["at"],
         "breaches": found,
         "kept": str(kept),
@@ -103,5 +104,6 @@ def summarise(outcomes):
         "moments": [moment for _, moment in faults],
         "modes": [outcome["mode"] for outcome in struck],
         "loads": [outcome["load"] for outcome in struck],
+        "moves and pre-emptions, as printed": [stop for outcome in outcomes for stop in outcome["stops"]],
     }.items():
         print(f"{title}: " + ", ".join(f"{name} {count}" for name, count in sorted(Counter(names).items())))

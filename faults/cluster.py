@@ -84,7 +84,7 @@ class Cluster:
         log = self.scratch / f"logs/{name}.jsonl"
         self.read_streams()
         copies = 1 if self.plan.store else min(COPIES, self.hosts)
-        self.record.add("launched", stream=name, cold=self.cold and not excuses, copies=copies)
+        self.record.add("launched", stream=name, cold=self.cold and not excuses, copies=copies, hosts=self.hosts)
         process = self.spawn(self.command(seat), log)
         self.running[process.pid] = Stream(name, None if excuses else seat, process, log, self.out(seat), excuses or [])
 
@@ -132,6 +132,9 @@ class Cluster:
             if (status in VERDICTS or came_too_late) and stream.seat is not None:
                 self.finished.add(stream.seat)
             elif not stream.killed:
+                # A pre-empted run leaves nothing to join, unless its hosts outlive their launcher.
+                was_preempted = any(line["stream"] == stream.name for line in self.record.of("preempted"))
+                self.cold |= was_preempted and not self.running and not self.plan.has_network
                 yield stream
 
     def _prepare_folders(self):

@@ -5,6 +5,7 @@ import re
 
 # A moment that a fault has put out of reach must not hold up the faults behind it.
 PATIENCE_S = 20
+NO_MOVE = object()
 
 
 class Moments:
@@ -31,7 +32,7 @@ class Moments:
         await asyncio.wait([meant, *last_chance], return_when=asyncio.FIRST_COMPLETED)
         if meant.cancel():
             return "publishing", None
-        return moment, meant.result()
+        return ("at-work", None) if meant.result() is NO_MOVE else (moment, meant.result())
 
     async def start_up(self, random):
         await asyncio.sleep(random.uniform(0, 0.6) ** 2)
@@ -43,6 +44,17 @@ class Moments:
         for _ in range(random.randint(1, 2)):
             await self._next(lambda event: event["kind"] == "commit")
         await asyncio.sleep(random.uniform(0, 0.2))
+
+    async def at_work(self, random):
+        """Whether or not anything has been committed."""
+        await self._next(lambda event: event["kind"] in ("started", "progress"))
+        await asyncio.sleep(random.uniform(0, 0.5))
+
+    async def mid_move(self, random):
+        """Between a `moving` line and the first steps of the new epoch."""
+        if not await self._next(lambda event: event["kind"] == "moving", patience_s=6):
+            return NO_MOVE
+        await asyncio.sleep(random.uniform(0, 0.4) ** 2)
 
     async def mid_checkpoint(self, random):
         return await self._nth_write(random.randint(1, 12), random.choice(["/parcels", "/commits"]))

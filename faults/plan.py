@@ -7,26 +7,34 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from .injections import FAULTS, NETWORKED
+from .injections import FAULTS, LAUNCHED, MODES, NETWORKED, SEVERAL
 
 LOADS = Path(__file__).parent / "loads"
 BUG = 'faults.0={{kind="{}", at="{}us", {}=5}}'
 
-# Each load is a scenario, its settings, and options. Delayed messages stretch a small run over a few seconds.
+# Each load is a scenario, its settings, a delay in ms, and options. Delayed messages stretch a small run over seconds.
 LOAD = {
-    "uneven": ("uneven.toml", [], ["--delay-messages=4ms"]),
-    "network-storm": ("uneven.toml", [], ["--delay-messages=2ms", "--optimism=unbounded", "--memory=1MiB"]),
-    "phold-storm": ("phold.toml", [], ["--delay-messages=4ms", "--optimism=unbounded", "--memory=1MiB"]),
-    "duplicate-ack": ("uneven.toml", [BUG.format("duplicate-ack", 200, "endpoint")], ["--delay-messages=10ms"]),
-    "duplicate-credit": ("uneven.toml", [BUG.format("duplicate-credit", 200, "router")], ["--delay-messages=10ms"]),
-    "stale-hello": ("uneven.toml", [BUG.format("stale-hello", 200, "router")], ["--delay-messages=10ms"]),
-    "keep-alives": ("keep-alives.toml", [], ["--delay-messages=4ms"]),
-    "corvane-1k": ("../../scenarios/corvane-1k.toml", [], []),
+    "uneven": ("uneven.toml", [], 4, []),
+    "network-storm": ("uneven.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
+    "phold-storm": ("phold.toml", [], 4, ["--optimism=unbounded", "--memory=1MiB"]),
+    "duplicate-ack": ("uneven.toml", [BUG.format("duplicate-ack", 200, "endpoint")], 10, []),
+    "duplicate-credit": ("uneven.toml", [BUG.format("duplicate-credit", 200, "router")], 10, []),
+    "stale-hello": ("uneven.toml", [BUG.format("stale-hello", 200, "router")], 10, []),
+    "keep-alives": ("keep-alives.toml", [], 4, []),
+    "traces": ("traces.toml", [], 10, []),
+    "confined": ("confined.toml", [], 0, []),
+    "confined-bug": ("confined.toml", ['faults.0={kind="duplicate-credit", at="18ms", router=5}'], 0, []),
+    "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
-DRAWN_LOADS = [load for load in LOAD if load != "corvane-1k"]
+LATER_LOADS = ["traces", "confined", "confined-bug"]
+DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", *LATER_LOADS)]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
+# A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
+FIRST_LATER_SEED = 2001
+STARVING = ["starve-host", "starve-host", "starve-leader", "starve-leader", "stutter"]
+PREEMPTING = ["preempt", "preempt", "preempt-every-process", "preempt-hosts", "preempt-and-cut-short"]
 
 
 @dataclass(frozen=True)
@@ -38,6 +46,7 @@ class Plan:
     load: str
     steps: tuple  # Pairs of a fault and a moment.
     store: bool = False
+    checkpoint_every: str = "200ms"
 
     @property
     def scenario(self):
@@ -50,7 +59,11 @@ class Plan:
     @property
     def arguments(self):
         settings = [f"--set={setting}" for setting in self.settings]
-        return [self.scenario, *settings, *LOAD[self.load][2], "--checkpoint-every=200ms"]
+        *_, delay_ms, options = LOAD[self.load]
+        # A move takes a second or two to come about, so later runs are stretched further.
+        delay_ms *= 3 if self.seed >= FIRST_LATER_SEED else 1
+        delay = [f"--delay-messages={delay_ms}ms"] if delay_ms else []
+        return [self.scenario, *settings, *delay, *options, f"--checkpoint-every={self.checkpoint_every}"]
 
     @property
     def has_network(self):
@@ -66,11 +79,14 @@ class Plan:
 
     def __str__(self):
         faults = ", ".join(f"{fault} {moment}" for fault, moment in self.steps)
-        return f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{' store' * self.store}, {self.load}; {faults}"
+        options = " store" * self.store + f" every {self.checkpoint_every}" * (self.checkpoint_every != "200ms")
+        return f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"
 
 
 def draw(seed, load=None):
     random = Random(seed)
+    if seed >= FIRST_LATER_SEED:
+        return draw_later(seed, load, random)
     mode = random.choice(["single", "local", "local", "launch", "launch", "by-hand", "by-hand", "by-hand"])
     hosts = 1 if mode == "single" else random.choice([2, 3, 3, 4, 4, 5, 5, 6])
     workers = max(2, hosts + random.randint(0, 2))
@@ -84,11 +100,43 @@ def draw_steps(mode, random):
     and a worker that aborts twice at the same place is, by the promises, a real bug."""
     spent = set()
     for step in range(random.choice([1, 2, 2, 3, 3, 4])):
-        name = random.choice([name for name, f in sorted(FAULTS.items()) if mode in f.modes and f.limited not in spent])
-        spent |= {FAULTS[name].limited} - {None}
+        name = draw_fault([name for name, fault in sorted(FAULTS.items()) if not fault.later], mode, spent, random)
         yield name, (moment := random.choice(LATER_MOMENTS if step else FIRST_MOMENTS))
         if moment == "publishing":
             return
+
+
+def draw_fault(names, mode, spent, random):
+    name = random.choice([name for name in names if mode in FAULTS[name].modes and FAULTS[name].limited not in spent])
+    spent |= {FAULTS[name].limited} - {None}
+    return name
+
+
+def draw_later(seed, load, random):
+    """A host starves, the load is uneven, or the run is pre-empted; and other faults strike as it deals with that.
+
+    With rare checkpoints, a move or a pre-emption can't lean on a periodic one.
+    """
+    anything, any_load = sorted(FAULTS), [*DRAWN_LOADS, "confined", *["traces"] * 3]
+    meanwhile = anything + PREEMPTING
+    modes, loads, aims = random.choice([
+        (SEVERAL, any_load, [(STARVING, ["start-up", "at-work", "at-work"]), (meanwhile, ["mid-move"])]),
+        (MODES, ["confined", "confined", "confined-bug"], [(meanwhile, ["mid-move"])]),
+        (LAUNCHED, any_load, [(PREEMPTING, ["at-work", *FIRST_MOMENTS]), (anything, ["together", "mid-recovery"])]),
+        (LAUNCHED, any_load, [(anything, ["at-work", "mid-checkpoint"]), (PREEMPTING, LATER_MOMENTS)]),
+    ])
+    mode = random.choice(modes)
+    hosts = 1 if mode == "single" else random.choice([2, 3, 4, 4, 5, 5, 6])
+    workers = max(3, hosts + random.randint(0, 2))
+    steps, spent = [], set()
+    for names, moments in aims + [(meanwhile, ["mid-move", *LATER_MOMENTS])] * random.randint(0, 2):
+        if not steps or steps[-1][1] != "publishing":
+            steps.append((draw_fault(names, mode, spent, random), random.choice(moments)))
+    store, every = mode != "single" and random.random() < 0.1, random.choice(["200ms", "1s", "5s"])
+    load = load or random.choice(loads)
+    # Each commit costs a sequential run, which is long for the confined loads.
+    every = "1s" if every == "200ms" and load.startswith("confined") else every
+    return Plan(seed, mode, hosts, workers, load, tuple(steps), store, every)
 
 
 def fixed(seed, mode, hosts, load, *steps):

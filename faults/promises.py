@@ -3,11 +3,13 @@
 import re
 from collections import defaultdict
 
-from .record import VERDICTS
+from .record import VERDICTS, Record
 
 COPIES = 3
 SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*parcels/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
+PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
+COMMITS_AFTER_A_WARNING = 3  # One that was being announced, one that was being written, and the one asked for.
 CHECKS = []
 
 
@@ -144,14 +146,75 @@ def recovery_needs_no_person(record, _):
     Coming after the end is such a fault only for a host with no checkpoint on its disk.
     """
     run_is_over = False
+    stopped_as_asked = {end["stream"] for end in record.of("exited") if stopped_on_a_warning(record, end)}
     for end in record.of("exited"):
         too_late = [TOO_LATE] if run_is_over and end["status"] == 1 and not end["has_checkpoint"] else []
         if end["status"] in VERDICTS:
             run_is_over = True
-        elif end["killed"]:
+        elif end["killed"] or end["stream"] in stopped_as_asked:
             continue
         elif end["status"] not in (1, 2) or not any(re.search(why, end["said"]) for why in end["excuses"] + too_late):
             yield f"{end['stream']} gave up with {end['status']}: {end['said'][-300:]!r}"
+
+
+def stopped_on_a_warning(record, end):
+    """With a `preempted` line and status 1; or by the signal itself, before it had printed anything."""
+    own = [entry for entry in record.entries if entry.get("stream") == end["stream"]]
+    kinds, signals = {entry["kind"] for entry in own}, {entry["signal"] for entry in own if entry["kind"] == "warned"}
+    if "preempted" in kinds:
+        return bool(signals) and end["status"] == 1
+    return -end["status"] in signals and kinds <= {"launched", "warned", "exited"}
+
+
+def by_stream(record):
+    streams = defaultdict(list)
+    for entry in record.entries:
+        streams[entry.get("stream")].append(entry)
+    return [(stream, Record(entries)) for stream, entries in streams.items() if stream]
+
+
+@check
+def a_preempted_run_stops_at_a_fresh_commit(record, _):
+    """It may stop without one only if work had not begun, or none could be had in time.
+
+    Fresh means no earlier than its progress when it was warned, unless a new epoch has set it back.
+    """
+    for stream, own in by_stream(record):
+        warnings = own.of("warned")
+        for line in own.of("preempted"):
+            if not warnings:
+                yield f"{stream} was pre-empted without a signal"
+                continue
+            before = Record(own.entries[: own.entries.index(warnings[0])])
+            commits = [entry["time_ps"] for entry in own.of("commit", "resumed")]
+            progress = [entry for entry in own.of("progress", "started") if entry in before.entries or "workers" in entry]
+            if line["time_ps"] is None:
+                if before.of("started") and line["at"] - warnings[0]["at"] < PREEMPTION_LIMIT_S:
+                    yield f"{stream} stopped without a commit, {line['at'] - warnings[0]['at']:.1f} s after the signal"
+            elif commits[-1:] != [line["time_ps"]]:
+                yield f"{stream} stopped at {line['time_ps']} ps, but its last commit was {commits[-1:]}"
+            elif progress and line["time_ps"] < progress[-1].get("time_ps", 0):
+                yield f"{stream} stopped at {line['time_ps']} ps, but had reached {progress[-1]['time_ps']} ps"
+
+
+@check
+def a_warning_is_heeded(record, _):
+    """A launcher that is told stops, unless its run ends first. So it announces few commits more."""
+    for stream, own in by_stream(record):
+        for warning in [warning for warning in own.of("warned") if warning["directly"]][:1]:
+            after = Record(own.entries[own.entries.index(warning) :])
+            if (commits := len({commit["time_ps"] for commit in after.of("commit")})) > COMMITS_AFTER_A_WARNING:
+                yield f"{stream} announced {commits} more commits after signal {warning['signal']}"
+
+
+@check
+def a_move_says_why_and_relieves_few(record, _):
+    for move in record.of("moving"):
+        hosts = max((entry.get("hosts", 0) for entry in record.of("launched")), default=0)
+        if move["reason"] not in ("slow", "retry", "uneven"):
+            yield f"{move['stream']} moved work for the reason {move['reason']!r}"
+        elif move["reason"] == "slow" and hosts and not 1 <= len(move["hosts"]) <= max(1, hosts // 4):
+            yield f"{move['stream']} relieved {move['hosts']} of {hosts} hosts"
 
 
 @check

@@ -3,7 +3,7 @@
 import signal
 
 from ..processes import LAUNCHER
-from .strike import MODES, SEVERAL, fault
+from .strike import LAUNCHED, SEVERAL, fault
 
 
 @fault()
@@ -29,7 +29,7 @@ async def kill_supervisor(strike):
     strike.cluster.kill(lambda process, doomed=strike.machine(): process in doomed and process.role == "host")
 
 
-@fault(MODES[:3])
+@fault(LAUNCHED)
 async def kill_launcher(strike):
     with strike.keeping_down([LAUNCHER]):
         strike.cluster.kill(lambda process: process.role == "run")

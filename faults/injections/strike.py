@@ -11,15 +11,15 @@ from ..network import between
 from ..processes import LAUNCHER
 
 MODES = ("single", "local", "launch", "by-hand")
-SEVERAL, NETWORKED = MODES[1:], MODES[2:]
+LAUNCHED, SEVERAL, NETWORKED = MODES[:3], MODES[1:], MODES[2:]
 FAULTS = {}
 
 
-def fault(modes=MODES, limited=None):
-    """At most one fault of each `limited` family is drawn for a run; plan.py says why."""
+def fault(modes=MODES, limited=None, later=False):
+    """At most one fault of each `limited` family is drawn for a run; only later seeds draw a `later` one. See plan.py."""
 
     def register(function):
-        function.modes, function.limited = modes, limited
+        function.modes, function.limited, function.later = modes, limited, later
         FAULTS[function.__name__.replace("_", "-")] = function
         return function
 
