@@ -26,8 +26,8 @@ LOAD = {
     "confined-bug": ("confined.toml", ['faults.0={kind="duplicate-credit", at="18ms", router=5}'], 0, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
-# The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
 LATER_LOADS = ["traces", "confined", "confined-bug"]
+# The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
 DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", *LATER_LOADS)]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
@@ -161,4 +161,5 @@ SHORT_SET = [
     fixed(10, "by-hand", 4, "uneven", "old-disk under-way", "cut-one-way mid-recovery"),
     fixed(11, "by-hand", 5, "phold-storm", "another-scenario start-up", "delay-packets under-way"),
     fixed(12, "by-hand", 3, "duplicate-ack", "empty-disk mid-checkpoint", "cut-off last-stretch"),
+    fixed(13, "by-hand", 4, "traces", "starve-leader at-work", "kill-worker mid-move"),
 ]

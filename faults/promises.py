@@ -187,7 +187,8 @@ def a_preempted_run_stops_at_a_fresh_commit(record, _):
                 continue
             before = Record(own.entries[: own.entries.index(warnings[0])])
             commits = [entry["time_ps"] for entry in own.of("commit", "resumed")]
-            progress = [entry for entry in own.of("progress", "started") if entry in before.entries or "workers" in entry]
+            set_back = len(own.of("started")) > len(before.of("started"))
+            progress = [] if set_back else before.of("progress", "started")
             if line["time_ps"] is None:
                 if before.of("started") and line["at"] - warnings[0]["at"] < PREEMPTION_LIMIT_S:
                     yield f"{stream} stopped without a commit, {line['at'] - warnings[0]['at']:.1f} s after the signal"

@@ -19,7 +19,8 @@ from .trial import HANG_LIMIT_S, LEFT_OVER_LIMIT_S
 
 SCENARIO = LOADS / "uneven.toml"
 # The second bug is due after the run's end.
-VARIED = {"seed": ["0", "1"], "faults.0": [f'{{kind="duplicate-ack", at="{at}", endpoint=5}}' for at in ("200us", "1s")]}
+BUGS = [f'{{kind="duplicate-ack", at="{at}", endpoint=5}}' for at in ("200us", "1s")]
+VARIED = {"seed": ["0", "1"], "faults.0": BUGS}
 STATUS = {0: "done", 3: "bug"}
 # A signal, and the role of the one process that gets it; None for all processes.
 STOPS = [(SIGINT, None), (SIGKILL, None), (SIGUSR1, None), (SIGTERM, None), (SIGTERM, "sweep"), (SIGUSR1, "sweep")]
@@ -51,7 +52,8 @@ def judge(tools, seed):
 
 def stop_and_go_on(tools, folder, processes, random):
     """One or two processes share the folder each time, as the tasks of a job array do."""
-    command = [tools.program, "sweep", SCENARIO, *(f"--vary={key}={','.join(values)}" for key, values in VARIED.items())]
+    command = [tools.program, "sweep", SCENARIO]
+    command += [f"--vary={key}={','.join(values)}" for key, values in VARIED.items()]
     command += ["--workers=4", "--workers-per-run=2", "--checkpoint-every=200ms", "--json", "--out", folder / "out"]
     command += ["--", "--delay-messages=4ms"]
     for attempt, stop in enumerate([*random.sample(STOPS, 3), None]):

@@ -104,6 +104,39 @@ class Checker(unittest.TestCase):
         record.add("secret", path="secret", mode=0o600, spellings=["--index"])
         self.assertEqual(self.caught(), {"secrets_stay_private"})
 
+    def preempted(self, *lines, warned=True):
+        """A further launch that needs no syncs, prints these lines after a signal, and exits with status 1."""
+        record = self.given(CRASHED)
+        at = record.of("commit")[-1]["time_ps"]
+        record.add("launched", stream="again", copies=0, cold=False)
+        record.add("started", stream="again", hosts=[], workers=[])
+        record.add("progress", stream="again", time_ps=at + 10)
+        if warned:
+            record.add("warned", stream="again", signal=10, directly=True)
+        for kind, later in lines:
+            time_ps = None if later is None else at + later
+            record.add(kind, stream="again", time_ps=time_ps, **(self.prefix(time_ps) if kind == "commit" else {}))
+        record.entries.append(record.of("exited")[-1] | {"stream": "again", "status": 1, "said": ""})
+        return self.caught()
+
+    def test_a_run_may_stop_at_a_fresh_commit_only_if_it_was_told_to(self):
+        lines = ("commit", 10), ("preempted", 10)
+        self.assertEqual(self.preempted(*lines), set())
+        self.assertIn("recovery_needs_no_person", self.preempted(*lines, warned=False))
+        self.assertIn("recovery_needs_no_person", self.preempted(lines[0]))
+
+    def test_stopping_at_a_stale_or_unannounced_commit_or_at_none_is_caught(self):
+        for lines in [("commit", 5), ("preempted", 5)], [("preempted", 10)], [("preempted", None)]:
+            self.assertEqual(self.preempted(*lines), {"a_preempted_run_stops_at_a_fresh_commit"})
+
+    def test_an_unheeded_warning_is_caught(self):
+        commits = [("commit", later) for later in range(10, 14)]
+        self.assertEqual(self.preempted(*commits, ("preempted", 13)), {"a_warning_is_heeded"})
+
+    def test_relieving_two_hosts_of_three_is_caught(self):
+        self.given(CRASHED).add("moving", stream="1-run", reason="slow", hosts=[0, 1])
+        self.assertEqual(self.caught(), {"a_move_says_why_and_relieves_few"})
+
     def prefix(self, time_ps):
         return {key: self.reference.prefix(time_ps)[key] for key in ("events", "digest")}
 

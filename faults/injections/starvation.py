@@ -8,14 +8,14 @@ from .strike import SEVERAL, fault
 
 # Relief takes about a second. Each stop is far shorter than the silence that counts as a failure.
 AT_LEAST_S = 5
-LONGEST_STOPS_S = [0.08, 0.08, 0.3]
+LONGEST_STOPS_S = [0.08, 0.3, 0.5]
 RUNNING_S = 0.015
 
 
 @fault(SEVERAL, later=True)
 async def starve_host(strike):
     """The whole machine, or its workers alone."""
-    workers_only, until = strike.random.random() < 0.5, time.monotonic() + AT_LEAST_S + strike.seconds
+    workers_only, until = strike.random.random() < 0.3, time.monotonic() + AT_LEAST_S + strike.seconds
     stop_s = strike.random.choice(LONGEST_STOPS_S)
     strike.hide()
     strike.cluster.record.add("starving", host=strike.host, workers_only=workers_only, stop_s=stop_s)

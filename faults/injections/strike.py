@@ -16,7 +16,7 @@ FAULTS = {}
 
 
 def fault(modes=MODES, limited=None, later=False):
-    """At most one fault of each `limited` family is drawn for a run; only later seeds draw a `later` one. See plan.py."""
+    """At most one fault of each `limited` family is drawn for a run, and a `later` one from seed 2001: see plan.py."""
 
     def register(function):
         function.modes, function.limited, function.later = modes, limited, later
