@@ -9,6 +9,7 @@ use crate::placement::Placement;
 use crate::report::Recording;
 use crate::router::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
+use crate::topology::Blueprint;
 use crate::traffic::Volume;
 use crate::{Network, Scenario, topology, traffic};
 
@@ -27,7 +28,12 @@ impl FromScenario for Network {
         let router = RouterDesign::new(&given.router, transport.largest_packet())?;
         let mut links = Links::new(given.links, router.delay, transport.largest_packet())?;
         let rule = given.routing.kind.build(&given, transport.largest_packet())?;
-        let topology = topology::build(&given.topology, rule.paths(), &mut links, inputs)?;
+        let topology = topology::build(Blueprint {
+            given: &given.topology,
+            paths: rule.paths(),
+            links: &mut links,
+            inputs,
+        })?;
         let placement = Placement::new(&*topology, &links);
         let mut network = Self {
             seed: given.seed,
@@ -84,8 +90,8 @@ impl FromScenario for Network {
         let shape = self.topology.shape();
         let ports = 2.0 * shape.links as f64 + f64::from(shape.endpoints);
         let devices = ports * PORT_BYTES + f64::from(shape.routers + shape.endpoints) * NODE_BYTES;
-        let traces = self.traffic.iter().filter_map(|pattern| Some(pattern.as_trace()?.footprint().0));
-        let messages = self.total(|volume| volume.at_once) * MESSAGE_BYTES + traces.sum::<u64>() as f64;
+        let schedules = self.traffic.iter().map(|pattern| pattern.footprint().0);
+        let messages = self.total(|volume| volume.at_once) * MESSAGE_BYTES + schedules.sum::<u64>() as f64;
         (Bytes((devices + messages) as u64), if messages > devices { "traffic" } else { shape.key })
     }
 }

@@ -12,7 +12,7 @@ use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, Scenario, TransportKind};
-use crate::topology::{Topology, wires};
+use crate::topology::{Topology, far_end, wires};
 
 /// The first of the seed's streams from which random links are drawn.
 const STREAMS: u64 = 1 << 32;
@@ -144,9 +144,8 @@ impl Planner<'_> {
                 while (links.len() as u64) < count {
                     let router = RouterId(random.below(shape.routers.into()) as u32);
                     let port = PortId(random.below(shape.most_ports.into()) as u16);
-                    let wire =
-                        (port.0 < self.topology.ports(router)).then(|| self.topology.wire(router, port));
-                    links.extend(wire.flatten().map(|wire| (router, port).min((wire.router, wire.port))));
+                    let wire = far_end(self.topology, router, port);
+                    links.extend(wire.map(|wire| (router, port).min((wire.router, wire.port))));
                 }
             }
             _ => {
@@ -162,7 +161,7 @@ impl Planner<'_> {
 
     /// Takes down a router's port, and the far end too if that is a router's.
     fn cut(&mut self, router: RouterId, port: PortId, outage: &Range<Time>) {
-        let far = (port.0 < self.topology.ports(router)).then(|| self.topology.wire(router, port)).flatten();
+        let far = far_end(self.topology, router, port);
         for (router, port) in far.map(|wire| (wire.router, wire.port)).into_iter().chain([(router, port)]) {
             let lp = self.placement.router_lp(router);
             self.take_down(lp, port, outage);

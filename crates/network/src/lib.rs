@@ -25,6 +25,7 @@ mod router;
 mod routing;
 mod scenario;
 mod small_map;
+mod text_file;
 mod topology;
 mod traffic;
 

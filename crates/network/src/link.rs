@@ -9,12 +9,19 @@ use warpsim_model::{Bandwidth, Invalid, Time};
 use crate::keys::Keys;
 use crate::scenario;
 
-const BIT_PICOSECONDS_PER_BYTE: u64 = 8_000_000_000_000;
+/// A byte takes so many picoseconds at one bit a second.
+pub const BIT_PICOSECONDS_PER_BYTE: u64 = 8_000_000_000_000;
+/// The bits after the point in a rate.
 const FRACTION: u32 = 56;
 
 /// The slowest and the fastest link. Within them no time on the wire overflows.
 pub const BANDWIDTHS: std::ops::RangeInclusive<Bandwidth> =
     Bandwidth(1_000_000)..=Bandwidth(1_000_000_000_000_000);
+
+/// The share that `bytes` take of what so many `bits_a_second` can carry in `time`.
+pub fn utilisation(bytes: u64, bits_a_second: u128, time: Time) -> f64 {
+    bytes as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / (bits_a_second as f64 * time.0.max(1) as f64)
+}
 
 /// A position in [`Links`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +48,7 @@ pub struct Link {
     pub pipe: u32,
     /// A byte's time on the wire if that is a whole number of picoseconds, as it usually is; or zero.
     byte_time: u64,
-    /// With [`FRACTION`] bits after the point.
+    /// Times two to the power of [`FRACTION`].
     bytes_per_picosecond: u64,
 }
 

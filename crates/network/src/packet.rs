@@ -208,7 +208,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_largest_numbers_survive_packing() {
+    fn the_largest_numbers_survive_serde() {
         for (class, hops, waypoint) in [(u8::MAX, 0, 0), (0, u16::MAX, 0), (0, 0, (1 << 24) - 1)] {
             let mut packet =
                 Packet { class, hops, ..Packet::new(EndpointId(1), EndpointId(2), Time(3), 4, 5) };

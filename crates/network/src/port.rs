@@ -10,13 +10,13 @@ use warpsim_model::{Impossible, LpId, Time, impossible};
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::link::{LinkKind, Tier};
+use crate::link::{LinkKind, Tier, utilisation};
 use crate::packet::Packet;
 use crate::report::Observation;
 use crate::{Context, Network};
 
 /// How many channels have their credits counted in the port itself.
-pub const INLINE_CHANNELS: usize = 4;
+const INLINE_CHANNELS: usize = 4;
 
 /// What is at the other end of a port's link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +125,7 @@ impl Port {
 
     /// The share of the time up to `end` for which it was transmitting.
     pub fn utilisation(&self, end: Time, network: &Network) -> f64 {
-        self.bytes_sent as f64 * 8e12 / (network.links[self.link].bandwidth.0 as f64 * end.0.max(1) as f64)
+        utilisation(self.bytes_sent, network.links[self.link].bandwidth.0.into(), end)
     }
 
     pub fn tier(&self, network: &Network) -> Tier {

@@ -13,6 +13,8 @@ use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::routing::RoutingKind;
+use crate::topology::TopologyKind;
+use crate::traffic::TrafficKind;
 
 /// An interconnect and its workload, simulated packet by packet.
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
@@ -77,23 +79,6 @@ pub struct Topology {
     pub file: Option<String>,
     /// For `graph`: the length of a cycle in an `anynet` file. Default: `"1ns"`.
     pub cycle: Option<Time>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum TopologyKind {
-    /// Fully connected groups of routers, with equally many global links between each pair of groups.
-    Dragonfly,
-    /// A folded Clos network. Its leaves are numbered first.
-    FatTree,
-    /// A grid whose rows close into rings.
-    Torus,
-    /// A grid. One of `[1]` is a single switch.
-    Mesh,
-    /// A grid whose rows are fully connected.
-    Hyperx,
-    /// Any wiring, from a file.
-    Graph,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
@@ -294,29 +279,6 @@ impl<'de> Deserialize<'de> for Size {
         }
         deserializer.deserialize_any(Either)
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum TrafficKind {
-    /// Each message goes to a random other endpoint.
-    Uniform,
-    /// Each endpoint sends to one fixed partner, drawn at random.
-    Permutation,
-    /// The i-th endpoint sends to the (i + `by`)-th, wrapping round.
-    Shift,
-    /// Destinations follow a Zipf law over a random ranking, which makes hot spots.
-    Zipf,
-    /// Many send to a few.
-    Incast,
-    /// Each endpoint asks a server, waits for the response, thinks, and asks again.
-    Rpc,
-    /// Groups reduce a vector, in steps that each wait for the one before.
-    Allreduce,
-    /// In each group, everyone sends a message to everyone else.
-    Alltoall,
-    /// The messages of a `file`, with their dependencies.
-    Trace,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]

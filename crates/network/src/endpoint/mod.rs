@@ -75,8 +75,7 @@ impl Endpoint {
                 self.inbox.expect(source, manifest, &network.transport)
             }
             Event::Traffic { entry, tag } => {
-                let role =
-                    role(&mut self.roles, entry).ok_or_else(|| impossible!("it has no part in {entry:?}"))?;
+                let role = role(&mut self.roles, entry)?;
                 let host = &mut Host { entry, interface: &mut self.interface, network, cx };
                 network.traffic[entry.index()].on_timer(role, tag, host)?;
             }
@@ -128,7 +127,7 @@ impl Endpoint {
         if !pattern.reacts() {
             return Ok(());
         }
-        let role = role(&mut self.roles, entry).ok_or_else(|| impossible!("it has no part in {entry:?}"))?;
+        let role = role(&mut self.roles, entry)?;
         pattern.on_message(
             role,
             source,
@@ -193,7 +192,7 @@ impl Endpoint {
     }
 }
 
-fn role(roles: &mut [(EntryId, Role)], entry: EntryId) -> Option<&mut Role> {
-    let place = roles.binary_search_by_key(&entry, |&(entry, _)| entry).ok()?;
-    Some(&mut roles[place].1)
+fn role(roles: &mut [(EntryId, Role)], entry: EntryId) -> Result<&mut Role, Impossible> {
+    let place = roles.binary_search_by_key(&entry, |&(entry, _)| entry);
+    Ok(&mut roles[place.map_err(|_| impossible!("it has no part in {entry:?}"))?].1)
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Network;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::router::Router;
+use crate::topology::far_end;
 
 /// One virtual channel of one input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -15,6 +16,16 @@ pub struct Buffer {
     pub router: RouterId,
     pub input: PortId,
     pub channel: Channel,
+}
+
+impl Buffer {
+    pub fn name(self, network: &Network) -> String {
+        let Self { router, input, channel } = self;
+        match far_end(&*network.topology, router, input) {
+            Some(wire) => format!("{router:?}, {channel:?} of {input:?} (from {:?})", wire.router),
+            None => format!("{router:?}, {channel:?} of {input:?}"),
+        }
+    }
 }
 
 /// For each buffer that is stuck, one that it waits for.
@@ -26,7 +37,7 @@ impl Waits {
         for blocked in router.blocked() {
             let holder =
                 Buffer { router: router.id, input: blocked.packet.input, channel: blocked.input_channel };
-            if let Some(wire) = network.topology.wire(router.id, blocked.output) {
+            if let Some(wire) = far_end(&*network.topology, router.id, blocked.output) {
                 self.0.entry(holder).or_insert(Buffer {
                     router: wire.router,
                     input: wire.port,

@@ -3,87 +3,130 @@
 use serde_json::{Value, json};
 use warpsim_model::{Histogram, Output, Statistics, Summary, Time};
 
-use super::deadlock::Buffer;
 use super::series::Sample;
 use super::totals::Messages;
 use super::{Totals, tables};
 use crate::Network;
 use crate::ids::EntryId;
+use crate::link::utilisation;
 use crate::traffic::Account;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     tables::record_series(network, output);
     tables::record_latency(output);
     tables::record_outages(end, network, output);
-    let totals = &mut output.statistics;
-    totals.entries.resize_with(network.traffic.len(), Messages::default);
-    let (mut packets, mut messages) = (Sample::default(), Messages::default());
-    totals.series.close().values().for_each(|sample| packets.add(sample));
-    totals.entries.iter().for_each(|entry| messages.merge(entry.clone()));
-    let window = network.recording.to.unwrap_or(totals.last_delivery).saturating_sub(network.recording.from);
-    let accepted_load = totals.accepted as f64 * 8e12 / (totals.capacity as f64 * window.0.max(1) as f64);
-    let mean_hops = totals.hops as f64 / packets.delivered.max(1) as f64;
-    let cycle: Vec<_> = totals.waits.cycle().into_iter().map(|buffer| name(buffer, network)).collect();
-    let entry = |entry: &Messages| {
-        json!({
-            "messages": counts(entry),
-            "completion_time_ps": entry.last_delivery.0,
-            "message_latency_ps": distribution(&entry.latency),
-        })
-    };
-    let shape = network.topology.shape();
-    let mut json = json!({
-        "endpoints": shape.endpoints,
-        "routers": shape.routers,
-        "completion_time_ps": totals.last_delivery.0,
-        "messages": counts(&messages),
-        "packets": {
-            "sent": packets.sent,
-            "delivered": packets.delivered,
-            "dropped": packets.dropped,
-            "retransmitted": packets.retransmitted,
-            "duplicates": totals.duplicates,
-            "stuck": totals.stuck,
-            "indirect": totals.indirect,
-            "detoured": totals.detoured,
-        },
-        "bytes_delivered": packets.payload,
-        "deadlocked": !cycle.is_empty(),
-        "deadlock_cycle": cycle,
-        "credits_owed_bytes": totals.credits_owed,
-        "mean_hops": mean_hops,
-        "accepted_load": accepted_load,
-        "packet_latency_ps": distribution(&totals.packet_latency),
-        "message_latency_ps": distribution(&messages.latency),
-        "traffic": totals.entries.iter().map(entry).collect::<Vec<_>>(),
-    });
-    let Sample { sent, delivered, dropped, retransmitted, .. } = packets;
-    let last = roughly(totals.last_delivery.0 as f64);
-    let mut lines = vec![
-        format!("messages         {} of {} delivered, the last at {last}", messages.delivered, messages.sent),
-        format!(
-            "packets          {delivered} of {sent} delivered, {dropped} dropped, {retransmitted} retransmitted"
-        ),
-        format!("accepted load    {accepted_load:.3}, over {mean_hops:.2} routers a packet"),
-        format!("packet latency   {}", spread(&totals.packet_latency)),
-        format!("message latency  {}", spread(&messages.latency)),
-    ];
-    if messages.delivered > 0 && messages.latency.count() == 0 {
-        lines.push("No delivered message was created within `output.measure`: move that window.".into());
+    let findings = Findings::new(&mut output.statistics, network);
+    let json = [("network".to_owned(), findings.json(network))].into_iter().collect();
+    Summary { json, text: findings.lines().join("\n") }
+}
+
+/// The whole run's totals, and what follows from them.
+struct Findings<'a> {
+    totals: &'a Totals,
+    packets: Sample,
+    messages: Messages,
+    accepted_load: f64,
+    mean_hops: f64,
+    /// The buffers of a deadlock, if there is one.
+    cycle: Vec<String>,
+    /// Each trace's entry and path, and how it ended.
+    traces: Vec<(EntryId, &'a str, Account)>,
+}
+
+impl<'a> Findings<'a> {
+    fn new(totals: &'a mut Totals, network: &'a Network) -> Self {
+        totals.entries.resize_with(network.traffic.len(), Messages::default);
+        let (mut packets, mut messages) = (Sample::default(), Messages::default());
+        totals.series.close().values().for_each(|sample| packets.add(sample));
+        totals.entries.iter().for_each(|entry| messages.merge(entry.clone()));
+        let traces = (0..).map(EntryId).zip(&network.traffic).filter_map(|(entry, pattern)| {
+            let trace = pattern.as_trace()?;
+            Some((entry, &*trace.path, trace.account(totals.traces.entry(entry).or_default())))
+        });
+        let traces = traces.collect();
+        let window =
+            network.recording.to.unwrap_or(totals.last_delivery).saturating_sub(network.recording.from);
+        Self {
+            accepted_load: utilisation(totals.accepted, totals.capacity, window),
+            mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
+            cycle: totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)).collect(),
+            totals,
+            packets,
+            messages,
+            traces,
+        }
     }
-    for (entry, pattern) in (0..).map(EntryId).zip(&network.traffic) {
-        let Some(trace) = pattern.as_trace() else { continue };
-        let account = trace.account(totals.traces.entry(entry).or_default());
-        lines.push(verdict(&trace.path, &account));
-        json["traffic"][entry.index()]["trace"] = json!(account);
+
+    fn json(&self, network: &Network) -> Value {
+        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, traces } = self;
+        let entry = |entry: &Messages| {
+            json!({
+                "messages": counts(entry),
+                "completion_time_ps": entry.last_delivery.0,
+                "message_latency_ps": distribution(&entry.latency),
+            })
+        };
+        let shape = network.topology.shape();
+        let mut json = json!({
+            "endpoints": shape.endpoints,
+            "routers": shape.routers,
+            "completion_time_ps": totals.last_delivery.0,
+            "messages": counts(messages),
+            "packets": {
+                "sent": packets.sent,
+                "delivered": packets.delivered,
+                "dropped": packets.dropped,
+                "retransmitted": packets.retransmitted,
+                "duplicates": totals.duplicates,
+                "stuck": totals.stuck,
+                "indirect": totals.indirect,
+                "detoured": totals.detoured,
+            },
+            "bytes_delivered": packets.payload,
+            "deadlocked": !cycle.is_empty(),
+            "deadlock_cycle": cycle,
+            "credits_owed_bytes": totals.credits_owed,
+            "mean_hops": mean_hops,
+            "accepted_load": accepted_load,
+            "packet_latency_ps": distribution(&totals.packet_latency),
+            "message_latency_ps": distribution(&messages.latency),
+            "traffic": totals.entries.iter().map(entry).collect::<Vec<_>>(),
+        });
+        for (entry, _, account) in traces {
+            json["traffic"][entry.index()]["trace"] = json!(account);
+        }
+        json
     }
-    if !cycle.is_empty() {
-        lines.push(
-            "DEADLOCKED: each of these buffers waits for room in the next, and the last for the first".into(),
-        );
-        lines.extend(cycle.iter().map(|buffer| format!("  {buffer}")));
+
+    fn lines(&self) -> Vec<String> {
+        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, traces } = self;
+        let Sample { sent, delivered, dropped, retransmitted, .. } = packets;
+        let last = roughly(totals.last_delivery.0 as f64);
+        let mut lines = vec![
+            format!(
+                "messages         {} of {} delivered, the last at {last}",
+                messages.delivered, messages.sent
+            ),
+            format!(
+                "packets          {delivered} of {sent} delivered, {dropped} dropped, {retransmitted} retransmitted"
+            ),
+            format!("accepted load    {accepted_load:.3}, over {mean_hops:.2} routers a packet"),
+            format!("packet latency   {}", spread(&totals.packet_latency)),
+            format!("message latency  {}", spread(&messages.latency)),
+        ];
+        if messages.delivered > 0 && messages.latency.count() == 0 {
+            lines.push("No delivered message was created within `output.measure`: move that window.".into());
+        }
+        lines.extend(traces.iter().map(|(_, path, account)| verdict(path, account)));
+        if !cycle.is_empty() {
+            lines.push(
+                "DEADLOCKED: each of these buffers waits for room in the next, and the last for the first"
+                    .into(),
+            );
+            lines.extend(cycle.iter().map(|buffer| format!("  {buffer}")));
+        }
+        lines
     }
-    Summary { json: [("network".to_owned(), json)].into_iter().collect(), text: lines.join("\n") }
 }
 
 fn verdict(path: &str, account: &Account) -> String {
@@ -100,14 +143,6 @@ fn verdict(path: &str, account: &Account) -> String {
         line
     } else {
         format!("{line}; no receive took {unreceived_messages} of the messages")
-    }
-}
-
-fn name(Buffer { router, input, channel }: Buffer, network: &Network) -> String {
-    let topology = &network.topology;
-    match (input.0 < topology.ports(router)).then(|| topology.wire(router, input)).flatten() {
-        Some(wire) => format!("{router:?}, {channel:?} of {input:?} (from {:?})", wire.router),
-        None => format!("{router:?}, {channel:?} of {input:?}"),
     }
 }
 

@@ -7,7 +7,7 @@ use super::{Message, Observation, Totals};
 use crate::Network;
 use crate::endpoint::Endpoint;
 use crate::event::Event;
-use crate::link::Tier;
+use crate::link::{Tier, utilisation};
 use crate::placement::Node;
 use crate::port::Far;
 use crate::router::Router;
@@ -141,7 +141,7 @@ pub fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output
 }
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
-    let (every, capacity) = (network.recording.sample_every, output.statistics.capacity as f64);
+    let (every, capacity) = (network.recording.sample_every, output.statistics.capacity);
     let mut samples = output.statistics.series.close().clone();
     let intervals = samples.last_key_value().map_or(0, |(start, _)| start.0 / every.0);
     for interval in (0..intervals).take_while(|_| intervals <= MOST_SAMPLES) {
@@ -160,7 +160,7 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
                 dropped.into(),
                 delivered.into(),
                 payload.into(),
-                (wire_bytes as f64 * 8e12 / (capacity * every.0 as f64)).into(),
+                utilisation(wire_bytes, capacity, every).into(),
                 (delivered > 0).then(|| latency_sum as f64 / delivered as f64).into(),
                 (delivered > 0).then_some(latency_max).into(),
             ],

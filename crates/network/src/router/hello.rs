@@ -13,6 +13,7 @@ use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Node;
 use crate::port::{Far, Port};
+use crate::topology::far_end;
 use crate::{Context, Network, scenario};
 
 #[derive(Clone, Copy)]
@@ -71,7 +72,7 @@ impl Hello {
 /// The greater latency of a port's link to another router, whose two directions may differ.
 fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option<Time> {
     let Network { topology, links, .. } = network;
-    let out = (port.0 < topology.ports(router)).then(|| topology.wire(router, port))??;
+    let out = far_end(&**topology, router, port)?;
     Some(links[out.link].latency.max(links[topology.wire(out.router, out.port)?.link].latency))
 }
 

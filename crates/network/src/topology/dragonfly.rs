@@ -9,11 +9,10 @@ use std::ops::Range;
 
 use warpsim_model::Invalid;
 
-use super::{KEYS, Previous, Shape, Topology, Trip, Wire, largest, only};
+use super::{Blueprint, KEYS, Previous, Shape, Topology, Trip, Wire, largest, only};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
-use crate::link::{LinkKind, Links, Tier};
-use crate::scenario;
+use crate::link::{LinkKind, Tier};
 
 pub struct Dragonfly {
     shape: Shape,
@@ -33,7 +32,7 @@ struct Exit {
 }
 
 impl Dragonfly {
-    pub fn new(given: &scenario::Topology, links: &mut Links) -> Result<Self, Invalid> {
+    pub fn new(Blueprint { given, links, .. }: Blueprint) -> Result<Self, Invalid> {
         let groups = KEYS.count("groups", given.groups)?;
         let size = KEYS.count("routers_per_group", given.routers_per_group)?;
         let each = KEYS.count("endpoints_per_router", given.endpoints_per_router)?;

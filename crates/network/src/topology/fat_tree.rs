@@ -8,11 +8,10 @@ use std::ops::Range;
 
 use warpsim_model::Invalid;
 
-use super::{KEYS, Shape, Topology, Trip, Wire, only};
+use super::{Blueprint, KEYS, Shape, Topology, Trip, Wire, only};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
-use crate::link::{LinkKind, Links, Tier};
-use crate::scenario;
+use crate::link::{LinkKind, Tier};
 
 pub struct FatTree {
     shape: Shape,
@@ -32,7 +31,7 @@ enum Switch {
 }
 
 impl FatTree {
-    pub fn new(given: &scenario::Topology, links: &mut Links) -> Result<Self, Invalid> {
+    pub fn new(Blueprint { given, links, .. }: Blueprint) -> Result<Self, Invalid> {
         let radix = KEYS.count("radix", given.radix)?;
         if radix % 2 == 1 {
             return Err(KEYS.invalid("radix", format!("{radix} ports can't be halved"), "use an even radix"));

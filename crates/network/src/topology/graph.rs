@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use warpsim_model::{Inputs, Invalid, Time};
+use warpsim_model::{Invalid, Time};
 
 use super::wiring_file::{Rating, Wiring};
-use super::{KEYS, Previous, Shape, Topology, Trip, Wire, class_after_valleys, only};
+use super::{Blueprint, KEYS, Previous, Shape, Topology, Trip, Wire, class_after_valleys, only};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::link::{LinkKind, Links, Tier};
-use crate::scenario;
+use crate::{scenario, text_file};
 
 pub struct Graph {
     shape: Shape,
@@ -29,22 +29,26 @@ struct Vertex {
 }
 
 impl Graph {
-    pub fn new(
-        given: &scenario::Topology,
-        links: &mut Links,
-        inputs: &mut dyn Inputs,
-    ) -> Result<Self, Invalid> {
+    pub fn new(Blueprint { given, links, inputs, .. }: Blueprint) -> Result<Self, Invalid> {
         let path = KEYS.required("file", given.file.as_ref())?;
-        let unreadable = |error| {
-            KEYS.invalid(
-                "file",
-                format!("{path} can't be read: {error}"),
-                "paths are relative to the scenario",
-            )
-        };
-        let text = inputs.read(path).map_err(unreadable)?;
-        let wiring =
-            Wiring::parse(path, &text, KEYS.period("cycle", given.cycle.or(Some(Time::from_ns(1))))?)?;
+        let text = text_file::read(KEYS, "file", path, inputs)?;
+        let cycle = KEYS.period("cycle", given.cycle.or(Some(Time::from_ns(1))))?;
+        let mut graph = Self::wired(&Wiring::parse(path, &text, cycle)?, given, links)?;
+        graph.shape.name = format!("graph from {path}");
+        let whole = graph.components(0..graph.shape.routers, |_| true);
+        if whole.last().is_some_and(|found| found.component > 0) {
+            let fix = "packets that have no path will be dropped";
+            inputs.warn(KEYS.invalid("file", format!("the routers of {path} are not all connected"), fix));
+        }
+        // No shortest path is longer than twice the depth, and at most every other router is a valley.
+        graph.shape.classes =
+            whole.iter().map(|found| found.depth + 1).max().unwrap_or(1).min(u8::MAX.into());
+        graph.cluster(&whole, links);
+        Ok(graph)
+    }
+
+    /// Its routers, endpoints and links, not yet in any order.
+    fn wired(wiring: &Wiring, given: &scenario::Topology, links: &mut Links) -> Result<Self, Invalid> {
         let mut kind = |tier, rating: Rating| {
             let standard = links.latency(tier).or_else(|missing| wiring.fallback.ok_or(missing));
             let latency = rating.latency.map_or(standard, Ok)?;
@@ -81,18 +85,8 @@ impl Graph {
             ports as f64,
             most,
         )?;
-        (shape.name, shape.links) = (format!("graph from {path}"), wiring.cables.len() as u64);
-        let mut graph = Self { shape, routers, endpoint_links, arrangement: Vec::new() };
-        let whole = graph.components(0..graph.shape.routers, |_| true);
-        if whole.last().is_some_and(|found| found.component > 0) {
-            let fix = "packets that have no path will be dropped";
-            inputs.warn(KEYS.invalid("file", format!("the routers of {path} are not all connected"), fix));
-        }
-        // No shortest path is longer than twice the depth, and at most every other router is a valley.
-        graph.shape.classes =
-            whole.iter().map(|found| found.depth + 1).max().unwrap_or(1).min(u8::MAX.into());
-        graph.cluster(&whole, links);
-        Ok(graph)
+        shape.links = wiring.cables.len() as u64;
+        Ok(Self { shape, routers, endpoint_links, arrangement: Vec::new() })
     }
 
     /// Cuts at the longest latency that leaves no more than half of the routers in one cluster.

@@ -5,10 +5,8 @@ use std::ops::Range;
 use warpsim_model::Invalid;
 
 use super::lattice::{Axis, Lattice, Offset};
-use super::{Paths, Previous, Shape, Topology, Trip, Wire, only};
+use super::{Blueprint, Paths, Previous, Shape, Topology, TopologyKind, Trip, Wire, only};
 use crate::ids::{PortId, RouterId};
-use crate::link::Links;
-use crate::scenario::{self, TopologyKind};
 
 pub struct Grid {
     shape: Shape,
@@ -30,7 +28,7 @@ enum Scheme {
 }
 
 impl Grid {
-    pub fn new(given: &scenario::Topology, paths: Paths, links: &mut Links) -> Result<Self, Invalid> {
+    pub fn new(Blueprint { given, paths, links, .. }: Blueprint) -> Result<Self, Invalid> {
         let torus = given.kind == TopologyKind::Torus;
         let row_links = |row| if torus && row > 2 { row } else { row - 1 };
         let (lattice, shape) =

@@ -5,10 +5,8 @@ use std::ops::Range;
 use warpsim_model::Invalid;
 
 use super::lattice::Lattice;
-use super::{Paths, Previous, Shape, Topology, Trip, Wire, only};
+use super::{Blueprint, Paths, Previous, Shape, Topology, Trip, Wire, only};
 use crate::ids::{PortId, RouterId};
-use crate::link::Links;
-use crate::scenario;
 
 pub struct HyperX {
     shape: Shape,
@@ -17,7 +15,7 @@ pub struct HyperX {
 }
 
 impl HyperX {
-    pub fn new(given: &scenario::Topology, paths: Paths, links: &mut Links) -> Result<Self, Invalid> {
+    pub fn new(Blueprint { given, paths, links, .. }: Blueprint) -> Result<Self, Invalid> {
         let (lattice, mut shape) =
             Lattice::new(given, "HyperX", |length| length, |row| row * (row - 1) / 2, links)?;
         if paths == Paths::Any {

@@ -1,23 +1,21 @@
 //! How routers are wired, and which ways between them are shortest.
 //!
-//! To add a topology, implement [`Topology`] in a file of its own and list it in [`build`].
+//! To add a topology, implement [`Topology`] in a file of its own and list it at the end of this one.
+//! Any new keys are fields of [`scenario::Topology`].
 
-mod dragonfly;
-mod fat_tree;
-mod graph;
-mod grid;
-mod hyperx;
 mod lattice;
 mod wiring_file;
 
 use std::ops::Range;
 
+use schemars::JsonSchema;
+use serde::Deserialize;
 use warpsim_model::{Inputs, Invalid, LpId, Time};
 
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::Keys;
 use crate::link::{LinkKind, Links};
-use crate::scenario::{self, TopologyKind};
+use crate::scenario;
 
 const KEYS: Keys = Keys("topology");
 
@@ -30,7 +28,7 @@ pub trait Topology: Send + Sync {
         self.shape().most_ports
     }
 
-    /// Where a port leads.
+    /// Where one of those ports leads.
     fn wire(&self, router: RouterId, port: PortId) -> Option<Wire>;
 
     fn endpoints_at(&self, _router: RouterId) -> u32 {
@@ -146,19 +144,18 @@ pub enum Paths {
     Any,
 }
 
-pub fn build(
-    given: &scenario::Topology,
-    paths: Paths,
-    links: &mut Links,
-    inputs: &mut dyn Inputs,
-) -> Result<Box<dyn Topology>, Invalid> {
-    Ok(match given.kind {
-        TopologyKind::Dragonfly => Box::new(dragonfly::Dragonfly::new(given, links)?),
-        TopologyKind::FatTree => Box::new(fat_tree::FatTree::new(given, links)?),
-        TopologyKind::Torus | TopologyKind::Mesh => Box::new(grid::Grid::new(given, paths, links)?),
-        TopologyKind::Hyperx => Box::new(hyperx::HyperX::new(given, paths, links)?),
-        TopologyKind::Graph => Box::new(graph::Graph::new(given, links, inputs)?),
-    })
+/// What each topology's `new` is given.
+pub struct Blueprint<'a> {
+    pub given: &'a scenario::Topology,
+    pub paths: Paths,
+    /// It asks these for each kind of link that it has.
+    pub links: &'a mut Links,
+    pub inputs: &'a mut dyn Inputs,
+}
+
+/// Where any of a router's ports leads, if that is to another router.
+pub fn far_end(topology: &dyn Topology, router: RouterId, port: PortId) -> Option<Wire> {
+    (port.0 < topology.ports(router)).then(|| topology.wire(router, port))?
 }
 
 /// A router's links to other routers.
@@ -182,4 +179,39 @@ fn only(port: u32) -> Range<u16> {
 /// Of a topology's keys and their values, the key with the greatest.
 fn largest<const N: usize>(keys: [(&'static str, u32); N]) -> &'static str {
     keys.into_iter().max_by_key(|&(_, value)| value).map_or("topology", |(key, _)| key)
+}
+
+/// Makes each `Kind` a value of `topology.kind` that `file::Type::new` builds. The comment above it is
+/// what the schema and the scenario reference say of it.
+macro_rules! topologies {
+    ($($($(#[$doc:meta])* $kind:ident)|+ => $file:ident::$topology:ident,)*) => {
+        $(mod $file;)*
+
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
+        #[serde(rename_all = "kebab-case")]
+        pub enum TopologyKind {
+            $($($(#[$doc])* $kind,)+)*
+        }
+
+        pub fn build(blueprint: Blueprint) -> Result<Box<dyn Topology>, Invalid> {
+            Ok(match blueprint.given.kind {
+                $($(TopologyKind::$kind)|+ => Box::new($file::$topology::new(blueprint)?),)*
+            })
+        }
+    };
+}
+
+topologies! {
+    /// Fully connected groups of routers, with equally many global links between each pair of groups.
+    Dragonfly => dragonfly::Dragonfly,
+    /// A folded Clos network. Its leaves are numbered first.
+    FatTree => fat_tree::FatTree,
+    /// A grid whose rows close into rings.
+    Torus |
+    /// A grid. One of `[1]` is a single switch.
+    Mesh => grid::Grid,
+    /// A grid whose rows are fully connected.
+    Hyperx => hyperx::HyperX,
+    /// Any wiring, from a file.
+    Graph => graph::Graph,
 }

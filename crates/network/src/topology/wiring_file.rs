@@ -7,6 +7,7 @@ use warpsim_model::{Bandwidth, Invalid, LpId, Time};
 use super::KEYS;
 use crate::keys::LONGEST_DELAY;
 use crate::link::BANDWIDTHS;
+use crate::text_file;
 
 /// What a file says. Whatever it leaves open comes from the scenario's `[links]`.
 #[derive(Default)]
@@ -36,8 +37,7 @@ const ANYNET_FORM: &str = "write a router a line, as in `router 0 node 0 node 1 
 
 impl Wiring {
     pub fn parse(path: &str, text: &str, cycle: Time) -> Result<Self, Invalid> {
-        let lines = text.lines().map(|line| line.split('#').next().unwrap_or(line).trim());
-        let lines: Vec<_> = (1..).zip(lines).filter(|(_, line)| !line.is_empty()).collect();
+        let lines: Vec<_> = text_file::lines(text).collect();
         let csv = lines.first().is_some_and(|(_, line)| line.contains(','));
         let mut wiring = Self { fallback: (!csv).then_some(cycle), ..Self::default() };
         let mut named = BTreeMap::new();

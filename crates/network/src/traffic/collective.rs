@@ -6,9 +6,9 @@ use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, ensure};
 
 use super::members::Members;
 use super::sizes::Sizes;
-use super::{Entry, Host, Pattern, Role, Volume, miscast};
+use super::{Entry, Host, Pattern, Role, TrafficKind, Volume, miscast};
 use crate::ids::EndpointId;
-use crate::scenario::{Algorithm, TrafficKind};
+use crate::scenario::Algorithm;
 use crate::small_map::SmallMap;
 
 pub struct Collective {
@@ -78,25 +78,31 @@ impl Collective {
         let (steps, volume) = (iterations.saturating_mul(steps_per_iteration), Volume::default());
         let mut this =
             Self { members, start, schedule, sizes, group_size, steps_per_iteration, steps, compute, volume };
+        this.volume = this.estimate(iterations, entry)?;
+        Ok(this)
+    }
+
+    fn estimate(&self, iterations: u32, entry: &Entry) -> Result<Volume, Invalid> {
+        let &Self { members, schedule, steps_per_iteration, compute, .. } = self;
+        let whole = f64::from(members.count);
         // Only halving and doubling has steps of different sizes, and it has few.
         let distinct = if schedule == Schedule::Ring { 1 } else { steps_per_iteration };
         let repeats =
-            f64::from(iterations) * f64::from(this.fan_out()) * f64::from(steps_per_iteration / distinct);
+            f64::from(iterations) * f64::from(self.fan_out()) * f64::from(steps_per_iteration / distinct);
         let costs = || {
-            (0..distinct).map(|step| match this.sizes {
-                Sizes::Fixed(size) => entry.cost(this.part_in(step, size)),
-                Sizes::Measured(_) => this.sizes.cost(entry),
+            (0..distinct).map(|step| match self.sizes {
+                Sizes::Fixed(size) => entry.cost(self.part_in(step, size)),
+                Sizes::Measured(_) => self.sizes.cost(entry),
             })
         };
         let packets = repeats * costs().map(|cost| cost.packets).sum::<f64>();
         let sending = repeats * costs().map(|cost| cost.wire_time).sum::<f64>();
-        this.volume = Volume {
-            messages: whole as f64 * repeats * f64::from(distinct),
-            packets: whole as f64 * packets,
-            at_once: whole as f64 * f64::from(this.fan_out()),
+        Ok(Volume {
+            messages: whole * repeats * f64::from(distinct),
+            packets: whole * packets,
+            at_once: whole * f64::from(self.fan_out()),
             end: entry.end("iterations", packets, sending + f64::from(iterations) * compute.0 as f64)?,
-        };
-        Ok(this)
+        })
     }
 
     /// How many messages an endpoint sends in a step, and receives.

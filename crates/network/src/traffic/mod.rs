@@ -1,17 +1,14 @@
 //! What endpoints send, and when.
 //!
-//! To add a pattern, implement [`Pattern`] in a file of its own, list it in [`build`], and give
-//! [`Role`] a variant for what each endpoint must remember.
+//! To add a pattern, implement [`Pattern`] in a file of its own and list it at the end of this one. Any
+//! new keys are fields of [`scenario::Traffic`].
 
-mod collective;
 mod members;
-mod rpc;
 mod shuffle;
 mod sizes;
-mod stream;
-mod trace;
 mod zipf;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, Time, impossible};
 
@@ -22,8 +19,8 @@ use crate::endpoint::Interface;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::keys::{HORIZON, Keys};
-use crate::scenario::{self, TrafficKind};
-use crate::{Context, Network};
+use crate::link::BIT_PICOSECONDS_PER_BYTE;
+use crate::{Context, Network, scenario};
 
 /// The first of the seed's streams from which rankings and partners are drawn.
 const STREAMS: u64 = 2 << 32;
@@ -67,19 +64,15 @@ pub trait Pattern: Send + Sync {
 
     fn volume(&self) -> Volume;
 
+    /// About how much memory it takes itself, where that is more than a few formulas.
+    fn footprint(&self) -> Bytes {
+        Bytes::ZERO
+    }
+
     /// A trace has more to report than its messages.
     fn as_trace(&self) -> Option<&Trace> {
         None
     }
-}
-
-/// How far an endpoint has got in a pattern.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Role {
-    Stream { messages_left: u32 },
-    Rpc(rpc::Party),
-    Collective(Box<collective::Rank>),
-    Trace(Box<trace::Rank>),
 }
 
 fn miscast(role: &Role) -> Impossible {
@@ -132,6 +125,7 @@ struct Entry<'a> {
     members: Members,
     start: Time,
     network: &'a Network,
+    /// Its own stream, for what all endpoints must agree on.
     random: Random,
 }
 
@@ -146,20 +140,10 @@ impl Entry<'_> {
 
     fn cost_of(&self, payload: f64, packets: f64) -> Cost {
         let bytes = payload + packets * f64::from(self.network.transport.header);
-        Cost { packets, wire_time: bytes * 8e12 / self.network.links.given.bandwidth.0 as f64 }
-    }
-
-    /// The text of the file that `key` names.
-    fn read(&self, key: &str, path: &str, inputs: &mut dyn Inputs) -> Result<String, Invalid> {
-        let mut text = inputs.read(path).map_err(|error| {
-            let fix = "give the path of a text file, relative to the scenario";
-            self.keys.invalid(key, format!("can't read {path}: {error}"), fix)
-        })?;
-        // Spreadsheets begin their files with a byte order mark.
-        if text.starts_with('\u{feff}') {
-            text.remove(0);
+        Cost {
+            packets,
+            wire_time: bytes * BIT_PICOSECONDS_PER_BYTE as f64 / self.network.links.given.bandwidth.0 as f64,
         }
-        Ok(text)
     }
 
     /// The end of the pattern, if one endpoint can send so many packets and go on for so many picoseconds.
@@ -197,16 +181,55 @@ pub fn build(
         network,
         random: Random::new(network.seed, STREAMS + number as u64),
     };
-    Ok(match given.kind {
-        TrafficKind::Uniform
-        | TrafficKind::Permutation
-        | TrafficKind::Shift
-        | TrafficKind::Zipf
-        | TrafficKind::Incast => Box::new(stream::Stream::new(entry, inputs)?),
-        TrafficKind::Rpc => Box::new(rpc::Rpc::new(&entry, inputs)?),
-        TrafficKind::Allreduce | TrafficKind::Alltoall => {
-            Box::new(collective::Collective::new(&entry, inputs)?)
+    entry.pattern(inputs)
+}
+
+/// Makes each `Kind` a value of `traffic.N.kind` that `file::Type::new` builds, and gives [`Role`] a variant
+/// `Type` for what each endpoint must remember. The comment above a kind is what the schema and the
+/// scenario reference say of it.
+macro_rules! patterns {
+    ($($($(#[$doc:meta])* $kind:ident)|+ => $file:ident::$pattern:ident($role:ty),)*) => {
+        $(mod $file;)*
+
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
+        #[serde(rename_all = "kebab-case")]
+        pub enum TrafficKind {
+            $($($(#[$doc])* $kind,)+)*
         }
-        TrafficKind::Trace => Box::new(Trace::new(&entry, inputs)?),
-    })
+
+        /// How far an endpoint has got in a pattern.
+        #[derive(Debug, Serialize, Deserialize)]
+        pub enum Role {
+            $($pattern($role),)*
+        }
+
+        impl Entry<'_> {
+            fn pattern(&self, inputs: &mut dyn Inputs) -> Result<Box<dyn Pattern>, Invalid> {
+                Ok(match self.given.kind {
+                    $($(TrafficKind::$kind)|+ => Box::new($file::$pattern::new(self, inputs)?),)*
+                })
+            }
+        }
+    };
+}
+
+patterns! {
+    /// Each message goes to a random other endpoint.
+    Uniform |
+    /// Each endpoint sends to one fixed partner, drawn at random.
+    Permutation |
+    /// The i-th endpoint sends to the (i + `by`)-th, wrapping round.
+    Shift |
+    /// Destinations follow a Zipf law over a random ranking, which makes hot spots.
+    Zipf |
+    /// Many send to a few.
+    Incast => stream::Stream(stream::Source),
+    /// Each endpoint asks a server, waits for the response, thinks, and asks again.
+    Rpc => rpc::Rpc(rpc::Party),
+    /// Groups reduce a vector, in steps that each wait for the one before.
+    Allreduce |
+    /// In each group, everyone sends a message to everyone else.
+    Alltoall => collective::Collective(Box<collective::Rank>),
+    /// The messages of a `file`, with their dependencies.
+    Trace => trace::Trace(Box<trace::Rank>),
 }

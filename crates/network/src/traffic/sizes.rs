@@ -4,6 +4,7 @@ use warpsim_model::{Bytes, Inputs, Invalid, Random};
 
 use super::Entry;
 use crate::scenario::Size;
+use crate::text_file;
 
 const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
                     in ascending order and ending at 1 or 100";
@@ -48,9 +49,11 @@ impl Sizes {
             Size::Measured(distribution) => &distribution.cdf,
         };
         let key = format!("{key}.cdf");
-        parse(&entry.read(&key, path, inputs)?, entry.largest_message()).map(Self::Measured).map_err(
-            |(line, problem)| entry.keys.invalid(&key, format!("{path}, line {line}: {problem}"), FORM),
-        )
+        parse(&text_file::read(entry.keys, &key, path, inputs)?, entry.largest_message())
+            .map(Self::Measured)
+            .map_err(|(line, problem)| {
+                entry.keys.invalid(&key, format!("{path}, line {line}: {problem}"), FORM)
+            })
     }
 
     #[inline]
@@ -89,10 +92,9 @@ impl Sizes {
 }
 
 /// The bands of a file, or a line's number and what is wrong with it.
-fn parse(text: &str, largest: Bytes) -> Result<Vec<Band>, (usize, String)> {
+fn parse(text: &str, largest: Bytes) -> Result<Vec<Band>, (u32, String)> {
     let (mut bands, mut in_steps, mut last_line) = (Vec::<Band>::new(), false, 1);
-    for (line, row) in (1..).zip(text.lines()) {
-        let row = row.split('#').next().unwrap_or(row);
+    for (line, row) in text_file::lines(text) {
         let fields = row.split(|c: char| c == ',' || c.is_whitespace()).filter(|field| !field.is_empty());
         let number = |field: &str| {
             let number = field.parse().ok().filter(|number: &f64| number.is_finite() && *number >= 0.0);

@@ -1,14 +1,14 @@
 //! Open-loop traffic: each endpoint sends a Poisson stream of messages, whatever the network does.
 
+use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Inputs, Invalid, Time};
 
 use super::members::Members;
 use super::shuffle::Shuffle;
 use super::sizes::Sizes;
 use super::zipf::Zipf;
-use super::{Entry, Host, Pattern, Role, Volume, miscast};
+use super::{Entry, Host, Pattern, Role, TrafficKind, Volume, miscast};
 use crate::ids::EndpointId;
-use crate::scenario::TrafficKind;
 
 pub struct Stream {
     members: Members,
@@ -21,6 +21,12 @@ pub struct Stream {
     volume: Volume,
 }
 
+/// One endpoint's progress.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Source {
+    messages_left: u32,
+}
+
 enum Destinations {
     Uniform,
     /// Each sends to the next in a random circle, so none sends to itself.
@@ -31,13 +37,13 @@ enum Destinations {
 }
 
 impl Stream {
-    pub(super) fn new(mut entry: Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let Entry { given, keys, members, start, network, .. } = entry;
+    pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
+        let &Entry { given, keys, members, start, network, mut random } = entry;
         let messages = keys.repeats("messages", given.messages)?;
-        let sizes = Sizes::new("size", &given.size, &entry, inputs)?;
-        let cost = sizes.cost(&entry);
+        let sizes = Sizes::new("size", &given.size, entry, inputs)?;
+        let cost = sizes.cost(entry);
         let load = keys.within("load", given.load, 1e-9..=1.0)?;
-        let shuffle = Shuffle::new(members.count, &mut entry.random);
+        let shuffle = Shuffle::new(members.count, &mut random);
         let destinations = match given.kind {
             TrafficKind::Incast => {
                 let to = keys.required("to", given.to.as_ref().filter(|to| !to.is_empty()))?;
@@ -57,7 +63,7 @@ impl Stream {
                 ));
             }
             TrafficKind::Permutation => Destinations::Permutation(shuffle),
-            TrafficKind::Zipf => Destinations::Zipf(Zipf::new(members.count, &entry)?, shuffle),
+            TrafficKind::Zipf => Destinations::Zipf(Zipf::new(members.count, entry)?, shuffle),
             _ => Destinations::Uniform,
         };
         let (gap, each) = (cost.wire_time / load, f64::from(messages));
@@ -99,11 +105,11 @@ impl Pattern for Stream {
             return None;
         }
         self.await_next(self.start, rank, host);
-        Some(Role::Stream { messages_left: self.messages })
+        Some(Role::Stream(Source { messages_left: self.messages }))
     }
 
     fn on_timer(&self, role: &mut Role, rank: u32, host: &mut Host) -> Result<(), Impossible> {
-        let Role::Stream { messages_left } = role else { return Err(miscast(role)) };
+        let Role::Stream(Source { messages_left }) = role else { return Err(miscast(role)) };
         *messages_left -= 1;
         if *messages_left > 0 {
             self.await_next(Time::ZERO, rank, host);

@@ -71,3 +71,8 @@ fn a_router_number_far_above_the_rest_is_refused() {
     let invalid = graph("0,1\n1,8388608\n").build().err().unwrap();
     assert!(invalid.problem.contains("router 8388608"), "{invalid}");
 }
+
+#[test]
+fn a_spreadsheets_byte_order_mark_is_passed_over() {
+    assert_eq!(latency_ns(&graph("\u{feff}0,1\n"), 0, 1), latency_ns(&graph("0,1\n"), 0, 1));
+}

@@ -1,7 +1,8 @@
 //! Reads a list of messages and their times.
 
-use super::fields::{self, Flaw, Terms, at, whole};
+use super::fields::{Flaw, Terms, at, whole};
 use super::schedule::{Action, Draft};
+use crate::text_file;
 
 const COLUMNS: [&str; 4] = ["time_ps", "source", "destination", "bytes"];
 const FORM: &str = "write a message a line, as `time_ps,source,destination,bytes`; \
@@ -9,7 +10,7 @@ const FORM: &str = "write a message a line, as `time_ps,source,destination,bytes
 
 pub fn parse(text: &str, terms: &Terms) -> Result<Draft, Flaw> {
     let mut draft = Draft::default();
-    let mut lines = fields::lines(text).peekable();
+    let mut lines = text_file::lines(text).peekable();
     let (mut places, mut width) = ([0, 1, 2, 3], COLUMNS.len());
     let is_heading = |(_, row): &(u32, &str)| cells(row).all(|cell| cell.parse::<f64>().is_err());
     if let Some((line, heading)) = lines.next_if(is_heading) {

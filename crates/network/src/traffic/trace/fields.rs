@@ -84,9 +84,3 @@ pub fn unexpected(word: Option<&str>, wanted: &str) -> String {
         None => format!("{wanted} is missing"),
     }
 }
-
-/// The numbered lines of a file whose comments begin with `#`, less those that have nothing else.
-pub fn lines(text: &str) -> impl Iterator<Item = (u32, &str)> {
-    let bare = text.lines().map(|line| line.split('#').next().unwrap_or(line).trim());
-    (1..).zip(bare).filter(|(_, line)| !line.is_empty())
-}

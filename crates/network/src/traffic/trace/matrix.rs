@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
 use super::schedule::{Action, Dependency, Draft, Milestone, OpId};
+use crate::text_file;
 
 const HEAD: &str = "begin with `Nodes N` and `Connections C`, and then `Triggers T` if there are any";
 const FLOW: &str = "write a flow as `0->1 id 1 start 0 size 4096`, or with `trigger G` in place of `start`, \
@@ -28,7 +29,7 @@ struct Reader {
 pub fn parse(text: &str, terms: &Terms) -> Result<(Draft, Option<Flaw>), Flaw> {
     let (mut reader, mut warning) = (Reader::default(), None);
     let (mut declared, mut found) = ([None; COUNTED.len()], [0; COUNTED.len()]);
-    for (line, text) in fields::lines(text) {
+    for (line, text) in text_file::lines(text) {
         let mut words = text.split_whitespace().peekable();
         let first = words.next().unwrap_or_default();
         if let Some(place) = COUNTED.iter().position(|&key| key == first) {

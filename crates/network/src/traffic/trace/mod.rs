@@ -34,6 +34,7 @@ use self::signal::Signal;
 use super::members::Members;
 use super::{Entry, Host, LONGEST, Pattern, Role, Volume, miscast};
 use crate::ids::EndpointId;
+use crate::text_file;
 
 const DEFAULT_EAGER_LIMIT: Bytes = Bytes(65_535);
 
@@ -86,10 +87,6 @@ impl Trace {
         Ok(())
     }
 
-    pub fn footprint(&self) -> Bytes {
-        self.schedule.footprint()
-    }
-
     pub fn account(&self, remains: &Remains) -> Account {
         Account::new(&Outcome::new(&self.schedule, remains))
     }
@@ -102,7 +99,7 @@ impl Trace {
 
 fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Schedule, Invalid> {
     let Entry { given, keys, .. } = entry;
-    let text = entry.read("file", path, inputs)?;
+    let text = text_file::read(*keys, "file", path, inputs)?;
     let time_unit = given.time_unit.as_ref().map(|unit| {
         // A bare unit is one of it.
         let one = if unit.starts_with(char::is_alphabetic) { "1" } else { "" };
@@ -200,6 +197,10 @@ impl Pattern for Trace {
         self.volume
     }
 
+    fn footprint(&self) -> Bytes {
+        self.schedule.footprint()
+    }
+
     fn as_trace(&self) -> Option<&Trace> {
         Some(self)
     }
@@ -223,8 +224,7 @@ impl Surroundings for Seat<'_, '_, '_> {
     fn wire_time(&self, size: Bytes) -> Time {
         let Host { network, interface, .. } = &self.host;
         let bytes = size.0 + network.transport.packets(size) * u64::from(network.transport.header);
-        let bandwidth = network.links[interface.port.link].bandwidth;
-        Time((u128::from(bytes) * 8_000_000_000_000).div_ceil(bandwidth.0.into()).min(LONGEST.0.into()) as u64)
+        network.links[interface.port.link].bandwidth.time_for(Bytes(bytes)).min(LONGEST)
     }
 
     fn acknowledges(&self) -> bool {
