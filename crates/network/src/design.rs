@@ -20,7 +20,7 @@ const MESSAGE_BYTES: f64 = 64.0;
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 4;
+    const VERSION: u32 = 5;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {

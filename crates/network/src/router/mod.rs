@@ -150,10 +150,8 @@ impl Router {
             };
             (output, channels.of(&packet))
         };
-        if network.links.mixed && cx.sender() != cx.me() {
-            // A packet can't leave by a faster link until its tail is sure to keep up with its head.
-            let time_on = |port: PortId| network.links[self.ports[port].link].time_for(bytes);
-            let lag = time_on(packet.input).saturating_sub(time_on(output));
+        if network.links.mixed {
+            let lag = self.ports.lag(packet.input, output, bytes, network, cx);
             if lag > Time::ZERO {
                 cx.schedule(lag, Event::Arrival(arrived));
                 return Ok(());

@@ -33,6 +33,8 @@ pub struct Ports {
     more_used: PerChannel<u32>,
     /// The bytes in each input's buffer that are not yet booked on an output.
     held: PerChannel<u32>,
+    /// By input: when the head came of the last packet to [lag](Self::lag). The next can't come before it is done.
+    head_at: Vec<Time>,
 }
 
 impl Ports {
@@ -42,6 +44,7 @@ impl Ports {
             duplicates_next_credit: false,
             more_used: PerChannel::default(),
             held: PerChannel::default(),
+            head_at: Vec::new(),
         }
     }
 
@@ -64,6 +67,29 @@ impl Ports {
         refund(self.used(port, channel), bytes, port, channel)?;
         self[port].reserved = self[port].reserved.wrapping_sub(bytes);
         Ok(())
+    }
+
+    /// How much longer a packet must wait before it leaves by a faster link, for its tail to keep up with
+    /// its head. It then arrives again, from the router itself, and may be given a link that is faster still.
+    #[inline(never)]
+    pub fn lag(
+        &mut self,
+        input: PortId,
+        output: PortId,
+        bytes: u32,
+        network: &Network,
+        cx: &Context,
+    ) -> Time {
+        let time_on = |port: PortId| network.links[self[port].link].time_for(bytes);
+        let lag = time_on(input).saturating_sub(time_on(output));
+        if lag == Time::ZERO {
+            return lag;
+        }
+        self.head_at.resize(self.all.len(), Time::ZERO);
+        if cx.sender() != cx.me() {
+            self.head_at[input.index()] = cx.now();
+        }
+        (self.head_at[input.index()] + lag).saturating_sub(cx.now())
     }
 
     /// Books a packet that has its credit on its output, and says when its last bit will have left.

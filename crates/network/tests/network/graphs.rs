@@ -76,3 +76,19 @@ fn a_router_number_far_above_the_rest_is_refused() {
 fn a_spreadsheets_byte_order_mark_is_passed_over() {
     assert_eq!(latency_ns(&graph("\u{feff}0,1\n"), 0, 1), latency_ns(&graph("0,1\n"), 0, 1));
 }
+
+#[test]
+fn a_packet_that_is_given_an_even_faster_link_still_waits_for_its_tail() {
+    let file = "0,e0,,10Gbps\n0,e1\n1,e2\n1,e3\n0,1,,20Gbps\n0,1\n";
+    let entry = |from, messages| {
+        format!(
+            "{{ kind = 'incast', endpoints = {{ first = {from}, count = 1 }}, to = [{}], \
+             messages = {messages}, size = '1200B', load = 0.7 }}",
+            from + 2
+        )
+    };
+    let study = graph(file).with(UNRELIABLE).with("links.bandwidth = '400Gbps'\nrouting.kind = 'adaptive'");
+    let outcome = study.with(&format!("traffic = [{}, {}]", entry(0, 300), entry(1, 12_000))).check();
+    // Three links and two routers, and the whole packet at 10 Gbps.
+    assert_eq!(outcome.count("traffic/0/message_latency_ps/min"), 130_000 + 10 * PACKET_PS);
+}
