@@ -11,7 +11,7 @@ use crate::router::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
 use crate::topology::Blueprint;
 use crate::traffic::Volume;
-use crate::{Network, Scenario, topology, traffic};
+use crate::{Network, Scenario, round_trip, topology, traffic};
 
 /// About how many bytes each takes under load, with its share of the pending events.
 const PORT_BYTES: f64 = 200.0;
@@ -58,6 +58,9 @@ impl FromScenario for Network {
             .map(|(number, entry)| traffic::build(number, entry, &network, inputs))
             .collect::<Result<_, _>>()?;
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
+        if network.transport.reliable && !inputs.was_validated() {
+            round_trip::check(&network, inputs);
+        }
         Ok(network)
     }
 

@@ -21,6 +21,7 @@ mod packet;
 mod placement;
 mod port;
 mod report;
+mod round_trip;
 mod router;
 mod routing;
 mod scenario;

@@ -33,6 +33,21 @@ fn acknowledgements_that_hasty_retries_explain_are_lawful() {
 }
 
 #[test]
+fn a_timeout_shorter_than_an_idle_round_trip_gets_a_warning() {
+    for (timeout, is_hasty) in [("2423ns", true), ("2425ns", false)] {
+        let mut study = mesh("[3]")
+            .with(&format!("links.latency.local = '525ns'\ntransport.retransmit_after = '{timeout}'"))
+            .flow(0, 2, "messages = 1, size = '1200B', load = 1");
+        assert_eq!(study.run().count("packets/retransmitted") > 0, is_hasty);
+        study.build().unwrap();
+        assert_eq!(
+            study.warnings.iter().any(|warning| warning.key == "transport.retransmit_after"),
+            is_hasty
+        );
+    }
+}
+
+#[test]
 fn the_wait_for_an_acknowledgement_doubles_at_each_retry() {
     let study = switch(2).with("links.loss = 1\noutput.records = ['events']\ntransport = { retransmit_after = '1us', max_retries = 3 }");
     let outcome = study.flow(0, 1, "messages = 1, size = '1B', load = 1").run();

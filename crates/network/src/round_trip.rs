@@ -1,0 +1,49 @@
+//! Warning of a `retransmit_after` that runs out before any acknowledgement could be back.
+
+use warpsim_model::{Inputs, Time};
+
+use crate::Network;
+use crate::ids::{EndpointId, PortId};
+use crate::keys::Keys;
+use crate::topology::Trip;
+
+/// No longer path is followed, since a graph works out a table at each router on the way.
+const MOST_HOPS: usize = 256;
+
+/// It tries two destinations only: the last is far in a mesh or a tree, and the middle one in a torus.
+pub fn check(network: &Network, inputs: &mut dyn Inputs) {
+    let (endpoints, patience) = (network.topology.shape().endpoints, network.transport.patience(0));
+    let from = EndpointId(0);
+    let trips = [endpoints / 2, endpoints - 1].map(EndpointId).into_iter();
+    if let Some((time, to)) = trips.filter_map(|to| Some((idle(from, to, network)?, to))).max()
+        && patience < time
+    {
+        let problem = format!(
+            "{patience} is less than an idle round trip from {from:?} to {to:?}, which takes about {time}, \
+             so packets will be sent again although none is lost"
+        );
+        let fix = "allow for the longest round trip under load";
+        inputs.warn(Keys("transport").invalid("retransmit_after", problem, fix));
+    }
+}
+
+/// The time of a full packet on one shortest path, and of its acknowledgement over the same links.
+fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<Time> {
+    let Network { topology, placement, links, router, transport, .. } = network;
+    let mut path = vec![links[topology.endpoint_link(from)], links[topology.endpoint_link(to)]];
+    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
+    while trip.at != trip.to && path.len() < MOST_HOPS {
+        let mut output = None;
+        topology.next_hops(trip, &mut |ports| output = Some(PortId(ports.start)));
+        let wire = topology.wire(trip.at, output?)?;
+        path.push(links[wire.link]);
+        trip.at = wire.router;
+    }
+    let one_way = path.iter().fold(router.delay * (path.len() as u64 - 1), |sum, link| sum + link.latency);
+    let slowest = path.iter().min_by_key(|link| link.bandwidth)?;
+    Some(
+        one_way * 2
+            + slowest.time_for(transport.largest_packet())
+            + slowest.time_for(transport.wire_bytes(0)),
+    )
+}
