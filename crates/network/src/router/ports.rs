@@ -71,6 +71,7 @@ impl Ports {
 
     /// How much longer a packet must wait before it leaves by a faster link, for its tail to keep up with
     /// its head. It then arrives again, from the router itself, and may be given a link that is faster still.
+    #[cold]
     #[inline(never)]
     pub fn lag(
         &mut self,
