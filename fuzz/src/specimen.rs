@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use warpsim_engine::gvt::{Report, Round};
+use warpsim_engine::gvt::{Gateway, Report, Round};
 use warpsim_engine::partition::{HostPlan, Partition, Shape};
 use warpsim_engine::worker::{Checkpoint, Optimism, Options, Outcome, Tuning, Worker};
 use warpsim_model::{FromScenario, Inputs, Invalid, Model, Time};
@@ -32,7 +32,18 @@ impl Inputs for NoFiles {
 
 /// The first host's plan.
 pub fn plan(hosts: usize, workers: usize) -> HostPlan {
-    Partition::new(&MODEL.layout(), &Shape::even(hosts, workers)).plan(0, 1)
+    plan_of(0, hosts, workers)
+}
+
+pub fn plan_of(rank: usize, hosts: usize, workers: usize) -> HostPlan {
+    Partition::new(&MODEL.layout(), &Shape::even(hosts, workers)).plan(rank, 1)
+}
+
+/// Holds rounds in a host whose workers have nothing to say, until its gateway must wait for other hosts.
+pub fn close_rounds(gateway: &mut Gateway) {
+    while let Some(part) = gateway.poll_output(|_, _| {}) {
+        gateway.handle_round(&Round::close([Report::EMPTY].into_iter(), Some(part)));
+    }
 }
 
 /// A worker with these runs far ahead, a few events at a time.

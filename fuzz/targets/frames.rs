@@ -2,9 +2,9 @@
 
 #![no_main]
 
-use warpsim_engine::gvt::{Gateway, Grid, Report, Round};
+use warpsim_engine::gvt::{Gateway, Grid};
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{plan, traces};
+use warpsim_fuzz::specimen::{close_rounds, plan, traces};
 
 const HOSTS: u8 = 4;
 
@@ -12,12 +12,9 @@ libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 
 fn run(input: &[u8]) {
     let Ok(frames) = postcard::from_bytes::<Vec<(u8, &[u8])>>(input) else { return };
-    let hosts = HOSTS.into();
-    let mut gateway = Gateway::new(&plan(hosts, hosts), Grid::with_dimensions(hosts, 2));
+    let mut gateway = gateway();
     for (peer, frame) in frames {
-        while let Some(part) = gateway.poll_output(|_, _| {}) {
-            gateway.handle_round(&Round::close([Report::EMPTY].into_iter(), Some(part)));
-        }
+        close_rounds(&mut gateway);
         if gateway.handle_frame((peer % HOSTS).into(), frame).is_err() {
             return;
         }
@@ -25,14 +22,17 @@ fn run(input: &[u8]) {
     }
 }
 
+fn gateway() -> Gateway {
+    let hosts = HOSTS.into();
+    Gateway::new(&plan(hosts, hosts), Grid::with_dimensions(hosts, 2))
+}
+
 fn seeds() -> Vec<Vec<u8>> {
     let seed = |batch: &Vec<u8>| {
-        let mut sender = Gateway::new(&plan(HOSTS.into(), HOSTS.into()), Grid::with_dimensions(HOSTS.into(), 2));
+        let mut sender = gateway();
         sender.handle_batch(batch).unwrap();
         let mut frames = Vec::new();
-        while let Some(part) = sender.poll_output(|_, _| {}) {
-            sender.handle_round(&Round::close([Report::EMPTY].into_iter(), Some(part)));
-        }
+        close_rounds(&mut sender);
         while let Some((_, frame)) = sender.poll_frame() {
             frames.extend([1u8, 2, 2, 1].map(|peer| (peer, frame.clone())));
         }
