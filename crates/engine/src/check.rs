@@ -1,16 +1,17 @@
 //! The check mode: a sequential run in which every event is run, undone and run again.
 //!
-//! It finds the three ways in which a model can make a parallel run differ from a sequential one:
-//! state that does not come back, a handler that is not deterministic, and an event that is faster
-//! than the layout allows.
+//! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
+//! event that does not come back, a handler that is not deterministic, and an event that is faster than
+//! the layout allows.
 
+use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use warpsim_model::{Effects, Envelope, Event, Impossible, LpId, Model, Time, impossible};
 
 use crate::execution::Process;
 use crate::sequential::{Pause, Sequential};
-use crate::{Diagnostic, Ledger};
+use crate::{Diagnostic, Ledger, wire};
 
 /// Why a checked run stopped short.
 #[derive(Debug)]
@@ -67,8 +68,8 @@ impl<'m, M: Model> Checker<'m, M> {
         effects: &mut Effects<M>,
     ) -> Result<Result<(), Impossible>, Impossible> {
         let saved = save(lp)?;
-        let mut restored: Process<M> = postcard::from_bytes(&saved)
-            .map_err(|error| impossible!("its state does not come back: {error}"))?;
+        let mut restored =
+            load(&saved).map_err(|error| impossible!("its state does not come back: {error}"))?;
         if save(&restored)? != saved {
             return Err(impossible!(
                 "its state does not come back: it was saved, and loaded as {:?}",
@@ -87,7 +88,7 @@ impl<'m, M: Model> Checker<'m, M> {
             ));
         }
         effects.sends.iter().try_for_each(|sent| self.check_lookahead(envelope, sent))?;
-        effects.sends.iter().try_for_each(|sent| check_packing(&sent.event))?;
+        effects.sends.iter().try_for_each(|sent| check_travel(&sent.event))?;
         Ok(original.verdict)
     }
 
@@ -122,13 +123,15 @@ impl<'m, M: Model> Checker<'m, M> {
     }
 }
 
-fn check_packing<E: Event>(event: &E) -> Result<(), Impossible> {
-    let Some(packed) = event.pack() else { return Ok(()) };
+/// Checkpoints hold an event as serde has it, and batches hold it packed, if it can be.
+fn check_travel<E: Event>(event: &E) -> Result<(), Impossible> {
     let fingerprint = |event: &E| BuildHasherDefault::<DefaultHasher>::new().hash_one(event);
-    match E::unpack(&packed) {
+    let compare = |how: &str, back: Option<E>| match back {
         Some(back) if fingerprint(&back) == fingerprint(event) => Ok(()),
-        back => Err(impossible!("{event:?} does not come back: it was packed, and unpacked as {back:?}")),
-    }
+        back => Err(impossible!("{event:?} does not come back: it was {how}, and read as {back:?}")),
+    };
+    compare("serialised", postcard::to_stdvec(event).and_then(|bytes| postcard::from_bytes(&bytes)).ok())?;
+    event.pack().map_or(Ok(()), |packed| compare("packed", E::unpack(&wire::as_received(packed))))
 }
 
 /// The complaint about an event that crosses a seam faster than the layout promised.
@@ -152,4 +155,12 @@ struct Behaviour {
 
 fn save<M: Model>(lp: &Process<M>) -> Result<Vec<u8>, Impossible> {
     postcard::to_stdvec(lp).map_err(|error| impossible!("its state can't be saved: {error}"))
+}
+
+/// Loads an LP as from a checkpoint, and then as in a rollback.
+fn load<M: Model>(saved: &[u8]) -> Result<Process<M>, Box<dyn Error>> {
+    let (mut lp, mut snapshot): (Process<M>, _) = (postcard::from_bytes(saved)?, Vec::new());
+    lp.take_snapshot(&mut snapshot)?;
+    lp.restore(&snapshot)?;
+    Ok(lp)
 }

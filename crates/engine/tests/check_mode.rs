@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::check::{self, Failure};
 use warpsim_engine::{Diagnostic, Totals, sequential};
-use warpsim_model::{Context, Event, Impossible, LpId, Model, Segment, Time, ensure};
+use warpsim_model::{Context, Event, Impossible, LpId, Model, Packed, Segment, Time, ensure};
 
 const LOOKAHEAD: Time = Time::from_ns(10);
 /// The lap on which the middle runner shows its flaw.
@@ -25,16 +25,42 @@ enum Flaw {
     HiddenInputToObservation,
     UnsavedState,
     StateLoadedWrongly,
+    EventLoadedWrongly,
+    Unpacking(Habit),
     TooFast,
     DroppedBaton,
 }
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Hash, Serialize, Deserialize)]
 struct Baton {
     lap: u32,
+    #[serde(deserialize_with = "load_halved")]
+    halved: u32,
+    habit: Habit,
 }
 
-impl Event for Baton {}
+/// What a baton's `unpack` relies on, besides its own two fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
+enum Habit {
+    #[default]
+    Nothing,
+    ExactLength,
+    ZeroesBehind,
+}
+
+impl Event for Baton {
+    fn pack(&self) -> Option<Packed> {
+        Some(Packed::new(self.habit as u8, [self.lap, self.halved]))
+    }
+
+    fn unpack(&Packed { form, length, fields: [lap, halved, behind, ..] }: &Packed) -> Option<Self> {
+        match form {
+            0 => Some(Self { lap, halved, habit: Habit::Nothing }),
+            1 => (length == 2).then_some(Self { lap, halved, habit: Habit::ExactLength }),
+            _ => Some(Self { lap: lap ^ behind, halved, habit: Habit::ZeroesBehind }),
+        }
+    }
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Runner {
@@ -65,7 +91,7 @@ impl Model for Relay {
 
     fn start(&self, cx: &mut Context<Self>) -> Runner {
         if cx.me() == LpId(0) {
-            cx.schedule(Time::ZERO, Baton { lap: 0 });
+            cx.schedule(Time::ZERO, Baton::default());
         }
         Runner::default()
     }
@@ -74,6 +100,7 @@ impl Model for Relay {
         runner.distance += runner.unsaved + cx.random().below(100) as u32;
         // Within a segment, any delay is honest.
         let mut delay = if cx.me() == LpId(0) { Time::ZERO } else { LOOKAHEAD };
+        let mut next = Baton { lap: baton.lap + cx.me().0 / 2, ..Baton::default() };
         if (cx.me(), baton.lap) == (LpId(1), FLAWED_LAP) {
             let hidden = self.hidden.fetch_add(1, Ordering::Relaxed);
             match self.flaw {
@@ -82,12 +109,14 @@ impl Model for Relay {
                 Flaw::HiddenInputToObservation => cx.observe(hidden),
                 Flaw::UnsavedState => runner.unsaved = 1,
                 Flaw::StateLoadedWrongly => runner.halved = 8,
+                Flaw::EventLoadedWrongly => next.halved = 8,
+                Flaw::Unpacking(habit) => next.habit = habit,
                 Flaw::TooFast => delay -= Time(1),
                 flaw => ensure!(flaw != Flaw::DroppedBaton, "the baton was dropped"),
             }
         }
         if baton.lap < 6 {
-            cx.send(LpId((cx.me().0 + 1) % 3), delay, Baton { lap: baton.lap + cx.me().0 / 2 });
+            cx.send(LpId((cx.me().0 + 1) % 3), delay, next);
         }
         Ok(())
     }
@@ -109,7 +138,7 @@ fn check(flaw: Flaw) -> Result<Totals, Failure> {
 fn assert_named(flaw: Flaw, lap: u32, words: &str) {
     let Err(Failure::Handler(diagnostic)) = check(flaw) else { panic!("no handler was named") };
     let Diagnostic { lp, event, reason, .. } = *diagnostic;
-    assert_eq!((lp.as_str(), event), ("runner 1", format!("{:?}", Baton { lap })));
+    assert_eq!((lp.as_str(), event), ("runner 1", format!("{:?}", Baton { lap, ..Baton::default() })));
     assert!(reason.contains(words), "{reason}");
 }
 
@@ -133,6 +162,18 @@ fn state_that_is_not_saved_is_named_when_it_first_matters() {
 #[test]
 fn state_that_loads_differently_is_named_at_the_next_event() {
     assert_named(Flaw::StateLoadedWrongly, FLAWED_LAP + 1, "its state does not come back");
+}
+
+#[test]
+fn an_event_that_a_checkpoint_would_change_is_named() {
+    assert_named(Flaw::EventLoadedWrongly, FLAWED_LAP, "it was serialised");
+}
+
+#[test]
+fn an_event_that_a_batch_would_change_is_named() {
+    for habit in [Habit::ExactLength, Habit::ZeroesBehind] {
+        assert_named(Flaw::Unpacking(habit), FLAWED_LAP, "it was packed");
+    }
 }
 
 #[test]

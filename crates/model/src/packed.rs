@@ -8,7 +8,8 @@
 pub struct Packed {
     /// What the fields mean. It is below [`Self::FORMS`].
     pub form: u8,
-    /// How many fields are in use. The rest hold anything.
+    /// How many fields are in use. The rest hold anything. An even number grows by one on the way, so
+    /// [`unpack`](crate::Event::unpack) must go by the form.
     pub length: u8,
     /// The numbers.
     pub fields: [u32; Self::FIELDS],

@@ -114,6 +114,12 @@ impl Entry<'_> {
     }
 }
 
+/// A packed event as its receiver may find it: filled up to a whole word, and followed by other entries.
+pub(crate) fn as_received(Packed { form, length, mut fields }: Packed) -> Packed {
+    fields.iter_mut().skip(length.into()).for_each(|unused| *unused = 0xdead_beef);
+    Packed { form, length: length | 1, fields }
+}
+
 /// Where a packed event's field lies in its entry, in steps of four bytes.
 #[inline]
 fn field_place(field: usize) -> usize {

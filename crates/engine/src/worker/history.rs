@@ -93,8 +93,7 @@ impl<M: Model> History<M> {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
         let start = page.saved.len();
-        // Numbers of fixed width take three times the room of a checkpoint's, but much less time.
-        serde_bare::to_writer(&mut page.saved, &lp.process.state).expect("states must be serialisable");
+        lp.process.take_snapshot(&mut page.saved).expect("states must be serialisable");
         let work = (page.saved.len() - start) / BYTES_PER_EVENT;
         let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
         (Before { counters, snapshot, snapshot_page: page.number, shares: work as u32 }, work)
@@ -180,8 +179,7 @@ impl<M: Model> History<M> {
             replay.push(&step.envelope);
         };
         let saved = &self.pages[mark.slot()].saved[start..];
-        lp.process.state =
-            serde_bare::from_slice(saved).expect("an LP's state must survive a trip through serde");
+        lp.process.restore(saved).expect("an LP's state must survive a trip through serde");
         lp.process.counters = before.counters;
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(model, envelope, scratch) {

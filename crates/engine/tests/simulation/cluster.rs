@@ -51,7 +51,10 @@ pub enum Milestone {
 impl<'m> Cluster<'m> {
     /// For a run that should be over at `end`.
     pub fn new(model: &'m Tangle, setup: &Setup, from: Option<&Checkpoint>, end: Time) -> Self {
-        let partition = Partition::new(&model.layout(), &setup.shape);
+        let partition = match &setup.profile {
+            Some(profile) => Partition::by_load(&model.layout(), &setup.shape, profile),
+            None => Partition::new(&model.layout(), &setup.shape),
+        };
         let (mut hosts, mut actors) = (Vec::new(), Vec::new());
         for (host, &workers) in setup.shape.workers.iter().enumerate() {
             hosts.push(Host::new(

@@ -30,6 +30,7 @@ pub enum Situation {
     Relay,
     PlannedCut,
     RequestedCut,
+    DividedByLoad,
     Resume,
 }
 

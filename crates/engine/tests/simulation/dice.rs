@@ -5,6 +5,7 @@ use warpsim_model::Random;
 /// Streams of a seed that belong to no LP.
 pub const DESIGN_STREAM: u64 = 1 << 32;
 pub const TRIAL_STREAM: u64 = DESIGN_STREAM + 1;
+pub const LOAD_STREAM: u64 = DESIGN_STREAM + 2;
 
 pub trait Dice {
     /// Uniform in `0..len`.

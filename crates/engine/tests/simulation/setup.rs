@@ -1,5 +1,6 @@
 //! The random hosts, options and timing of one epoch. None of them may change a result.
 
+use warpsim_engine::Profile;
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::Shape;
 use warpsim_engine::worker::{Optimism, Options, Tuning};
@@ -11,6 +12,8 @@ use crate::dice::Dice;
 pub struct Setup {
     pub shape: Shape,
     pub grid: Grid,
+    /// The load to divide the model by, if it is not divided by its own weights.
+    pub profile: Option<Profile>,
     pub options: Options,
     pub timing: Timing,
 }
@@ -49,7 +52,15 @@ impl Setup {
             longest_turn: random.size(8),
             cut_requests: random.pick(&[0.0, 0.0, 0.001, 0.02]),
         };
-        Self { shape, grid, options: random_options(end, random), timing }
+        Self { shape, grid, profile: None, options: random_options(end, random), timing }
+    }
+
+    /// Makes up a measured load for so many LPs: none at all, an even one, or a few hot spots.
+    pub fn measure_load(&mut self, lps: u32, random: &mut Random) {
+        let (busy, most) = (random.pick(&[0.0, 0.1, 1.0]), random.pick(&[2, 1000, 1 << 32]));
+        let loads =
+            Vec::from_iter((0..lps).map(|_| if random.chance(busy) { random.below(most) as u32 } else { 0 }));
+        self.profile = Some(Profile::of_lps(&loads, random.size(64)));
     }
 }
 

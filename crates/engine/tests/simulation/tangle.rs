@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Cell, Context, Event, Impossible, LpId, Model, Output, Random, Segment, TableId, Time, ensure,
+    Cell, Context, Event, Impossible, LpId, Model, Output, Packed, Random, Segment, TableId, Time, ensure,
     impossible, mix,
 };
 
@@ -57,6 +57,30 @@ impl Event for Message {
             Self::Deadline(request) => request % 2 == 0,
             Self::Fuse { is_maintenance } => is_maintenance,
             Self::Token { .. } | Self::Request(_) | Self::Acknowledgement { .. } => false,
+        }
+    }
+
+    /// Odd and even numbers of fields are packed, and the rest is left to serde, so that batches mix them.
+    fn pack(&self) -> Option<Packed> {
+        match *self {
+            Self::Request(request) => Some(Packed::new(0, [request])),
+            Self::Greeting { stamp } => Some(Packed::new(1, Packed::split(stamp))),
+            Self::Token { hops, stamp, padding: Padding(0) } if hops % 2 == 0 => {
+                let [low, high] = Packed::split(stamp);
+                Some(Packed::new(2, [hops.into(), low, high]))
+            }
+            _ => None,
+        }
+    }
+
+    fn unpack(packed: &Packed) -> Option<Self> {
+        match (packed.form, packed.fields) {
+            (0, [request, ..]) => Some(Self::Request(request)),
+            (1, [low, high, ..]) => Some(Self::Greeting { stamp: Packed::join(low, high) }),
+            (2, [hops, low, high, ..]) => {
+                Some(Self::Token { hops: hops as u8, stamp: Packed::join(low, high), padding: Padding(0) })
+            }
+            _ => None,
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use warpsim_engine::sequential::{self, Pause, Sequential};
 use warpsim_engine::worker::{Checkpoint, Optimism};
-use warpsim_engine::{Diagnostic, Ledger, Totals};
-use warpsim_model::{LpId, Random, TableId, Time};
+use warpsim_engine::{Diagnostic, Ledger, Totals, count_lps};
+use warpsim_model::{LpId, Model, Random, TableId, Time};
 
 use crate::cluster::{Cluster, Milestone};
 use crate::coverage::{Coverage, Situation};
-use crate::dice::{Dice, TRIAL_STREAM};
+use crate::dice::{Dice, LOAD_STREAM, TRIAL_STREAM};
 use crate::setup::Setup;
 use crate::tangle::{EVENTS, Row, STATES, Tangle, Witness};
 
@@ -51,6 +51,11 @@ impl Trial {
         let mut planned: Vec<_> = planned.collect();
         let (model, reference_model) = (Tangle::new(self.seed), Tangle::new(self.seed));
         let mut reference = Sequential::new(&reference_model);
+        let load_dice = &mut Random::new(self.seed, LOAD_STREAM + self.checkpoints.len() as u64);
+        if from.is_some() && load_dice.chance(0.5) {
+            setup.measure_load(count_lps(&model.layout()), load_dice);
+        }
+        self.coverage.note(Situation::DividedByLoad, setup.profile.is_some());
         let mut cluster = Cluster::new(&model, &setup, from.as_ref(), self.end);
         let is_over = loop {
             match cluster.run(&mut self.random) {
