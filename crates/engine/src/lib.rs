@@ -8,6 +8,7 @@
 
 pub mod breadcrumb;
 pub mod check;
+mod directory;
 mod execution;
 mod fetch;
 pub mod gvt;

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{LpId, Segment, Time};
+use warpsim_model::{Segment, Time};
 
 use crate::Profile;
 
@@ -121,6 +121,16 @@ impl Partition {
 }
 
 impl HostPlan {
+    /// How many hosts the run has.
+    pub fn host_count(&self) -> usize {
+        self.hosts.len() - 1
+    }
+
+    /// Whether there are other hosts to talk to.
+    pub fn has_gateway(&self) -> bool {
+        self.host_count() > 1
+    }
+
     /// How many workers the host has. Their ports are numbered from 0, and the gateway's is this.
     pub fn workers(&self) -> usize {
         self.blocks.len()
@@ -139,7 +149,7 @@ impl HostPlan {
 
     /// How many LPs the whole model has.
     pub fn all_lps(&self) -> u32 {
-        self.hosts[self.hosts.len() - 1]
+        self.hosts[self.host_count()]
     }
 }
 
@@ -238,34 +248,6 @@ impl Seams {
         let mut bounds: Vec<_> = cuts.into_iter().chain([segments.end]).map(|cut| self.lps[cut]).collect();
         bounds.dedup();
         bounds
-    }
-}
-
-/// Finds which of many consecutive ranges holds an LP, in a step or two.
-pub(crate) struct Directory<T> {
-    /// Each range's end, and its value.
-    ranges: Vec<(u32, T)>,
-    /// For each stretch of `1 << shift` LPs, the range that holds the first.
-    index: Vec<u32>,
-    shift: u32,
-}
-
-impl<T: Copy> Directory<T> {
-    /// From the end and the value of each range, ascending.
-    pub fn new(ranges: Vec<(u32, T)>) -> Self {
-        let lps = ranges.last().map_or(0, |&(end, _)| end);
-        let shift = (lps / 1024).max(1).ilog2();
-        let holder = |lp| ranges.partition_point(|&(end, _)| end <= lp) as u32;
-        Self { index: (0..lps).step_by(1 << shift).map(holder).collect(), ranges, shift }
-    }
-
-    #[inline]
-    pub fn find(&self, lp: LpId) -> T {
-        let mut range = self.index[lp.index() >> self.shift] as usize;
-        while self.ranges[range].0 <= lp.0 {
-            range += 1;
-        }
-        self.ranges[range].1
     }
 }
 

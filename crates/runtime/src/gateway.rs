@@ -33,7 +33,7 @@ pub(crate) fn serve(
     vigil: Duration,
     mut send_frame: impl FnMut(usize, Vec<u8>),
 ) -> Result<(), Malformed> {
-    let mut gateway = Gateway::new(plan, Grid::new(plan.hosts.len() - 1));
+    let mut gateway = Gateway::new(plan, Grid::new(plan.host_count()));
     let mut port = Port::new(region, plan.workers(), Duration::ZERO, vigil);
     while !doorstep.dismissed.load(Relaxed) {
         if let Some(round) =

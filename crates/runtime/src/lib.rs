@@ -6,13 +6,16 @@
 
 mod control;
 mod crew;
+mod desk;
 mod effort;
 mod gateway;
 mod guard;
 mod job;
 mod leash;
 mod meter;
+mod news;
 mod port;
+mod procfs;
 mod shared;
 mod simulation;
 mod starvation;
@@ -22,11 +25,12 @@ mod vigil;
 mod watch;
 mod worker;
 
-pub use crew::{Assignment, Crew, Ending, Inlet, News, Progress};
+pub use crew::{Assignment, Crew, Inlet};
 pub use effort::Effort;
 pub use guard::guard;
 pub use job::Job;
 pub use leash::Leash;
+pub use news::{Ending, News, Progress};
 pub use simulation::{Conclusion, Replay, Simulation};
 pub use starvation::Starvation;
 pub use timesheet::Timesheet;

@@ -23,7 +23,7 @@ pub(crate) struct Meter {
 
 impl Meter {
     pub fn new(plan: &HostPlan, counts: impl Iterator<Item = u32>) -> Self {
-        let workers = plan.workers() * (plan.hosts.len() - 1);
+        let workers = plan.workers() * plan.host_count();
         Self {
             period: PERIOD.max(PERIOD_PER_LP * plan.all_lps() / workers as u32),
             grain: (STRETCHES / workers).clamp(4, 256),

@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::procfs::ran_and_waited;
 use crate::shared::Region;
-use crate::usage::ran_and_waited;
 
 /// Odd, so as not to keep step with a quota's period.
 const SAMPLE_EVERY: Duration = Duration::from_micros(9700);

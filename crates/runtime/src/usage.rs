@@ -5,6 +5,8 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::procfs::Stat;
+
 /// The resources used by some processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -30,10 +32,7 @@ impl Usage {
 
     /// The processor time of this process's children that are gone, such as the workers of earlier epochs.
     pub fn of_past_children() -> Duration {
-        let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
-        // Fields 16 and 17 of proc(5). The second is a name, which may hold anything.
-        let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-        from_ticks(fields.skip(16 - 3).take(2).flat_map(str::parse::<u64>).sum())
+        Stat::of("self").and_then(|stat| stat.cpu_of_children()).unwrap_or_default()
     }
 
     /// Adds that of other processes.
@@ -42,18 +41,4 @@ impl Usage {
         self.peak_rss = self.peak_rss.max(other.peak_rss);
         self.total_rss += other.total_rss;
     }
-}
-
-/// How long these processes' main threads have run, and how long they have waited for a core.
-pub(crate) fn ran_and_waited(pids: &[u32]) -> Option<(Duration, Duration)> {
-    pids.iter().try_fold(Default::default(), |(ran, waited): (Duration, Duration), pid| {
-        let accounts = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
-        let mut times = accounts.split(' ').flat_map(str::parse).map(Duration::from_nanos);
-        Some((ran + times.next()?, waited + times.next()?))
-    })
-}
-
-/// The kernel's clock ticks, as a time.
-pub(crate) fn from_ticks(ticks: u64) -> Duration {
-    Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
 }

@@ -9,23 +9,24 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crate::procfs::parse_schedstat;
 use crate::shared::Region;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// A thread is crowded if it waits for a core for one part in this many of the time that it runs.
-const CROWDED: u64 = 4;
+const CROWDED: u32 = 4;
 /// While a few ports are crowded, the rest soon sleep, to leave them cores to move to.
 const BRIEF: Duration = Duration::from_micros(200);
 
 pub(crate) struct Vigil<'r> {
     longest: Duration,
-    /// How many of the host's ports are crowded. And how many there are.
+    /// How many of the host's ports are crowded, out of how many.
     crowded_ports: &'r AtomicU64,
     ports: u64,
     is_crowded: bool,
     accounts: Option<File>,
-    /// The nanoseconds for which this thread had run, and waited to, at the last review.
-    last: (u64, u64),
+    /// How long this thread had run, and waited to, at the last review.
+    last: (Duration, Duration),
     next_review: Instant,
 }
 
@@ -39,7 +40,7 @@ impl<'r> Vigil<'r> {
             ports: region.ports() as u64,
             is_crowded: false,
             accounts,
-            last: (0, 0),
+            last: Default::default(),
             next_review: Instant::now(),
         }
     }
@@ -68,8 +69,7 @@ impl<'r> Vigil<'r> {
     fn review(&mut self) -> Option<()> {
         let mut text = [0; 96];
         let length = self.accounts.as_ref()?.read_at(&mut text, 0).ok()?;
-        let mut numbers = str::from_utf8(&text[..length]).ok()?.split(' ').map(|number| number.parse().ok());
-        let (ran, waited) = (numbers.next()??, numbers.next()??);
+        let (ran, waited) = parse_schedstat(str::from_utf8(&text[..length]).ok()?)?;
         let (ran_before, waited_before) = std::mem::replace(&mut self.last, (ran, waited));
         let is_crowded = (waited - waited_before) * CROWDED > ran - ran_before;
         match (std::mem::replace(&mut self.is_crowded, is_crowded), is_crowded) {

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::breadcrumb::Call;
 
-use crate::usage::from_ticks;
+use crate::procfs::Stat;
 
 /// How much memory one call may be seen to take.
 const GROWTH_LIMIT: u64 = 1 << 30;
@@ -79,14 +79,7 @@ impl Watch {
 
 impl Vitals {
     fn of(pid: u32) -> Option<Self> {
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // proc(5) numbers the fields from 1. The second is a name, which may hold anything.
-        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
-        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-        Some(Self {
-            is_stopped: fields.first() == Some(&"T"),
-            cpu: from_ticks(field(14)? + field(15)?),
-            resident: field(24)? * rustix::param::page_size() as u64,
-        })
+        let stat = Stat::of(pid)?;
+        Some(Self { is_stopped: stat.is_stopped(), cpu: stat.cpu()?, resident: stat.resident()? })
     }
 }

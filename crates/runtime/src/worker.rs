@@ -52,8 +52,7 @@ impl Enlistment {
         let Orders { plan, options, region, delay, vigil, .. } = &self.orders;
         let watch = Stopwatch::start();
         let (me, checkpoint): Post = control::read(&self.host)?;
-        let region: &Region =
-            Box::leak(Box::new(Region::open(region, plan.workers(), plan.hosts.len() > 2)?));
+        let region: &Region = Box::leak(Box::new(Region::open(region, plan)?));
         region.breadcrumb(me).install();
         let worker = match checkpoint {
             Some(checkpoint) => {

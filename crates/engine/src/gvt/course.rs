@@ -23,6 +23,8 @@ pub(crate) enum Decision {
 
 /// The conclusions so far.
 pub(crate) struct Course {
+    /// Whether the whole run has had a round.
+    has_begun: bool,
     gvt: Key,
     lookahead: Time,
     /// The times of the cuts to come, the next one last. Nothing runs at or after the next.
@@ -37,7 +39,11 @@ impl Course {
     pub fn new(lookahead: Time, mut cuts: Vec<Time>) -> Self {
         cuts.sort_by(|a, b| b.cmp(a));
         cuts.dedup();
-        Self { gvt: Key::ZERO, lookahead, cuts, cut_taken: false }
+        Self { has_begun: false, gvt: Key::ZERO, lookahead, cuts, cut_taken: false }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
     }
 
     pub fn gvt(&self) -> Key {
@@ -50,6 +56,7 @@ impl Course {
     }
 
     pub fn decide(&mut self, run: &Report) -> Decision {
+        self.has_begun = true;
         let previous = std::mem::replace(&mut self.gvt, run.gvt());
         assert!(self.gvt >= previous, "GVT went back from {previous:?} to {:?}", self.gvt);
 

@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use warpsim_model::{Key, Time};
 
 use super::{Grid, Report, Round, horizon};
-use crate::partition::{Directory, HostPlan};
+use crate::directory::Directory;
+use crate::partition::HostPlan;
 use crate::wire::{self, Malformed, Outbox, Press, Word};
 
 /// A batch does not wait for its report once it is this long, so that the network works while the
@@ -81,7 +82,7 @@ impl Gateway {
             lps: plan.all_lps(),
             lookahead: plan.far,
             to_workers: Outbox::new(plan.workers()),
-            to_peers: vec![Vec::new(); plan.hosts.len() - 1],
+            to_peers: vec![Vec::new(); plan.host_count()],
             due: VecDeque::new(),
             spare: Vec::new(),
             press: Press::default(),

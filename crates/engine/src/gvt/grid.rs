@@ -1,4 +1,5 @@
-//! Who talks to whom. A message costs as much as fifteen thousand bytes, so many hosts relay over a grid.
+//! Who talks to whom. Sending a frame at all costs as much as fifteen thousand bytes in it, so where
+//! there are many hosts, they relay over a grid.
 
 /// Up to so many hosts, each talks to all the others directly; and up to so many, they form a square.
 const MOST_DIRECT: usize = 64;

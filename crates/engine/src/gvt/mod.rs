@@ -12,6 +12,9 @@
 //! Rounds run at two speeds. A host's workers hold fast ones in shared memory. Its [`Gateway`] joins
 //! them like one more worker, and stands for the host in the slow rounds between hosts.
 //!
+//! A worker's side of this is all in `worker/rounds.rs`. The runtime passes reports on without reading them,
+//! except to tell of progress.
+//!
 //! # What the runtime must do
 //!
 //! 1. Deliver batches between two ports in order.
@@ -83,6 +86,38 @@ impl Report {
     pub fn gvt(&self) -> Key {
         self.floor.min(self.trigger)
     }
+
+    /// How many words a report takes in shared memory.
+    pub const WORDS: usize = 12;
+
+    /// The report as words.
+    #[inline]
+    pub fn to_words(self) -> [u64; Self::WORDS] {
+        let Self { floor, exported, trigger, last_real, wants_cut, committed, processed, rolled_back } = self;
+        let mut words = [0; Self::WORDS];
+        let (keys, rest) = words.split_at_mut(8);
+        keys.copy_from_slice([floor, exported, trigger, last_real].map(Key::to_plain).as_flattened());
+        rest.copy_from_slice(&[wants_cut.into(), committed, processed, rolled_back]);
+        words
+    }
+
+    /// The inverse of [`Self::to_words`].
+    #[inline]
+    pub fn from_words(words: [u64; Self::WORDS]) -> Self {
+        let [keys @ .., wants_cut, committed, processed, rolled_back] = words;
+        let [floor, exported, trigger, last_real] =
+            std::array::from_fn(|i| Key::from_plain(keys.as_chunks().0[i]));
+        Self {
+            floor,
+            exported,
+            trigger,
+            last_real,
+            wants_cut: wants_cut != 0,
+            committed,
+            processed,
+            rolled_back,
+        }
+    }
 }
 
 /// The result of a round within one host.
@@ -108,4 +143,30 @@ impl Round {
 /// The earliest key that an event at or after `gvt` can send across a seam.
 pub(crate) fn horizon(gvt: Key, lookahead: Time) -> Key {
     gvt.next().max(Key::at(gvt.time().saturating_add(lookahead)))
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::mix;
+
+    use super::*;
+
+    #[test]
+    fn every_part_of_a_report_comes_back_from_its_words() {
+        let key = |i| Key::from_bits(u128::from(mix(i)) << 64 | u128::from(mix(!i)));
+        let [floor, exported, trigger, last_real] = [1, 2, 3, 4].map(key);
+        let report = Report {
+            floor,
+            exported,
+            trigger,
+            last_real,
+            wants_cut: true,
+            committed: 5,
+            processed: 6,
+            rolled_back: 7,
+        };
+        for report in [report, Report::EMPTY] {
+            assert_eq!(Report::from_words(report.to_words()), report);
+        }
+    }
 }

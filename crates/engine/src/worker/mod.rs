@@ -11,20 +11,31 @@
 //! the events that lookahead proves safe. Those are committed on the spot and cost nothing to undo.
 //! Then it collects fossils and reports. Around that report it runs ahead on speculation, keeping a
 //! history of what it does. A straggler or an anti-message rolls one LP back.
+//!
+//! | for | read |
+//! | --- | --- |
+//! | pending events | `calendar`, with its `days` and their `sorting`; `delivery` fills it |
+//! | running them | `safe` and `speculation`, within the `reach` and the `window` |
+//! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
+//! | going on | `rounds`, `fossil` and `shard` |
 
+mod activity;
 mod calendar;
 mod cancellation;
 mod days;
+mod delivery;
 mod fossil;
 mod history;
 mod options;
 mod page;
 mod reach;
 mod rollback;
+mod rounds;
 mod safe;
 mod shard;
 mod sorting;
 mod speculation;
+mod suspension;
 mod window;
 
 use std::borrow::Borrow;
@@ -32,22 +43,25 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+pub use activity::Activity;
 use calendar::Calendar;
 use cancellation::Doubts;
+use delivery::{Place, Sieve, directory};
 use history::History;
-pub use options::{Activity, Options, Tuning};
+pub use options::{Optimism, Options, Tuning};
 use page::Mark;
 use reach::Reach;
-use safe::Sieve;
+use rounds::InFlight;
 pub use shard::{Checkpoint, Damaged, Shard};
-use warpsim_model::{Effects, Envelope, Impossible, Key, LpId, Model, Time};
-pub use window::Optimism;
+use suspension::Suspension;
+use warpsim_model::{Effects, Key, LpId, Model, Time};
 use window::Window;
 
+use crate::directory::Directory;
 use crate::execution::{Process, silence_handler_panics};
-use crate::gvt::{self, Course, Decision, Report, Round};
-use crate::partition::{Directory, HostPlan};
-use crate::wire::{self, Entry, Malformed, Outbox};
+use crate::gvt::Course;
+use crate::partition::HostPlan;
+use crate::wire::Outbox;
 use crate::{Diagnostic, Ledger};
 
 /// One worker's share of a run.
@@ -102,9 +116,6 @@ impl<M: Model> Lp<M> {
     }
 }
 
-/// The event that an LP found impossible, and why.
-type Suspension<E> = (Envelope<E>, Impossible);
-
 impl<M: Model> Borrow<Process<M>> for Lp<M> {
     fn borrow(&self) -> &Process<M> {
         &self.process
@@ -116,32 +127,7 @@ struct Block<M: Model> {
     lps: Range<u32>,
     calendar: Calendar<M::Event>,
     /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
-    doubtful: Key,
-}
-
-/// Where an LP is.
-#[derive(Clone, Copy)]
-enum Place {
-    Block(u32),
-    Port(u32),
-}
-
-/// The earliest event or anti-message sent since the last report: to anyone, and to other hosts.
-struct InFlight {
-    earliest: Key,
-    exported: Key,
-}
-
-impl InFlight {
-    const NONE: Self = Self { earliest: Key::MAX, exported: Key::MAX };
-
-    #[inline]
-    fn note(&mut self, key: Key, is_export: bool) {
-        self.earliest = self.earliest.min(key);
-        if is_export {
-            self.exported = self.exported.min(key);
-        }
-    }
+    revival: Key,
 }
 
 /// Where a worker is in its round.
@@ -204,7 +190,7 @@ impl<'m, M: Model> Worker<'m, M> {
     fn without_lps(model: &'m M, plan: &HostPlan, me: usize, mut options: Options, now: Time) -> Self {
         silence_handler_panics();
         let block =
-            |ends: &[u32]| Block { lps: ends[0]..ends[1], calendar: Calendar::new(now), doubtful: Key::ZERO };
+            |ends: &[u32]| Block { lps: ends[0]..ends[1], calendar: Calendar::new(now), revival: Key::ZERO };
         // A run that is asked to stop in its past stops where it is.
         options.until = options.until.map(|until| until.max(now));
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > now).chain(options.until).collect();
@@ -240,61 +226,6 @@ impl<'m, M: Model> Worker<'m, M> {
         }
     }
 
-    /// Takes a batch of events and anti-messages.
-    pub fn handle_batch(&mut self, mut batch: &[u8]) -> Result<(), Malformed> {
-        while !batch.is_empty() {
-            let entry @ Entry { key, to, .. } = wire::take_entry(&mut batch)?;
-            if key < self.horizon || key.time() == Time::MAX {
-                return Err(Malformed::Time(key));
-            }
-            let is_mine = |lp: LpId| (lp.0.wrapping_sub(self.reach.first) as usize) < self.lps.len();
-            let place = (is_mine(to) && !is_mine(key.sender())).then(|| self.directory.find(to));
-            let Some(Place::Block(block)) = place else { return Err(Malformed::Route(key)) };
-            match entry.open()? {
-                Some(envelope) => self.blocks[block as usize].calendar.post(envelope),
-                None => self.handle_anti_message(block as usize, to, key)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes the result of the round that this worker last reported in.
-    pub fn handle_round(&mut self, round: &Round) -> Option<Outcome<M::Statistics>> {
-        assert!(self.pace.reported, "a round closed without this worker");
-        self.pace = Pace { sweeping: true, turn: self.pace.turn, ..Pace::default() };
-        self.last_real = self.last_real.max(round.host.last_real);
-        let outcome = round.run.and_then(|run| self.follow_course(&run));
-
-        let gvt = self.course.gvt();
-        let within_host = gvt::horizon(round.host.gvt(), self.reach.near);
-        let between_hosts =
-            if self.activity.gvt_rounds == 0 { Key::ZERO } else { gvt::horizon(gvt, self.reach.far) };
-        let allowed = self.course.barrier().min(self.window.ceiling(gvt));
-        self.horizon = self.horizon.max(within_host.min(between_hosts).min(allowed));
-        outcome
-    }
-
-    fn follow_course(&mut self, run: &Report) -> Option<Outcome<M::Statistics>> {
-        self.activity.gvt_rounds += 1;
-        self.last_real = self.last_real.max(run.last_real);
-        let further = run.gvt().time().saturating_sub(self.course.gvt().time());
-        self.window.adapt(run, further, self.history.open_steps(), self.is_short_of_memory());
-        match self.course.decide(run) {
-            Decision::Continue => None,
-            Decision::Prepare(time) => {
-                self.roll_all_back(Key::at(time));
-                self.cancel_doubts();
-                None
-            }
-            Decision::Cut(time) => {
-                self.wants_cut = false;
-                Some(Outcome::Cut(self.cut(time)))
-            }
-            Decision::Halt(trigger) => Some(Outcome::Halted(self.diagnose(trigger))),
-            Decision::End(last) => Some(Outcome::Ended(self.finish(last))),
-        }
-    }
-
     /// What [`Self::advance`] will do.
     pub fn next_task(&self) -> Task {
         match self.pace.sweeping {
@@ -325,42 +256,6 @@ impl<'m, M: Model> Worker<'m, M> {
         true
     }
 
-    /// Hands over the batches that are ready, each with its port, and then the worker's report for
-    /// the round, if that is due.
-    pub fn poll_output(&mut self, send: impl FnMut(usize, &[u8])) -> Option<Report> {
-        let pace = &mut self.pace;
-        let is_due = !pace.reported
-            && !pace.sweeping
-            && (pace.idle || pace.work >= self.window.ration(self.options.tuning.round));
-        // Safe events can wait for a full batch. Others are racing their receivers' speculation.
-        if std::mem::take(&mut pace.should_flush) || is_due {
-            self.outbox.flush(send);
-        } else {
-            self.outbox.flush_full(send);
-        }
-        is_due.then(|| self.report())
-    }
-
-    fn report(&mut self) -> Report {
-        self.pace.reported = true;
-        let sent = std::mem::replace(&mut self.sent, InFlight::NONE);
-        Report {
-            floor: self.earliest_pending().min(sent.earliest),
-            exported: sent.exported,
-            trigger: self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
-            last_real: self.last_real,
-            wants_cut: self.wants_cut,
-            committed: self.ledger.totals.events(),
-            processed: self.activity.processed,
-            rolled_back: self.activity.rolled_back,
-        }
-    }
-
-    /// Asks all workers to cut a checkpoint soon.
-    pub fn request_cut(&mut self) {
-        self.wants_cut = true;
-    }
-
     /// Tells the worker how many bytes of its batches are yet to be delivered. They count as memory.
     pub fn set_backlog(&mut self, bytes: usize) {
         self.backlog = bytes;
@@ -388,24 +283,4 @@ impl<'m, M: Model> Worker<'m, M> {
     fn is_short_of_memory(&self) -> bool {
         (self.history.footprint() + self.backlog) as u64 >= self.options.memory.0
     }
-
-    fn diagnose(&self, trigger: Key) -> Option<Diagnostic> {
-        let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
-        let lp = &self.lps[self.reach.index(envelope.to)];
-        Some(Diagnostic::new(self.model, envelope, &lp.process.state, reason))
-    }
-}
-
-fn directory(plan: &HostPlan, me: usize) -> Directory<Place> {
-    let gateway = Place::Port(plan.workers() as u32);
-    let mut ranges = vec![(plan.lps().start, gateway)];
-    for worker in 0..plan.workers() {
-        if worker == me {
-            ranges.extend((0..).zip(&plan.blocks[me][1..]).map(|(block, &end)| (end, Place::Block(block))));
-        } else {
-            ranges.push((plan.worker_lps(worker).end, Place::Port(worker as u32)));
-        }
-    }
-    ranges.push((plan.all_lps(), gateway));
-    Directory::new(ranges)
 }

@@ -1,9 +1,9 @@
-//! What a worker is told, and what it counts.
+//! What a worker is told.
+
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Time};
-
-use super::Optimism;
 
 /// How to run. None of it can change a result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,35 @@ impl Default for Options {
             until: None,
             cut_at: Vec::new(),
             tuning: Tuning::default(),
+        }
+    }
+}
+
+/// How far past GVT a worker may run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Optimism {
+    /// As far as pays.
+    Auto,
+    /// As far as memory allows.
+    Unbounded,
+    /// This far, safe or not.
+    Within(Time),
+    /// Only as far as lookahead proves safe, so that no handler ever sees a speculative state.
+    None,
+}
+
+impl FromStr for Optimism {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "auto" => Ok(Self::Auto),
+            "unbounded" => Ok(Self::Unbounded),
+            "none" => Ok(Self::None),
+            time => time
+                .parse()
+                .map(Self::Within)
+                .map_err(|error| format!("{error}; or use auto, unbounded or none")),
         }
     }
 }
@@ -68,51 +97,4 @@ impl Default for Tuning {
             ample: 4096,
         }
     }
-}
-
-macro_rules! counts {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
-        /// What workers have done. Unlike a result, it differs from run to run.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-        pub struct Activity {
-            /// Rounds of GVT, which all workers share.
-            pub gvt_rounds: u64,
-            $($(#[$doc])* pub $name: u64,)*
-        }
-
-        impl Activity {
-            /// Adds what another worker did at the same time.
-            pub fn merge(&mut self, other: Self) {
-                self.gvt_rounds = self.gvt_rounds.max(other.gvt_rounds);
-                $(self.$name += other.$name;)*
-            }
-        }
-    };
-}
-
-counts! {
-    /// Events run, whether or not they were undone later. Coasting forward is not counted.
-    processed,
-    /// Those of them that were run on speculation.
-    speculated,
-    /// Events undone.
-    rolled_back,
-    /// Sent events that were cancelled, within a worker or between two.
-    anti_messages,
-    /// Sends of undone events that were repeated, and so needed no anti-message.
-    spared,
-    /// Anti-messages that cancelled more events in turn.
-    cascades,
-    /// Impossible states met.
-    suspensions,
-    /// Events that came to a suspended LP, and so were not run.
-    deferred,
-    /// Suspensions ended by an anti-message.
-    woken_by_anti_message,
-    /// Suspensions ended by a straggler.
-    woken_by_straggler,
-    /// Maintenance events put back, because they sent real ones when the run might have ended.
-    doubted,
-    /// Rounds in which the memory limit stopped speculation.
-    memory_stalls,
 }

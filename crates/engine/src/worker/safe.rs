@@ -6,8 +6,7 @@
 
 use warpsim_model::{Envelope, Event, Impossible, Model, Time};
 
-use super::reach::holds;
-use super::{Place, Worker};
+use super::Worker;
 use crate::fetch::fetch_ahead;
 
 /// Why a streak ended.
@@ -140,47 +139,5 @@ impl<M: Model> Worker<'_, M> {
                 self.last_real = self.last_real.max(sent.key);
             }
         }
-    }
-
-    /// Puts what handlers in `block` sent on its way.
-    #[inline(never)]
-    pub(super) fn dispatch(&mut self, block: usize) {
-        let (home, sends) = (&mut self.blocks[block], &self.effects.sends);
-        let lps = home.lps.clone();
-        let (staying, leaving) = self.sieve.split(sends, |sent| holds(&lps, sent.to));
-        home.calendar.extend(staying.iter().map(|&place| &sends[place as usize]));
-        for sent in leaving.iter().map(|&place| &sends[place as usize]) {
-            match self.directory.find(sent.to) {
-                Place::Block(other) => self.blocks[other as usize].calendar.post(*sent),
-                Place::Port(port) => {
-                    self.outbox.push_event(port as usize, sent);
-                    self.sent.note(sent.key, !self.reach.host.contains(&sent.to.0));
-                }
-            }
-        }
-        self.effects.sends.clear();
-    }
-}
-
-/// Splits a list in two without a branch, since a wrong guess costs as much as filing an event.
-#[derive(Default)]
-pub(super) struct Sieve {
-    places: Vec<u32>,
-}
-
-impl Sieve {
-    /// The places of the items that pass, and of the rest. Both are in order.
-    #[inline]
-    fn split<T>(&mut self, items: &[T], passes: impl Fn(&T) -> bool) -> (&[u32], &[u32]) {
-        if self.places.len() < 2 * items.len() {
-            self.places.resize(2 * items.len(), 0);
-        }
-        let (passed, rest) = self.places.split_at_mut(items.len());
-        let mut count = 0;
-        for (place, item) in items.iter().enumerate() {
-            (passed[count], rest[place - count]) = (place as u32, place as u32);
-            count += usize::from(passes(item));
-        }
-        (&passed[..count], &rest[..items.len() - count])
     }
 }

@@ -1,6 +1,6 @@
-//! Running events that may have to be undone, and suspending an LP that finds one impossible.
+//! Running events that may have to be undone.
 
-use warpsim_model::{Envelope, Event, Impossible, Key, Model};
+use warpsim_model::{Envelope, Event, Key, Model};
 
 use super::Worker;
 use super::page::{Before, Fate, Mark};
@@ -9,7 +9,7 @@ use super::rollback::Cause;
 impl<M: Model> Worker<'_, M> {
     /// Runs a stretch of events on speculation, from each block in turn. Returns false if none may run.
     pub(super) fn speculate(&mut self) -> bool {
-        if self.activity.gvt_rounds == 0 {
+        if !self.course.has_begun() {
             return false;
         }
         if self.is_short_of_memory() {
@@ -21,7 +21,7 @@ impl<M: Model> Worker<'_, M> {
         for _ in 0..self.blocks.len() {
             let block = self.pace.turn;
             self.pace.turn = (block + 1) % self.blocks.len();
-            while let Some(envelope) = self.pop_undoubted(block, limit) {
+            while let Some(envelope) = self.pop_unless_ended(block, limit) {
                 self.run_speculative_event(block, envelope);
                 self.pace.should_flush = true;
                 if self.pace.work - start >= stretch || self.is_short_of_memory() {
@@ -37,9 +37,9 @@ impl<M: Model> Worker<'_, M> {
 
     /// Takes a block's next event before `limit`, unless the run may well have ended before it.
     #[inline]
-    fn pop_undoubted(&mut self, block: usize, limit: Key) -> Option<Envelope<M::Event>> {
+    fn pop_unless_ended(&mut self, block: usize, limit: Key) -> Option<Envelope<M::Event>> {
         let block = &mut self.blocks[block];
-        if block.doubtful > self.last_real && block.calendar.earliest() == block.doubtful {
+        if block.revival > self.last_real && block.calendar.earliest() == block.revival {
             return None;
         }
         let envelope = block.calendar.pop_before(limit)?;
@@ -70,18 +70,17 @@ impl<M: Model> Worker<'_, M> {
             return self.freeze(envelope, Some(before), reason);
         }
         // If the run ended before this event, the real events that it sends would keep it going.
-        let is_doubtful = envelope.event.is_maintenance()
+        let is_revival = envelope.event.is_maintenance()
             && envelope.key > self.last_real
             && self.effects.sends.iter().any(|sent| !sent.event.is_maintenance());
-        if is_doubtful {
+        if is_revival {
             self.effects.clear();
         }
         self.record(envelope, Fate::Ran, Some(before));
         self.dispatch(block);
-        if is_doubtful {
+        if is_revival {
             self.roll_back(block, envelope.to, envelope.key, Cause::Caution);
-            self.blocks[block].doubtful = envelope.key;
-            self.activity.doubted += 1;
+            self.blocks[block].revival = envelope.key;
         }
     }
 
@@ -121,24 +120,9 @@ impl<M: Model> Worker<'_, M> {
         !is_suspended
     }
 
-    /// Freezes an LP for good, at a safe event that it found impossible.
-    #[cold]
-    pub(super) fn suspend(&mut self, envelope: Envelope<M::Event>, reason: Impossible) {
-        self.freeze(envelope, None, reason);
-    }
-
-    /// What the handler sent is dropped now. What it changed is undone when a rollback wakes the LP, and
-    /// shown in the diagnostic if none does.
-    #[cold]
-    fn freeze(&mut self, envelope: Envelope<M::Event>, before: Option<Before>, reason: Impossible) {
-        self.effects.clear();
-        self.record(envelope, Fate::Failed, before);
-        self.suspended.insert((envelope.key, envelope.to), (envelope, reason));
-        self.activity.suspensions += 1;
-    }
-
+    /// Logs an event with its effects, and settles the doubts about what it sent before.
     #[inline]
-    fn record(&mut self, envelope: Envelope<M::Event>, fate: Fate, before: Option<Before>) {
+    pub(super) fn record(&mut self, envelope: Envelope<M::Event>, fate: Fate, before: Option<Before>) {
         let lp = &mut self.lps[self.reach.index(envelope.to)];
         self.history.record(lp, envelope, fate, before, &mut self.effects);
         self.resolve_doubts(&envelope);

@@ -5,43 +5,12 @@
 //! undoes too much. The window is measured from the safe horizon, which follows GVT, and GVT leaps over
 //! idle virtual time.
 
-use std::str::FromStr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use warpsim_model::{Key, Time};
 
-use super::Tuning;
+use super::{Optimism, Tuning};
 use crate::gvt::{Report, horizon};
-
-/// How far past GVT a worker may run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Optimism {
-    /// As far as pays.
-    Auto,
-    /// As far as memory allows.
-    Unbounded,
-    /// This far, safe or not.
-    Within(Time),
-    /// Only as far as lookahead proves safe, so that no handler ever sees a speculative state.
-    None,
-}
-
-impl FromStr for Optimism {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        match text {
-            "auto" => Ok(Self::Auto),
-            "unbounded" => Ok(Self::Unbounded),
-            "none" => Ok(Self::None),
-            time => time
-                .parse()
-                .map(Self::Within)
-                .map_err(|error| format!("{error}; or use auto, unbounded or none")),
-        }
-    }
-}
 
 /// Work, waste and leisure are all counted in quick events, which take about this long.
 const QUICK_EVENT: Duration = Duration::from_nanos(100);

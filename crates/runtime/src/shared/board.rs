@@ -7,12 +7,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 use warpsim_engine::gvt::{Report, Round};
-use warpsim_model::Key;
 
 use super::{LINE, Word};
 
-const REPORT: usize = 12;
-const SLOT: usize = 2 * LINE;
+/// A round is a word that says whether it has the run's report, and then its reports.
+const SLOT: usize = (1 + 2 * Report::WORDS).next_multiple_of(LINE);
 
 /// One port's view of the board.
 pub(crate) struct Board<'a, W = AtomicU64> {
@@ -74,35 +73,22 @@ impl<'a, W: Word> Board<'a, W> {
 
 fn write_round<W: Word>(slot: &[W], round: &Round) {
     slot[0].store(round.run.is_some().into(), Relaxed);
-    for (words, report) in slot[1..].chunks(REPORT).zip([round.host].into_iter().chain(round.run)) {
-        let Report { floor, exported, trigger, last_real, wants_cut, committed, processed, rolled_back } =
-            report;
-        let keys = [floor, exported, trigger, last_real].map(|key| [key.to_bits() as u64, key.time().0]);
-        let values = keys.into_iter().flatten().chain([wants_cut.into(), committed, processed, rolled_back]);
-        words.iter().zip(values).for_each(|(word, value)| word.store(value, Relaxed));
-    }
+    let reports = [round.host].into_iter().chain(round.run);
+    slot[1..]
+        .iter()
+        .zip(reports.flat_map(Report::to_words))
+        .for_each(|(word, value)| word.store(value, Relaxed));
 }
 
 fn read_round<W: Word>(slot: &[W]) -> Round {
-    let report = |words: &[W]| {
-        let word = |i: usize| words[i].load(Relaxed);
-        let key = |i: usize| Key::from_bits(u128::from(word(2 * i + 1)) << 64 | u128::from(word(2 * i)));
-        Report {
-            floor: key(0),
-            exported: key(1),
-            trigger: key(2),
-            last_real: key(3),
-            wants_cut: word(8) != 0,
-            committed: word(9),
-            processed: word(10),
-            rolled_back: word(11),
-        }
-    };
-    Round { host: report(&slot[1..]), run: (slot[0].load(Relaxed) != 0).then(|| report(&slot[1 + REPORT..])) }
+    let report = |start: usize| Report::from_words(std::array::from_fn(|i| slot[start + i].load(Relaxed)));
+    Round { host: report(1), run: (slot[0].load(Relaxed) != 0).then(|| report(1 + Report::WORDS)) }
 }
 
 #[cfg(test)]
 mod tests {
+    use warpsim_model::Key;
+
     use super::super::loom_words;
     use super::*;
 

@@ -16,6 +16,7 @@ use mapping::Mapping;
 pub(crate) use ring::Ring;
 use warpsim_engine::BATCH_BYTES;
 use warpsim_engine::breadcrumb::Breadcrumb;
+use warpsim_engine::partition::HostPlan;
 
 /// Words in a pair of cache lines, which is what processors fetch together.
 const LINE: usize = 16;
@@ -30,15 +31,15 @@ pub(crate) struct Region {
 }
 
 impl Region {
-    pub fn create(workers: usize, has_gateway: bool) -> io::Result<Self> {
-        let ports = workers + usize::from(has_gateway);
+    pub fn create(plan: &HostPlan) -> io::Result<Self> {
+        let (workers, ports) = (plan.workers(), ports_of(plan));
         let words = LINE + Board::words(ports) + ports * ring_words(ports) + workers * LINE;
         Ok(Self { mapping: Mapping::create(ports * 2 * LINE, words)?, workers, ports })
     }
 
     /// Opens the region that another process [offers](Self::path).
-    pub fn open(path: &Path, workers: usize, has_gateway: bool) -> io::Result<Self> {
-        let ports = workers + usize::from(has_gateway);
+    pub fn open(path: &Path, plan: &HostPlan) -> io::Result<Self> {
+        let (workers, ports) = (plan.workers(), ports_of(plan));
         Ok(Self { mapping: Mapping::open(path, ports * 2 * LINE)?, workers, ports })
     }
 
@@ -78,6 +79,10 @@ impl Region {
         let words = ring_words(self.ports);
         Ring::new(&self.mapping.words()[LINE + Board::words(self.ports) + port * words..][..words])
     }
+}
+
+fn ports_of(plan: &HostPlan) -> usize {
+    plan.workers() + usize::from(plan.has_gateway())
 }
 
 fn ring_words(ports: usize) -> usize {

@@ -12,7 +12,7 @@ use super::{LINE, Word};
 pub(super) const HEADER: usize = 2 * LINE;
 const LOCKED: u64 = 1 << 63;
 
-/// One process's view of a ring. Each batch is its length in bytes, and then its bytes, in words.
+/// One process's view of a ring. Each batch is its length, and then its words.
 pub(crate) struct Ring<'a, W = AtomicU64> {
     /// How many words were ever written, and read.
     tail: &'a W,
@@ -29,9 +29,10 @@ impl<'a, W: Word> Ring<'a, W> {
         Self { tail: &words[0], head: &words[LINE], data, known_head: 0 }
     }
 
-    /// Adds a batch, unless the ring is locked or full.
+    /// Adds a batch of whole words, unless the ring is locked or full.
     pub fn try_push(&mut self, batch: &[u8]) -> bool {
-        let (needed, capacity) = (1 + batch.len().div_ceil(8) as u64, self.data.len() as u64);
+        let (words, []) = batch.as_chunks::<8>() else { panic!("a batch ends within a word") };
+        let (needed, capacity) = (1 + words.len() as u64, self.data.len() as u64);
         assert!(needed <= capacity, "an event is too large to send");
         let tail = self.tail.fetch_or(LOCKED, Acquire);
         if tail & LOCKED != 0 {
@@ -42,14 +43,9 @@ impl<'a, W: Word> Ring<'a, W> {
         }
         let fits = tail + needed <= self.known_head + capacity;
         if fits {
-            let (whole, rest) = batch.as_chunks::<8>();
-            self.word(tail).store(batch.len() as u64, Relaxed);
-            for (position, bytes) in (tail + 1..).zip(whole) {
+            self.word(tail).store(words.len() as u64, Relaxed);
+            for (position, bytes) in (tail + 1..).zip(words) {
                 self.word(position).store(u64::from_le_bytes(*bytes), Relaxed);
-            }
-            if !rest.is_empty() {
-                let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-                self.word(tail + needed - 1).store(last, Relaxed);
             }
         }
         // Adding the top bit to itself clears it.
@@ -67,13 +63,12 @@ impl<'a, W: Word> Ring<'a, W> {
         let tail = self.tail.load(Acquire) & !LOCKED;
         let mut head = self.head.load(Relaxed);
         while head < tail {
-            let length = self.word(head).load(Relaxed);
-            let next = head + 1 + length.div_ceil(8);
+            let next = head + 1 + self.word(head).load(Relaxed);
             buffer.clear();
             buffer.extend((head + 1..next).map(|position| self.word(position).load(Relaxed).to_le_bytes()));
             head = next;
             self.head.store(head, Release);
-            read(&buffer.as_flattened()[..length as usize]);
+            read(buffer.as_flattened());
         }
     }
 
@@ -97,7 +92,7 @@ mod tests {
             let words = loom_words(HEADER + 4);
             let writers = [1, 2].map(|byte| {
                 let words = words.clone();
-                loom::thread::spawn(move || Ring::new(&words).try_push(&[byte; 11]).then_some(vec![byte; 11]))
+                loom::thread::spawn(move || Ring::new(&words).try_push(&[byte; 16]).then_some(vec![byte; 16]))
             });
             let mut read = Vec::new();
             Ring::new(&words).drain(&mut Vec::new(), |batch| read.push(batch.to_vec()));

@@ -1,0 +1,48 @@
+//! What workers count of their own doings.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! counts {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// What workers have done. Unlike a result, it differs from run to run.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct Activity {
+            /// Rounds of GVT, which all workers share.
+            pub gvt_rounds: u64,
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        impl Activity {
+            /// Adds what another worker did at the same time.
+            pub fn merge(&mut self, other: Self) {
+                self.gvt_rounds = self.gvt_rounds.max(other.gvt_rounds);
+                $(self.$name += other.$name;)*
+            }
+        }
+    };
+}
+
+counts! {
+    /// Events run, whether or not they were undone later. Coasting forward is not counted.
+    processed,
+    /// Those of them that were run on speculation.
+    speculated,
+    /// Events undone.
+    rolled_back,
+    /// Sent events that were cancelled, within a worker or between two.
+    anti_messages,
+    /// Sends of undone events that were repeated, and so needed no anti-message.
+    spared,
+    /// Anti-messages that cancelled more events in turn.
+    cascades,
+    /// Impossible states met.
+    suspensions,
+    /// Events that came to a suspended LP, and so were not run.
+    deferred,
+    /// Suspensions ended by an anti-message.
+    woken_by_anti_message,
+    /// Suspensions ended by a straggler.
+    woken_by_straggler,
+    /// Rounds in which the memory limit stopped speculation.
+    memory_stalls,
+}

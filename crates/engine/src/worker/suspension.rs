@@ -1,0 +1,44 @@
+//! Suspending an LP that finds an event impossible.
+//!
+//! The event may only seem so, because an earlier one has yet to come. So the LP keeps whatever comes
+//! after that *trigger* without running it, until a [rollback](super::rollback) wakes it. If nothing
+//! before the trigger is left to run, the bug is real, and the run halts.
+
+use warpsim_model::{Envelope, Impossible, Key, Model};
+
+use super::Worker;
+use super::page::{Before, Fate};
+use crate::Diagnostic;
+
+/// The event that an LP found impossible, and why.
+pub(super) type Suspension<E> = (Envelope<E>, Impossible);
+
+impl<M: Model> Worker<'_, M> {
+    /// Freezes an LP for good, at a safe event that it found impossible.
+    #[cold]
+    pub(super) fn suspend(&mut self, envelope: Envelope<M::Event>, reason: Impossible) {
+        self.freeze(envelope, None, reason);
+    }
+
+    /// What the handler sent is dropped now. What it changed is undone when a rollback wakes the LP, and
+    /// shown in the diagnostic if none does.
+    #[cold]
+    pub(super) fn freeze(
+        &mut self,
+        envelope: Envelope<M::Event>,
+        before: Option<Before>,
+        reason: Impossible,
+    ) {
+        self.effects.clear();
+        self.record(envelope, Fate::Failed, before);
+        self.suspended.insert((envelope.key, envelope.to), (envelope, reason));
+        self.activity.suspensions += 1;
+    }
+
+    /// Describes the real bug at `trigger`, if its LP is this worker's.
+    pub(super) fn diagnose(&self, trigger: Key) -> Option<Diagnostic> {
+        let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
+        let lp = &self.lps[self.reach.index(envelope.to)];
+        Some(Diagnostic::new(self.model, envelope, &lp.process.state, reason))
+    }
+}

@@ -1,0 +1,76 @@
+//! What a crew tells its host.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use warpsim_engine::gvt::Report;
+use warpsim_engine::worker::Checkpoint;
+use warpsim_engine::{Diagnostic, Load};
+use warpsim_model::Time;
+
+use crate::{Effort, Starvation, Usage};
+
+/// What a crew has to tell.
+#[derive(Debug)]
+pub enum News {
+    /// How far the whole run has got.
+    Progress(Progress),
+    /// What each worker has had to do since the last such news.
+    Loads(Vec<Load>),
+    /// This machine has begun or ceased to keep its workers from running.
+    Starved(Starvation),
+    /// This host's shards of a cut that all hosts have taken.
+    Cut(Checkpoint),
+    /// The run has met a real bug, at an LP of this host.
+    Halted(Diagnostic),
+    /// The workers are done: the run has ended, halted, or been cut at the time it was to stop at.
+    /// Other hosts may still need the frames that this one has sent.
+    Done(Ending),
+    /// A worker or the gateway has failed, and this epoch can't go on.
+    Failed {
+        /// Which worker, if it was one.
+        worker: Option<usize>,
+        /// What is known.
+        reason: String,
+    },
+}
+
+/// How far a run has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// GVT, or the time of the last real event if that is less.
+    pub time: Time,
+    /// Events committed since time zero.
+    pub committed: u64,
+    /// Events run in this epoch.
+    pub processed: u64,
+    /// Events undone in this epoch.
+    pub rolled_back: u64,
+}
+
+impl Progress {
+    pub(crate) fn of(run: &Report) -> Self {
+        let &Report { committed, processed, rolled_back, last_real, .. } = run;
+        Self { time: run.gvt().min(last_real).time(), committed, processed, rolled_back }
+    }
+}
+
+/// What some workers leave behind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// Their ledgers, for [`Simulation::conclude`](crate::Simulation::conclude). There are none unless
+    /// the run ended well.
+    pub ledgers: Vec<ByteBuf>,
+    /// What they did.
+    pub effort: Effort,
+    /// What they used.
+    pub usage: Usage,
+}
+
+impl Ending {
+    /// Adds what other workers left.
+    pub fn merge(&mut self, other: Self) {
+        self.ledgers.extend(other.ledgers);
+        self.effort.merge(other.effort);
+        self.usage.merge(other.usage);
+    }
+}
