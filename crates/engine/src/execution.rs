@@ -71,6 +71,15 @@ thread_local! {
     static LAST_PANIC: Cell<Option<Impossible>> = const { Cell::new(None) };
 }
 
+/// Runs other code of the model's on data that may be unsound. If it panics, there is no value.
+pub(crate) fn attempt<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
+    IN_HANDLER.set(true);
+    let value = panic::catch_unwind(AssertUnwindSafe(call));
+    IN_HANDLER.set(false);
+    LAST_PANIC.take();
+    value.ok().flatten()
+}
+
 /// Keeps handlers' panics off the terminal, since most are speculative. Other panics print as usual.
 pub(crate) fn silence_handler_panics() {
     static INSTALL: Once = Once::new();

@@ -1,11 +1,13 @@
-//! Batches that no sound worker sends are errors, never panics.
+//! Batches and shards that no sound worker sends are errors, never panics.
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::Malformed;
 use warpsim_engine::gvt::{Report, Round};
 use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::worker::{Options, Worker};
-use warpsim_model::{Context, Event, Impossible, Key, LpId, Model, Segment, Time};
+use warpsim_engine::worker::{Checkpoint, Options, Shard, Worker};
+use warpsim_model::{
+    Context, Counters, Envelope, Event, Impossible, Key, LpId, Model, Output, Segment, Statistics, Time,
+};
 
 const ANTI: u8 = 0xf0;
 /// Where the entry's parts begin.
@@ -22,11 +24,20 @@ struct Flag(bool);
 
 impl Event for Flag {}
 
+#[derive(Default, Serialize, Deserialize)]
+struct Count(u8);
+
+impl Statistics for Count {
+    fn merge(&mut self, other: Self) {
+        self.0 = self.0.checked_add(other.0).expect("no run counts so far");
+    }
+}
+
 impl Model for Pair {
     type Lp = ();
     type Event = Flag;
     type Observation = ();
-    type Statistics = ();
+    type Statistics = Count;
 
     fn seed(&self) -> u64 {
         0
@@ -110,4 +121,24 @@ fn an_anti_message_for_no_event_is_refused() {
         batch[TAG] = ANTI;
         batch.truncate(EVENT);
     });
+}
+
+#[test]
+fn shards_whose_statistics_cannot_be_added_up_are_refused() {
+    let can_resume = |count| {
+        let shard = |lp| {
+            let mut output = Output::<Count>::default();
+            output.statistics = Count(count);
+            let contents = (vec![Counters::new(0, LpId(lp))], Vec::<Envelope<Flag>>::new(), Some(output));
+            Shard {
+                lps: lp..lp + 1,
+                totals: Default::default(),
+                bytes: postcard::to_stdvec(&contents).unwrap(),
+            }
+        };
+        let plan = Partition::new(&Pair.layout(), &Shape::even(1, 1)).plan(0, 1);
+        let checkpoint = Checkpoint { time: Time(1), shards: vec![shard(0), shard(1)] };
+        Worker::resume(&Pair, &plan, 0, Options::default(), &checkpoint).is_ok()
+    };
+    assert!(can_resume(100) && !can_resume(200));
 }

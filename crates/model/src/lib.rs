@@ -61,7 +61,7 @@
 //! - A handler depends only on the model, its LP's state, the event and its [`Context`]. No clocks,
 //!   no globals, no hash-map order, and `libm` for `ln` and `exp`.
 //! - All of an LP's state survives a trip through `serde`.
-//! - An event that is [packed](Event::pack) by hand comes back the same.
+//! - So does every event, and one that is [packed](Event::pack) by hand comes back the same.
 //! - No event crosses a seam of the [layout](Model::layout) faster than the seam's lookahead.
 //!
 //! `warpsim run --check-handlers` tests all four on every event, and names the handler at fault.

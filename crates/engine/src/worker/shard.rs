@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Envelope, Event, Key, Model, Output, Time};
 
 use super::{Lp, Options, Place, Worker};
-use crate::execution::Process;
+use crate::execution::{Process, attempt};
 use crate::partition::HostPlan;
 use crate::{Ledger, Totals, wire};
 
@@ -85,7 +85,7 @@ impl<'m, M: Model> Worker<'m, M> {
             if shard.lps.start.max(mine.start) != next {
                 return Err(Damaged(next));
             }
-            worker.load(shard, &mine, checkpoint.time).ok_or(Damaged(next))?;
+            attempt(|| worker.load(shard, &mine, checkpoint.time)).ok_or(Damaged(next))?;
             next = shard.lps.end.min(mine.end);
         }
         if next == mine.end { Ok(worker) } else { Err(Damaged(next)) }
