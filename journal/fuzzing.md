@@ -1,6 +1,6 @@
 # Fuzzing, strangers and the ends of time
 
-Bad input must give an error: never a panic, a hang or a huge allocation. `scripts/fuzz` runs the eight fuzzers in
+Bad input must give an error: never a panic, a hang or a huge allocation. `scripts/fuzz` runs the fuzzers in
 `fuzz/targets` for ten minutes. It needs only stable Rust and a C++ compiler, for libFuzzer.
 
 ## Design
@@ -20,6 +20,7 @@ Bad input must give an error: never a panic, a hang or a huge allocation. `scrip
 | bug | cause | found by | regression test |
 | --- | --- | --- | --- |
 | A batch could panic a worker: an event that does not decode, lies below the horizon or is for no LP, or an anti-message for no event. | Only the framing was checked; the rest was asserted. `Malformed` now says which it was. | `batches` (the first), then reading | `engine/tests/malformed.rs` |
+| A shard with counts near 2⁶⁴ panicked its worker, where overflow is checked. | The model adds up the shards' statistics, and trusts them. A panic during loading now means that the shard is damaged. | `shards` | `engine/tests/malformed.rs` |
 | A host began work on a plan that left it out, or that named hosts which do not exist. | Whatever decoded was obeyed. Such letters are now dropped. | `letters` | `recovery/src/vetting.rs` |
 | A model with a seam of infinite lookahead was never checkpointed. | A cut goes one lookahead past GVT, which was the end of time. Such seams now count as the longest finite one. | a test of the known gap | `engine/tests/extremes.rs` |
 | A graph file of five lines took over 512 MiB. | Every number below the highest is a router. Above 65,536 routers, a file with fewer bytes than routers is now refused. | `scenario` | `network/graphs.rs` |
@@ -62,4 +63,4 @@ Each fuzzer ran for ten minutes of wall time after its last fix. The machine was
   flagged that at first, and now accepts it.
 - Shards and batches are not followed to a commit. A checksum, and not a check of meaning, guards the states inside them.
 - etcd's own ports were tried with hundreds of strangers, not with a flood.
-- `scripts/test` does not build the fuzzers.
+- `scripts/test` checks that the fuzzers compile, but does not run them.
