@@ -33,16 +33,18 @@ A seed takes about 3.5 ms of CPU, and the default run about 4 s on a shared, noi
 
 | reached by | of 30,000 seeds |
 | --- | --- |
-| a rollback cascade | 8,323 |
-| a suspension woken by an anti-message / by a straggler | 2,476 / 5,811 |
-| a server that rolls back and replays an acknowledgement | 2,925 |
-| a real bug / as a panic / two in the same picosecond | 7,587 / 1,523 / 925 |
-| a bug after the last real event | 762 |
-| a maintenance event after the end that would have sent a real one | 2,793 |
+| a rollback cascade | 9,416 |
+| an event that runs again and repeats a send | 6,021 |
+| a suspension woken by an anti-message / by a straggler | 2,040 / 5,739 |
+| a server that rolls back and replays an acknowledgement | 2,881 |
+| a real bug / as a panic / two in the same picosecond | 7,587 / 1,523 / 938 |
+| a bug after the last real event | 686 |
+| a maintenance event after the end that would have sent a real one | 2,174 |
 | no real events at all | 2,577 |
-| the memory limit | 8,793 |
-| an event relayed by a third host | 3,024 |
-| a planned cut / a requested cut / a resume | 14,046 / 8,573 / 9,035 |
+| the memory limit | 9,582 |
+| an event relayed by a third host | 3,511 |
+| a planned cut / a requested cut / a resume | 14,022 / 8,545 / 8,955 |
+| a partition by measured load | 5,164 |
 
 ## What it found
 
@@ -75,7 +77,7 @@ Each was planted alone, and seeds 0 to 9,999 were run, with the kernel's own ass
 | the gateway does not vouch for what just came in | 6 | 4.1% | arrival below the horizon |
 | the gateway reports the round that brought the run's report | 0 | 78% | no progress |
 | the horizon is one picosecond too far | 0 | 60% | arrival below the horizon |
-| no maintenance event is doubtful | 77 | 3.5% | wrong rows |
+| a maintenance event may send a real one after the end | 77 | 3.5% | wrong rows |
 | a maintenance event past the last real one counts as safe | 1 | 36% | wrong rows |
 | the run ends on this round's GVT, not the previous | 7 | 18% | wrong rows |
 | a cut is released a round early | 61 | 3.6% | wrong cut |
@@ -104,6 +106,33 @@ The last is no bug after all: a state is never refreshed while its LP is suspend
 
 At first only 2 seeds caught the lost frame, so large events were made larger and more common. "GVT ignores triggers" stays
 rare; to leave it some margin, the default went from 10,000 seeds to 30,000.
+
+## After the speed work
+
+The kernel was read afresh where streaks, sorted days, the paged history, lazy cancellation and the wire's two forms meet. Nothing
+was found that gives a sound model a wrong answer or a hang. But there were two gaps.
+
+**The test's model packed no events, and no partition went by load,** though the main job does both. Now some events are packed and
+some are not, so that batches mix them, and half of the resumed epochs are divided by a made-up load.
+
+**The check mode passed models that a parallel run would get wrong.** It tried `unpack` on just what `pack` gave, while the wire rounds
+the length up and leaves the next entry's bytes in the unused fields. It never tried an event through serde, as checkpoints and unpacked
+events go, nor a state through the snapshots' encoding. It now does all three; `tests/check_mode.rs` has the first two.
+
+To see that the new paths are reached, these were planted one at a time, and seeds 0 to 1,999 were run.
+
+| planted bug | first seed | caught by |
+| --- | --- | --- |
+| a streak runs on through the picosecond of an event that it sent | 6 | 5.4% |
+| the radix sort leaves ties / skips its lowest digit | 6 / 6 | 5.7% / 6.6% |
+| GVT overlooks events that wait to be filed | 215 | 0.8% |
+| a page is freed while a later one needs its snapshot | 27 | 0.2% |
+| a safe event overlooks its LP's sends in doubt | 0 | 21% |
+| sends stay in doubt through a requested cut | 9 | 4.1% |
+| a send with another payload counts as repeated | 0 | 13% |
+| what a cancelled event sent stays in doubt | 1 | 22% |
+| a packed event of even length loses its last field | 0 | 44% |
+| the press drops a word of a long entry | 3 | 16% |
 
 ## What it does not reach
 
