@@ -60,6 +60,8 @@ So it wins threefold or more on a lasting imbalance, and loses up to a fifth on 
 - A checkpoint was guessed to cost what the start did. The main job starts in 0.1 s and takes 1.6 s for one, so the guess is now by the model's weight.
 - Going back to zero was priced as if the new partition suited all the work before it. In the third row above that threw 3.6 s away. Going back over
   a change of load now counts threefold; the table is from before that.
+- A move was judged by balance alone. The independent check found a dragonfly with 20 µs between groups and its traffic in two of them: the move cut inside the groups,
+  where links take 50 ns, and the run became four times as slow in 356,000 rounds. The rounds that a move would add now count against it, at 20 µs each.
 
 It can't help where one router is the hot spot, or where rounds and not events take the time.
 

@@ -17,8 +17,8 @@ command lines at no cost. It has not been tried on a large allocation.
 
 The obvious design is a new ending in the recovery protocol: "cut, commit, and all exit". It would have to survive the loss of the leader
 half way, like every other ending. But a run may already be killed at any instant. So a signal only shortens the checkpoint interval to one
-heartbeat (`Input::Hurry`), and whoever shows the run dismisses the hosts after the next `commit` line. No message and no state is new, so the
-promises rest on what they rested on before. The price: that commit may be of a cut that was under way when the signal came.
+heartbeat (`Input::Hurry`), and whoever shows the run dismisses the hosts after the first `commit` line that is not behind the progress shown before the signal. No message and no state is new, so the
+promises rest on what they rested on before. At first any next commit would do, but the independent check showed that to be a cut from before the signal in one run of ten.
 
 | signal, on corvane-19k and three nodes | who gets it | until the commit is announced |
 | --- | --- | --- |

@@ -8,7 +8,6 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::Partition;
 use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_links::{Mesh, Outlet};
 use warpsim_recovery::{CheckpointId, Input, Label, Pids, Plan, Trouble};
@@ -154,10 +153,7 @@ impl Work {
             options.optimism = Optimism::None;
             options.until = Some(options.until.map_or(caution.until, |until| until.min(caution.until)));
         }
-        let partition = match &plan.profile {
-            Some(profile) => Partition::by_load(&self.context.layout, &plan.shape(), profile),
-            None => Partition::new(&self.context.layout, &plan.shape()),
-        };
+        let partition = plan.partition(&self.context.layout);
         let neighbours = crews.iter().filter(|share| share.machine == crews[self.rank].machine);
         Assignment {
             job: settings.job.clone(),

@@ -89,6 +89,12 @@ impl Partition {
         cuts.map(|cut| self.seams.lps[cut]).collect()
     }
 
+    /// The least delay between two workers.
+    pub fn lookahead(&self) -> Time {
+        let cuts = Vec::from_iter((0..self.shape.hosts()).flat_map(|rank| self.worker_cuts(rank)));
+        self.seams.least_lookahead(&cuts).unwrap_or(Time::MAX)
+    }
+
     fn worker_cuts(&self, rank: usize) -> Vec<usize> {
         let shares = vec![1; self.shape.workers[rank]];
         let slack = if self.shape.hosts() > 1 { WORKER_SLACK_IN_A_CLUSTER } else { WORKER_SLACK };

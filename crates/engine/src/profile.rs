@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::Time;
 
 /// What one worker has lately had to do in a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// The time that its safe events took, which is what others may have to wait for.
     pub busy: Duration,
+    /// How far GVT moved.
+    pub stride: Time,
     /// The events that its LPs sent.
     pub profile: Profile,
 }

@@ -84,7 +84,7 @@ impl Departure {
             return None;
         }
         let loads: Vec<_> = crews.iter().map(|work| work.loads.as_deref()).collect::<Option<_>>()?;
-        self.balance.review(now, &Vec::from_iter(loads.into_iter().flatten()), plan, config);
+        self.balance.review(now, &Vec::from_iter(loads.into_iter().flatten()), plan, &config.layout);
 
         self.start_took.get_or_insert(now - self.began);
         let pace = if self.balance.is_new() { MISFIT } else { (1.0 - self.balance.gain).clamp(0.0, 1.0) };

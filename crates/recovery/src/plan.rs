@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::Profile;
-use warpsim_engine::partition::Shape;
-use warpsim_model::Time;
+use warpsim_engine::partition::{Partition, Shape};
+use warpsim_model::{Segment, Time};
 
 use crate::{Commit, Config, Epoch, HostId, Label, Stock};
 
@@ -110,6 +110,14 @@ impl Plan {
     /// The members that run workers. Their places here are the ranks of partitions and parcels.
     pub fn crews(&self) -> impl Iterator<Item = &Share> {
         self.members.iter().filter(|share| share.workers > 0)
+    }
+
+    /// Which LPs each crew has.
+    pub fn partition(&self, layout: &[Segment]) -> Partition {
+        match &self.profile {
+            Some(profile) => Partition::by_load(layout, &self.shape(), profile),
+            None => Partition::new(layout, &self.shape()),
+        }
     }
 
     /// How many workers each crew has.

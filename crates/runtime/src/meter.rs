@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::{Load, Profile};
+use warpsim_model::Time;
 
 /// The least time between readings.
 const PERIOD: Duration = Duration::from_millis(200);
@@ -15,9 +16,10 @@ const STRETCHES: usize = 4096;
 pub(crate) struct Meter {
     period: Duration,
     grain: usize,
-    /// The last reading: its time, the time spent on safe events until then, and each LP's count.
+    /// The last reading: its time, the time spent on safe events until then, GVT, and each LP's count.
     read: Instant,
     busy: Duration,
+    gvt: Option<Time>,
     counts: Vec<u32>,
 }
 
@@ -29,12 +31,14 @@ impl Meter {
             grain: (STRETCHES / workers).clamp(4, 256),
             read: Instant::now(),
             busy: Duration::ZERO,
+            gvt: None,
             counts: counts.collect(),
         }
     }
 
     /// The load since the last reading, if another is due.
-    pub fn read(&mut self, busy: Duration, counts: impl Iterator<Item = u32>) -> Option<Load> {
+    pub fn read(&mut self, busy: Duration, gvt: Time, counts: impl Iterator<Item = u32>) -> Option<Load> {
+        let before = *self.gvt.get_or_insert(gvt);
         let span = Some(self.read.elapsed()).filter(|&span| span >= self.period)?;
         self.read += span;
         let per_second = span.as_secs_f32().recip();
@@ -44,6 +48,8 @@ impl Meter {
         };
         let rates = Vec::from_iter(counts.zip(&mut self.counts).map(rate));
         let busy = (busy - std::mem::replace(&mut self.busy, busy)).mul_f32(per_second);
-        Some(Load { busy, profile: Profile::of_lps(&rates, self.grain) })
+        self.gvt = Some(gvt);
+        let stride = Time(((gvt - before).0 as f32 * per_second) as u64);
+        Some(Load { busy, stride, profile: Profile::of_lps(&rates, self.grain) })
     }
 }

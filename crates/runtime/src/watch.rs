@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::breadcrumb::Call;
 
-use crate::procfs::Stat;
+use crate::procfs::{Stat, ran_and_waited};
 
 /// How much memory one call may be seen to take.
 const GROWTH_LIMIT: u64 = 1 << 30;
@@ -50,7 +50,8 @@ impl Ailment {
 pub struct Watch {
     /// The call that was last seen, and the process when it was first seen.
     call: Option<(Call, Vitals)>,
-    stopped_since: Option<Instant>,
+    /// When it was first seen stopped, and for how long it had run by then.
+    stop: Option<(Instant, Option<Duration>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,8 +66,12 @@ impl Watch {
     /// Looks at the process, which is in `call`.
     pub fn look(&mut self, pid: u32, call: Option<Call>, limits: Limits) -> Option<Ailment> {
         let now = Vitals::of(pid)?;
-        self.stopped_since = now.is_stopped.then(|| self.stopped_since.unwrap_or_else(Instant::now));
-        if self.stopped_since.is_some_and(|since| since.elapsed() >= limits.pause) {
+        self.stop = now.is_stopped.then(|| {
+            // One that has run between two looks was not stopped throughout.
+            let ran = ran_and_waited(&[pid]).map(|(ran, _)| ran);
+            self.stop.filter(|&(_, then)| then == ran).unwrap_or((Instant::now(), ran))
+        });
+        if self.stop.is_some_and(|(since, _)| since.elapsed() >= limits.pause) {
             return Some(Ailment::Interfered(format!("its worker with pid {pid} is stopped")));
         }
         self.call = call.map(|call| self.call.filter(|(last, _)| *last == call).unwrap_or((call, now)));
@@ -81,5 +86,38 @@ impl Vitals {
     fn of(pid: u32) -> Option<Self> {
         let stat = Stat::of(pid)?;
         Some(Self { is_stopped: stat.is_stopped(), cpu: stat.cpu()?, resident: stat.resident()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Pid, kill_process};
+
+    use super::*;
+
+    #[test]
+    fn a_process_that_runs_between_two_stops_has_not_been_stopped_throughout() {
+        let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let (pid, mut watch) = (child.id(), Watch::default());
+        let turn = |signal, is_stopped| {
+            kill_process(Pid::from_child(&child), signal).unwrap();
+            while Vitals::of(pid).unwrap().is_stopped != is_stopped {
+                std::thread::yield_now();
+            }
+        };
+        let mut stopped_since = || {
+            watch.look(pid, None, Limits { handler: Duration::MAX, pause: Duration::MAX });
+            watch.stop.unwrap().0
+        };
+        turn(Signal::STOP, true);
+        let (first, ran) = (stopped_since(), ran_and_waited(&[pid]));
+        turn(Signal::CONT, false);
+        while ran.is_some() && ran_and_waited(&[pid]).map(|now| now.0) == ran.map(|then| then.0) {
+            std::thread::yield_now();
+        }
+        turn(Signal::STOP, true);
+        let second = stopped_since();
+        child.kill().and(child.wait()).unwrap();
+        assert!(second > first || ran.is_none());
     }
 }

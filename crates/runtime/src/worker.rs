@@ -159,7 +159,7 @@ impl<M: Model> Service<'_, M> {
     }
 
     fn liaise(&mut self, run: &Report) -> io::Result<()> {
-        if let Some(load) = self.meter.read(self.time.safe, self.worker.sent_by_lp()) {
+        if let Some(load) = self.meter.read(self.time.safe, run.gvt().time(), self.worker.sent_by_lp()) {
             control::write(&self.enlistment.host, &Dispatch::Effort(self.effort()))?;
             control::write(&self.enlistment.host, &Dispatch::Load(load))?;
         }

@@ -69,7 +69,9 @@ pub(crate) struct Preemption {
     pub notices: Notices,
     has_started: bool,
     noticed: Option<Instant>,
-    /// The first commit since the notice. Its cut may be a moment older than that.
+    /// How far the run was last heard to have got before the notice. A checkpoint that was under way is older.
+    reached: Time,
+    /// The last commit since the notice.
     saved: Option<Time>,
     is_stopping: bool,
 }
@@ -81,12 +83,20 @@ pub(crate) enum Order {
 
 impl Preemption {
     pub fn new(notices: Notices) -> Self {
-        Self { notices, has_started: false, noticed: None, saved: None, is_stopping: false }
+        Self {
+            notices,
+            has_started: false,
+            noticed: None,
+            reached: Time::ZERO,
+            saved: None,
+            is_stopping: false,
+        }
     }
 
     pub fn observe(&mut self, item: &Item) {
         match item {
             Item::Announcement(Announcement::Started { .. }) => self.has_started = true,
+            Item::Progress(progress) if self.noticed.is_none() => self.reached = progress.time,
             Item::Announcement(Announcement::Commit(commit)) if self.noticed.is_some() => {
                 self.saved = Some(commit.time())
             }
@@ -102,7 +112,7 @@ impl Preemption {
                 self.noticed = Some(Instant::now());
                 Some(Order::Hurry)
             }
-            Some(noticed) if self.saved.is_none() && noticed.elapsed() < PATIENCE => None,
+            Some(noticed) if self.saved < Some(self.reached) && noticed.elapsed() < PATIENCE => None,
             _ => {
                 self.is_stopping = true;
                 Some(Order::Stop)
@@ -116,5 +126,25 @@ impl Preemption {
         let place =
             self.saved.map_or("with no new checkpoint".into(), |time| format!("with a checkpoint at {time}"));
         Failure::Other(miette!("stopped by a signal, {place}; run again to resume"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_runtime::Progress;
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_that_was_under_way_at_the_notice_is_not_the_last() {
+        let mut preemption = Preemption { has_started: true, ..Preemption::new(Notices::default()) };
+        let progress = Progress { time: Time(200), committed: 0, processed: 0, rolled_back: 0 };
+        preemption.observe(&Item::Progress(progress));
+        preemption.notices.serve(Notice::Warning);
+        assert!(matches!(preemption.poll(), Some(Order::Hurry)));
+        preemption.saved = Some(Time(100));
+        assert!(preemption.poll().is_none());
+        preemption.saved = Some(Time(200));
+        assert!(matches!(preemption.poll(), Some(Order::Stop)));
     }
 }

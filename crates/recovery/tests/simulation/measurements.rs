@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use warpsim_engine::partition::Partition;
 use warpsim_engine::{Load, Profile};
+use warpsim_model::Time;
 use warpsim_recovery::{HostId, Input, Plan};
 
 use crate::world::{STEP, World};
@@ -37,7 +38,11 @@ impl World {
             let lps = partition.host_lps(plan.crews().position(|share| share.host == host).unwrap());
             let jitter = self.now.subsec_millis();
             let loads = Vec::from_iter(lps.map(|lp| if hot.contains(&lp) { 100_000 + jitter } else { 1 }));
-            let load = Load { busy: Duration::from_secs(1), profile: Profile::of_lps(&loads, 32) };
+            let load = Load {
+                busy: Duration::from_secs(1),
+                stride: Time(1_000_000_000),
+                profile: Profile::of_lps(&loads, 32),
+            };
             self.tell(host, Input::Loads(plan.round, [load].into()));
         }
     }
