@@ -104,7 +104,7 @@ class Checker(unittest.TestCase):
         record.add("secret", path="secret", mode=0o600, spellings=["--index"])
         self.assertEqual(self.caught(), {"secrets_stay_private"})
 
-    def preempted(self, *lines, warned=True):
+    def preempted(self, *lines, warned=True, ends_every_host=False):
         """A further launch that needs no syncs, prints these lines after a signal, and exits with status 1."""
         record = self.given(CRASHED)
         at = record.of("commit")[-1]["time_ps"]
@@ -112,7 +112,7 @@ class Checker(unittest.TestCase):
         record.add("started", stream="again", hosts=[], workers=[])
         record.add("progress", stream="again", time_ps=at + 10)
         if warned:
-            record.add("warned", stream="again", signal=10, directly=True)
+            record.add("warned", stream="again", signal=10, directly=True, ends_every_host=ends_every_host)
         for kind, later in lines:
             time_ps = None if later is None else at + later
             record.add(kind, stream="again", time_ps=time_ps, **(self.prefix(time_ps) if kind == "commit" else {}))
@@ -128,6 +128,15 @@ class Checker(unittest.TestCase):
     def test_stopping_at_a_stale_or_unannounced_commit_or_at_none_is_caught(self):
         for lines in [("commit", 5), ("preempted", 5)], [("preempted", 10)], [("preempted", None)]:
             self.assertEqual(self.preempted(*lines), {"a_preempted_run_stops_at_a_fresh_commit"})
+
+    def test_with_every_host_ended_a_run_may_stop_at_no_commit_but_must_exit_with_1_and_resume(self):
+        self.assertEqual(self.preempted(("preempted", None), ends_every_host=True), set())
+        self.record.of("exited")[-1]["status"] = 2
+        self.record.add("launched", stream="requeued", copies=3, cold=True)
+        self.record.add("resumed", stream="requeued", time_ps=0)
+        self.assertEqual(self.caught(), {"recovery_needs_no_person", "work_resumes_from_the_last_commit"})
+        stale = self.preempted(("commit", 5), ("preempted", 5), ends_every_host=True)
+        self.assertEqual(stale, {"a_preempted_run_stops_at_a_fresh_commit"})
 
     def test_an_unheeded_warning_is_caught(self):
         commits = [("commit", later) for later in range(10, 14)]

@@ -41,12 +41,15 @@ def warn(strike, is_told, number=None, may_stop=True):
     """Outside Slurm, SIGTERM simply ends the launcher of a hosts file. That is `kill-launcher`, so it gets SIGUSR1."""
     cluster = strike.cluster
     number = number or strike.random.choice([SIGUSR1] if cluster.plan.mode == "launch" else [SIGUSR1, SIGTERM])
-    told = list(filter(is_told, cluster.processes.alive()))
-    if number == SIGTERM and any(process.role == "host" for process in told):
+    alive = cluster.processes.alive()
+    told, hosts = list(filter(is_told, alive)), [process for process in alive if process.role == "host"]
+    ends_every_host = number == SIGTERM and bool(hosts) and all(map(is_told, hosts))
+    if ends_every_host:
         strike.hide(*strike.everyone)
     cluster.read_streams()
     for pid, stream in cluster.running.items():
         directly = any(process.pid == pid for process in told)
         if directly or (told and may_stop):
-            cluster.record.add("warned", stream=stream.name, signal=int(number), directly=directly)
+            details = {"signal": int(number), "directly": directly, "ends_every_host": ends_every_host}
+            cluster.record.add("warned", stream=stream.name, **details)
     cluster.processes.signal(told, number)
