@@ -19,6 +19,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [What the fault campaigns found](fault-findings.md)
 - [Fuzzing, strangers and the ends of time](fuzzing.md)
 - [The first work on speed](speed.md)
+- [The cost of a safe event: streaks, the queue and the size of a block](safe-events.md)
 - [Moving work: slow hosts, uneven load and busy neighbours](balance.md)
 - [A routing rule in one file](routing-rules.md)
 - [One comment for the editor, the reference and the error](schema.md)
