@@ -30,6 +30,23 @@ share. So it is left out, and stays a member without workers only where commits 
 **What was wrong.** At first a host spoke up only when its starvation was costly. On one overloaded machine all hosts were just under that line, the one that crossed it
 seemed alone, and was relieved: two cluster tests failed. Now a host also tells of starvation that costs little, and nobody goes while many do.
 
+### On 100 eight-core VMs
+
+The fear was that relief fires on ordinary noise, and only redoes work. The main job at `44b6446`, with the sequential result every time:
+
+| | wall, s | relieved |
+| --- | --- | --- |
+| nothing added (the third run with tracing) | 17.1, 15.1, 14.1, 13.9 | host 82 in each, after 11.9, 2.4, 2.1 and 4.5 s |
+| a build that never moves work, one run among those | 15.0 | |
+| 24 busy loops on host 0, or on host 37 | 14.9, 15.7 | that host and 82 together, after 3.1 and 5.6 s |
+| host 0, or host 37, stopped for 75 ms in each 100 | 17.4, 15.9 | that host after 1.3 s; in the second, 82 later |
+
+It picked the same host each time, and the right one: in the run without moves, 82 had 44 s of processor time stolen in 15 s, and the next worst had 20 s.
+For so short a job, leaving it out gains about what the move loses, so the thresholds stayed. A higher bar was built, but not timed.
+Busy loops take longer to notice than stop signals, probably because the kernel favours workers that have just slept.
+
+Only one host, the leader, prints the `moving` line. The other hosts print `started` and `resumed` with no reason.
+
 ## A fixed partition, against moving by measured load
 
 Moving won. The fixed partition is still how every run starts, so there is no losing code; `9e302a7` is the last commit that has only that.
