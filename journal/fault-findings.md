@@ -183,3 +183,10 @@ one is past it. The second got past because a leashed run waits for a checkpoint
 
 One thing is still lost. In a cluster of real processes, a commit or a host's return that is merely late, by less than the tests' deadline of 240 s, passes.
 That bound was the race itself. The protocol's share of it is held to seconds of simulated time: the same 30 s, planted there, fail 11 of the simulation's 22 tests.
+
+## Damaged records let commits go back
+
+Found by seeds 246 and 3018, on one machine, where every commit record on the only disk had a flipped bit. The run named them as damaged, began again from zero, and
+announced commits below the last. An unreadable record had been treated as no record, although its name gives its time. That time is now a floor: nothing below it is
+announced, and no `resumed` line is printed. Seed 246 had passed in earlier campaigns, since the fault damages the last few records and there had always been more.
+The regression test is `commits_do_not_go_back_when_every_record_of_them_is_damaged`.

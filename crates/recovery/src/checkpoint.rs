@@ -65,6 +65,8 @@ pub struct Stock {
     pub parcels: Vec<Label>,
     /// Its commit records.
     pub commits: Vec<Commit>,
+    /// The latest time that a record is named for, even one that can't be read.
+    pub recorded: Time,
 }
 
 /// Which checkpoints are still wanted.

@@ -142,7 +142,7 @@ impl Running {
         }
 
         let is_news = self.plan.latest.is_none_or(|latest| commit.time() > latest.time());
-        let mut announce = self.plan.may_announce(config) && is_news;
+        let mut announce = self.plan.may_announce(config) && is_news && commit.time() >= self.plan.floor;
         let is_last = Some(commit.time()) == config.until;
         if announce && config.registry != Registry::None {
             let registered = self.registered.as_ref().is_some_and(|entry| entry.commit == Some(commit));

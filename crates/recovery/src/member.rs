@@ -167,7 +167,7 @@ impl Member {
         out.announce(Announcement::Started { leader: plan.leader, roster });
         if !plan.is_informed {
             out.notice(format!(
-                "working from {}, though hosts that are away may know of later commits",
+                "working from {}, though there may be later commits: on hosts that are away, or in damaged records",
                 plan.start()
             ));
         } else if let Some(lost) = plan.lost() {

@@ -34,7 +34,7 @@ pub struct Plan {
     /// Whether the members are sure to know of every announced commit, which announcing more needs.
     pub quorate: bool,
     /// Whether no commit can have been announced, or be now, without a member's knowing. A quorum is, and
-    /// so is half of the hosts, if they have caught up.
+    /// so is half of the hosts, if they have caught up, unless the last records are damaged.
     pub is_informed: bool,
     /// Whether every member has just started, or has only worked in such plans, with no quorum.
     pub is_cold: bool,
@@ -42,6 +42,8 @@ pub struct Plan {
     pub origin: Option<Origin>,
     /// The latest commit that any member knows of.
     pub latest: Option<Commit>,
+    /// No commit before this time may be announced. It is past `latest` if the last records are damaged.
+    pub floor: Time,
     /// Set when a handler has run away.
     pub caution: Option<Caution>,
     /// How many times the run has had to go back.
@@ -213,6 +215,7 @@ impl Plan {
             is_cold: false,
             origin: None,
             latest: None,
+            floor: Time::ZERO,
             caution: None,
             recoveries: 0,
             moves: 0,

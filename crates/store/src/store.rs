@@ -127,9 +127,10 @@ impl Store {
 
     /// All parcels, their commit records, and the latest one. Damaged records are reported.
     pub async fn stock(&self, mut damaged: impl FnMut(Error)) -> Result<Stock, Error> {
-        let mut stock = Stock { parcels: self.labels().await?.into_iter().collect(), commits: Vec::new() };
+        let mut stock = Stock { parcels: self.labels().await?.into_iter().collect(), ..Stock::default() };
         let loadable: BTreeSet<_> = stock.parcels.iter().map(|label| label.checkpoint).collect();
         for checkpoint in self.checkpoints().await?.into_iter().rev() {
+            stock.recorded = stock.recorded.max(checkpoint.time);
             if stock.commits.is_empty() || loadable.contains(&checkpoint) {
                 match self.commit(checkpoint).await {
                     Ok(commit) => stock.commits.push(commit),

@@ -64,7 +64,7 @@ impl Disk {
             Chore::List(round) => {
                 let parcels = self.parcels.keys().copied().collect();
                 let commits = self.commits.values().copied().collect();
-                return Some(Input::Stock(round, Stock { parcels, commits }));
+                return Some(Input::Stock(round, Stock { parcels, commits, ..Stock::default() }));
             }
             Chore::Write(label) => _ = self.parcels.insert(label, true),
             Chore::Record(commit) => {

@@ -78,6 +78,20 @@ fn until_commits_at_that_time_and_the_run_goes_on_from_it() {
 }
 
 #[test]
+fn commits_do_not_go_back_when_every_record_of_them_is_damaged() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.run(&["--workers", "3", "--until", "600us"]);
+    site.unleash();
+    assert_eq!(site.await_exit(0), Some(0));
+    let records =
+        files_in(&site.disk(0)).into_iter().filter(|file| file.parent().unwrap().ends_with("commits"));
+    records.for_each(|record| flip_a_bit(&record));
+    site.run(&["--workers", "1"]);
+    site.finish();
+    assert!(site.stderr().contains("is damaged"));
+}
+
+#[test]
 fn a_damaged_checkpoint_is_found_by_verify_and_computed_again_by_run() {
     let mut site = under_way(&["--workers", "2"]);
     site.await_commit();
