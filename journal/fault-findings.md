@@ -190,3 +190,9 @@ Found by seeds 246 and 3018, on one machine, where every commit record on the on
 announced commits below the last. An unreadable record had been treated as no record, although its name gives its time. That time is now a floor: nothing below it is
 announced, and no `resumed` line is printed. Seed 246 had passed in earlier campaigns, since the fault damages the last few records and there had always been more.
 The regression test is `commits_do_not_go_back_when_every_record_of_them_is_damaged`.
+
+## A pre-empted run did lost work again
+
+Found by seed 3044. A signal came while work was being moved, and the new epoch began a little behind the progress shown before it. The run then took three more
+checkpoints to get back there before it stopped. The cause was the fix for stopping at a stale checkpoint, which waited for that progress whatever happened. A new
+epoch now ends the wait. The regression test is `work_that_a_new_epoch_threw_away_is_not_done_again`.

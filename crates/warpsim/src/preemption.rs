@@ -95,7 +95,10 @@ impl Preemption {
 
     pub fn observe(&mut self, item: &Item) {
         match item {
-            Item::Announcement(Announcement::Started { .. }) => self.has_started = true,
+            // What a new epoch has thrown away is not worth doing again before stopping.
+            Item::Announcement(Announcement::Started { .. }) => {
+                (self.has_started, self.reached) = (true, Time::ZERO)
+            }
             Item::Progress(progress) if self.noticed.is_none() => self.reached = progress.time,
             Item::Announcement(Announcement::Commit(commit)) if self.noticed.is_some() => {
                 self.saved = Some(commit.time())
@@ -145,6 +148,16 @@ mod tests {
         preemption.saved = Some(Time(100));
         assert!(preemption.poll().is_none());
         preemption.saved = Some(Time(200));
+        assert!(matches!(preemption.poll(), Some(Order::Stop)));
+    }
+
+    #[test]
+    fn work_that_a_new_epoch_threw_away_is_not_done_again() {
+        let (reached, saved, noticed) = (Time(200), Some(Time(100)), Some(Instant::now()));
+        let mut preemption = Preemption { reached, saved, noticed, ..Preemption::new(Notices::default()) };
+        preemption.notices.serve(Notice::Warning);
+        let (leader, roster) = (warpsim_recovery::HostId(0), Arc::default());
+        preemption.observe(&Item::Announcement(Announcement::Started { leader, roster }));
         assert!(matches!(preemption.poll(), Some(Order::Stop)));
     }
 }
