@@ -24,7 +24,8 @@ async def preempt_every_process(strike):
 async def preempt_hosts(strike):
     """One host is told, or all are, and the launcher is not."""
     told = strike.random.choice([[strike.host], strike.everyone])
-    strike.hide(*told)
+    if len(told) == 1:
+        strike.hide()
     no_minority = 2 * len(told) >= strike.cluster.hosts
     warn(strike, lambda process: process.role == "host" and process.host in told, SIGUSR1, may_stop=no_minority)
 
@@ -44,8 +45,6 @@ def warn(strike, is_told, number=None, may_stop=True):
     alive = cluster.processes.alive()
     told, hosts = list(filter(is_told, alive)), [process for process in alive if process.role == "host"]
     ends_every_host = number == SIGTERM and bool(hosts) and all(map(is_told, hosts))
-    if ends_every_host:
-        strike.hide(*strike.everyone)
     cluster.read_streams()
     for pid, stream in cluster.running.items():
         directly = any(process.pid == pid for process in told)
