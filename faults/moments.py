@@ -69,7 +69,7 @@ class Moments:
     async def last_stretch(self, random):
         """Just before the run ends, or a real bug commits."""
         near = self.last_time_ps * random.uniform(0.75, 0.95)
-        event = await self._next(lambda event: event.get("time_ps", 0) > near or is_verdict(event), patience_s=None)
+        event = await self._next(lambda event: (event.get("time_ps") or 0) > near or is_verdict(event), patience_s=None)
         return event.get("host")
 
     async def publishing(self, random):
