@@ -188,7 +188,7 @@ That bound was the race itself. The protocol's share of it is held to seconds of
 
 Found by seeds 246 and 3018, on one machine, where every commit record on the only disk had a flipped bit. The run named them as damaged, began again from zero, and
 announced commits below the last. An unreadable record had been treated as no record, although its name gives its time. That time is now a floor: nothing below it is
-announced, and no `resumed` line is printed. Seed 246 had passed in earlier campaigns, since the fault damages the last few records and there had always been more.
+announced. The first fix replayed in silence; now it prints `recomputing` and `resumed`, as for a lost checkpoint. Seed 246 had passed in earlier campaigns, since the fault damages the last few records and there had always been more.
 The regression test is `commits_do_not_go_back_when_every_record_of_them_is_damaged`.
 
 ## A pre-empted run did lost work again
@@ -196,3 +196,9 @@ The regression test is `commits_do_not_go_back_when_every_record_of_them_is_dama
 Found by seed 3044. A signal came while work was being moved, and the new epoch began a little behind the progress shown before it. The run then took three more
 checkpoints to get back there before it stopped. The cause was the fix for stopping at a stale checkpoint, which waited for that progress whatever happened. A new
 epoch now ends the wait. The regression test is `work_that_a_new_epoch_threw_away_is_not_done_again`.
+
+## A survivor with no checkpoint gave up
+
+Found by seed 3066. Of two hosts, one was destroyed, and the other restarted before it had a checkpoint. It waited 120 s for a majority and exited, as the documents
+said it would, so the run could never end. A host that can't reach the others should not compute alone if it may merely be misconfigured, and a checkpoint was its only
+evidence to the contrary. It now also leaves a mark on its disk when it first works with others. With an empty disk it still can't tell, and still gives up.

@@ -84,6 +84,11 @@ impl Work {
         let crew = crew.map_err(|error| Trouble::Fault(format!("it can't start workers: {error}")))?;
         inlet.send_replace(Some(crew.inlet()));
         context.tell(Input::Started(plan.round, Pids { host: std::process::id(), workers: crew.pids() }));
+        if context.network.is_some() {
+            // If this fails, the host is only less likely to go on alone after a restart.
+            let disk = context.disk.clone();
+            self.errands.spawn(async move { disk.note_joining().await.or(Ok(())) });
+        }
         let (cuts, to_store) = mpsc::unbounded_channel();
         self.errands.spawn(store_cuts(context.clone(), plan.clone(), self.rank, lps, to_store));
 
@@ -148,7 +153,7 @@ impl Work {
         let (plan, settings) = (&self.plan, &self.context.settings);
         let crews = Vec::from_iter(plan.crews());
         let mut options = settings.options.clone();
-        options.cut_at.extend(plan.lost().map(|lost| lost.time()));
+        options.cut_at.extend(plan.lost());
         if let Some(caution) = plan.caution {
             options.optimism = Optimism::None;
             options.until = Some(options.until.map_or(caution.until, |until| until.min(caution.until)));

@@ -67,6 +67,8 @@ pub struct Stock {
     pub commits: Vec<Commit>,
     /// The latest time that a record is named for, even one that can't be read.
     pub recorded: Time,
+    /// Whether its host has ever worked in the run, though perhaps not as far as a checkpoint.
+    pub has_joined: bool,
 }
 
 /// Which checkpoints are still wanted.

@@ -112,7 +112,7 @@ impl Running {
 
     /// Whether work may be moved: the epoch is under way, and has nothing to replay or to finish.
     pub fn is_routine(&self) -> bool {
-        let is_replaying = self.plan.lost().is_some_and(|lost| Some(lost.time()) > self.settled_time());
+        let is_replaying = self.plan.lost().is_some_and(|lost| Some(lost) > self.settled_time());
         self.roster.is_some() && self.plan.caution.is_none() && !is_replaying && !self.departure.is_planned()
     }
 
@@ -183,7 +183,7 @@ impl Running {
             let Some(&part) = work.stored.get(&time) else { return Step::None };
             totals.merge(part);
         }
-        if let Some(lost) = self.plan.lost().filter(|lost| lost.time() == time && lost.totals != totals) {
+        if let Some(lost) = self.plan.latest.filter(|lost| lost.time() == time && lost.totals != totals) {
             return Step::Failed(format!(
                 "the checkpoint at {time} was computed again, and its digest is {} where {} was recorded: \
                  the model is not deterministic (try --check-handlers)",
@@ -201,8 +201,7 @@ impl Running {
 
     /// Whether a member has printed the `resumed` line that is due by now, which no commit may overtake.
     fn has_spoken(&self, work: &Work) -> bool {
-        let recomputed =
-            self.plan.lost().map(|lost| lost.time()).filter(|&time| Some(time) <= self.settled_time());
+        let recomputed = self.plan.lost().filter(|&time| Some(time) <= self.settled_time());
         // It stops reporting a checkpoint as stored when it hears that it is settled.
         work.has_roster && recomputed.is_none_or(|time| !work.stored.contains_key(&time))
     }

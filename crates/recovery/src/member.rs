@@ -167,11 +167,11 @@ impl Member {
         out.announce(Announcement::Started { leader: plan.leader, roster });
         if !plan.is_informed {
             out.notice(format!(
-                "working from {}, though there may be later commits: on hosts that are away, or in damaged records",
+                "working from {}, though hosts that are away may know of later commits",
                 plan.start()
             ));
         } else if let Some(lost) = plan.lost() {
-            out.announce(Announcement::Recomputing { from: plan.start(), to: lost.time() });
+            out.announce(Announcement::Recomputing { from: plan.start(), to: lost });
         } else if plan.origin.is_some() || plan.recoveries + plan.moves > 0 {
             out.announce(Announcement::Resumed(plan.start()));
         }
@@ -189,11 +189,10 @@ impl Member {
         if shift.plan.round != commit.checkpoint.round || Some(time) <= shift.settled {
             return;
         }
-        if let Some(lost) =
-            shift.plan.lost().filter(|lost| shift.settled < Some(lost.time()) && lost.time() <= time)
+        if let Some(lost) = shift.plan.lost().filter(|&lost| shift.settled < Some(lost) && lost <= time)
             && shift.plan.is_informed
         {
-            out.announce(Announcement::Resumed(lost.time()));
+            out.announce(Announcement::Resumed(lost));
         }
         shift.settled = Some(time);
         shift.work.stored.retain(|&stored, _| stored > time);

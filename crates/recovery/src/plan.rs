@@ -34,7 +34,7 @@ pub struct Plan {
     /// Whether the members are sure to know of every announced commit, which announcing more needs.
     pub quorate: bool,
     /// Whether no commit can have been announced, or be now, without a member's knowing. A quorum is, and
-    /// so is half of the hosts, if they have caught up, unless the last records are damaged.
+    /// so is half of the hosts, if they have caught up.
     pub is_informed: bool,
     /// Whether every member has just started, or has only worked in such plans, with no quorum.
     pub is_cold: bool,
@@ -153,9 +153,10 @@ impl Plan {
         self.origin.as_ref().map_or(0, |origin| origin.commit.totals.events())
     }
 
-    /// The commit whose checkpoint is lost. The workers must cut one at its time, to be compared.
-    pub fn lost(&self) -> Option<Commit> {
-        self.latest.filter(|latest| latest.time() > self.start())
+    /// The time of the last commit, if its checkpoint or its record is lost. The workers must cut one there.
+    pub fn lost(&self) -> Option<Time> {
+        let last = self.latest.map_or(self.floor, |latest| latest.time().max(self.floor));
+        (last > self.start()).then_some(last)
     }
 
     /// Whether its commits may be announced: it is a quorum, and its parcels get as many copies as

@@ -109,7 +109,6 @@ impl RollCall {
         let commits = stocks.iter().flat_map(|(_, stock)| stock.commits.iter().copied());
         let latest = commits.chain(here.registered.and_then(|entry| entry.commit)).max_by_key(Commit::time);
         let floor = stocks.iter().map(|(_, stock)| stock.recorded).max().unwrap_or_default();
-        let is_readable = floor <= latest.map(|commit| commit.time()).unwrap_or_default();
         let origin = Origin::latest_whole(&stocks);
         let epoch = last.map(|last| last.epoch).max(here.registered.map(|entry| entry.epoch));
         let share = |(&host, report): (&HostId, &&Arc<Report>)| Share {
@@ -124,7 +123,7 @@ impl RollCall {
             leader: config.me,
             members: here.reports.iter().map(share).collect(),
             quorate,
-            is_informed: is_readable && (quorate || caught_up + config.majority() > hosts),
+            is_informed: quorate || caught_up + config.majority() > hosts,
             is_cold: is_cold && !quorate,
             recoveries: last
                 .map_or(latest.is_some().into(), |last| last.recoveries + u32::from(!self.is_move)),

@@ -6,6 +6,7 @@ use warpsim_recovery::{CheckpointId, Label, Round};
 
 pub const PARCELS: &str = "parcels";
 pub const COMMITS: &str = "commits";
+pub const JOINED: &str = "joined";
 
 fn stem(CheckpointId { time, round }: CheckpointId) -> String {
     format!("{:020}-{}", time.0, round.0)

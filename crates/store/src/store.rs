@@ -101,6 +101,15 @@ impl Store {
         self.write(&name::of_commit(commit.checkpoint), seal::seal(commit)).await
     }
 
+    /// Notes that this disk's host has worked in the run.
+    pub async fn note_joining(&self) -> Result<(), Error> {
+        if self.has_joined().await { Ok(()) } else { self.write(&name::JOINED.into(), Bytes::new()).await }
+    }
+
+    async fn has_joined(&self) -> bool {
+        self.objects.head(&name::JOINED.into()).await.is_ok()
+    }
+
     /// Reads a parcel.
     pub async fn get(&self, label: Label) -> Result<Parcel, Error> {
         self.read(&name::of_parcel(label), |file| Parcel::check(label, file)).await
@@ -128,6 +137,7 @@ impl Store {
     /// All parcels, their commit records, and the latest one. Damaged records are reported.
     pub async fn stock(&self, mut damaged: impl FnMut(Error)) -> Result<Stock, Error> {
         let mut stock = Stock { parcels: self.labels().await?.into_iter().collect(), ..Stock::default() };
+        stock.has_joined = self.has_joined().await;
         let loadable: BTreeSet<_> = stock.parcels.iter().map(|label| label.checkpoint).collect();
         for checkpoint in self.checkpoints().await?.into_iter().rev() {
             stock.recorded = stock.recorded.max(checkpoint.time);
@@ -242,6 +252,13 @@ mod tests {
         assert_eq!(stock.parcels, [parcel(2).label(), parcel(4).label()]);
         assert_eq!(stock.commits, [commit(4), commit(2)]);
         assert_eq!(store.checkpoints().await.unwrap().len(), 4);
+    }
+
+    #[tokio::test]
+    async fn a_host_that_has_joined_has_something_to_show_before_its_first_checkpoint() {
+        let folder = tempfile::tempdir().unwrap();
+        Store::folder(folder.path()).unwrap().note_joining().await.unwrap();
+        assert_ne!(Store::folder(folder.path()).unwrap().stock(drop).await.unwrap(), Stock::default());
     }
 
     #[tokio::test]

@@ -357,7 +357,7 @@ impl World {
         progress.time += Time(1);
         let time = progress.time;
         progress.halted = [stop, self.until].contains(&Some(time));
-        let forced = progress.halted || plan.lost().is_some_and(|lost| lost.time() == time);
+        let forced = progress.halted || plan.lost() == Some(time);
         if !(forced || std::mem::take(&mut progress.cut_wanted)) || time <= progress.last_cut {
             return;
         }

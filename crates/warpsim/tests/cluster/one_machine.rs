@@ -88,6 +88,7 @@ fn commits_do_not_go_back_when_every_record_of_them_is_damaged() {
     records.for_each(|record| flip_a_bit(&record));
     site.run(&["--workers", "1"]);
     site.finish();
+    assert!(site.lines().iter().any(|(_, line)| line["type"] == "resumed" && line["time_ps"] == 600_000_000));
     assert!(site.stderr().contains("is damaged"));
 }
 
