@@ -53,6 +53,8 @@ Each fuzzer ran for ten minutes of wall time after its last fix. The machine was
 | `link` / `letters` | 191,391 / 19,703,614 | 499cd82 |
 | `store` / `shards` | 446,231 / 2,850,144 | dce803e |
 | the kernel's simulation test | seeds 0 to 999,999 | 499cd82 |
+| all ten fuzzers again, after the work on speed: ten minutes each | 172,026 (`link`) to 16,365,872 (`frames`) | f99f91f |
+| the kernel's simulation test again | seeds 0 to 999,999 | f99f91f |
 | the recovery protocol's | seeds 0 to 149,999 / to 399,999 / to 999,999 | dce803e / 499cd82 / 99ffd1b |
 
 ## What is not reached

@@ -67,8 +67,8 @@ topology, so streaming went. A router now also fetches the port that a packet wi
 | huge pages: dragonfly, HyperX, torus, fat tree | 206, 222, 240, 268 | 192, 222, 226, 315, and a much slower start |
 | allocating endpoints' lists side by side at the start | 206, 187 | 202, 193 |
 
-Two more were worked out on paper and not built. A cheaper digest would save about 45 instructions, but the result would no longer equal the first
-version's, which is our best evidence that the model has not changed. And a sender could *assume* that a credit comes on time, and hear only of the late ones.
+Two more were worked out on paper and not built. A cheaper digest would save about 45 instructions, but the result would no longer equal the one
+from before this work, which is our best evidence that the model has not changed. And a sender could *assume* that a credit comes on time, and hear only of the late ones.
 That is exact, and would spare about a fifth of the events, but each port would need a list of its outstanding packets. We put the net gain at 7%.
 
 ## Why workers are idle for a third of the run
