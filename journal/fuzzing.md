@@ -56,6 +56,7 @@ Each fuzzer ran for ten minutes of wall time after its last fix. The machine was
 | all ten fuzzers again, after the work on speed: ten minutes each | 172,026 (`link`) to 16,365,872 (`frames`) | f99f91f |
 | the kernel's simulation test again | seeds 0 to 999,999 | f99f91f |
 | the recovery protocol's | seeds 0 to 149,999 / to 399,999 / to 999,999 | dce803e / 499cd82 / 99ffd1b |
+| the recovery protocol's again, with and without moves of work | seeds 0 to 999,999 | 594473a |
 
 ## What is not reached
 
