@@ -17,6 +17,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Recovery: anyone may compute, and only a quorum may announce](recovery.md)
 - [The first version that does the whole job](first-version.md)
 - [What the fault campaigns found](fault-findings.md)
+- [The fault campaigns on earlier versions](earlier-campaigns.md)
 - [Fuzzing, strangers and the ends of time](fuzzing.md)
 - [The first work on speed](speed.md)
 - [The cost of a safe event: streaks, the queue and the size of a block](safe-events.md)
@@ -26,5 +27,6 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Replaying traces](traces.md)
 - [Events on the wire, and where a round's time goes](wire.md)
 - [Direct links, or relaying over a grid](relaying.md)
+- [How many machines: the runs on 400 and 800 cores](large-clusters.md)
 - [Slurm, signals and sweeps](slurm.md)
 - [The report: a million links on one page](report.md)

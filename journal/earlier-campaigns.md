@@ -1,0 +1,100 @@
+# The fault campaigns on earlier versions
+
+What [the fault harness](../docs/promises.md) ran and found up to 594473a. [The findings](fault-findings.md) say how each bug was mended, and
+[the campaign on the present code](../docs/fault-campaigns.md) has a page of its own.
+
+## On one machine
+
+A shared 32-core machine, loaded several times over. A run has one to six hosts and a few workers, and lasts some seconds. Seeds from 2001 on add
+starved hosts, moves of work, pre-emption and traces to the older faults. A fault is counted when it is aimed; a few find nothing to hit.
+
+| commit | seeds | runs | faults | commits checked | runs that failed |
+| --- | --- | --- | --- | --- | --- |
+| df75c58 to 0464b28, seven builds | see the history of `docs/fault-campaigns.md` | 2,930 | 5,953 | 24,015 | 128, of which 5 through the harness's own errors |
+| d725b05, while the later faults were written | 277 of 2001–2300, and 102 aimed by hand | 379 | 868 | 5,133 | 33, all on pre-emption |
+| f99f91f | 285 of 2301–2640, and 12 aimed by hand | 297 | 705 | 2,927 | 0 |
+| f99f91f | 1–520, 3001–3100, `amnesia` 1–18 | 638 | 1,302 | 3,442 | 5: seeds 246, 3018, 3044, 3064 and 3066 |
+| 52229ef | the same | 638 | 1,312 | 4,134 | 1: seed 3066 |
+| 33175cb | the same | 638 | 1,304 | 2,641 | 0, though seed 3066 passed by its timing alone |
+| 594473a | 1–520, 3001–3100, the new 4001–4100, `amnesia` 1–18 | 738 | 1,513 | 2,620 | 0 |
+
+The last row is the same harness, unchanged, started by those who wrote the last fix. Its runs printed 28 `moving` lines for a slow host, 49 for uneven load, and
+65 `preempted` lines, and 40 faults struck during a move. `sweeps` passed 16 seeds on it too. A slow host's `retry` was reached only in 3 runs aimed by hand, on f99f91f.
+
+### What was found
+
+No commit, result, table or diagnostic ever had the wrong contents. These promises were broken:
+
+| what happened | a seed | fixed in |
+| --- | --- | --- |
+| Two hosts of three announced commits that had two copies. | 48 | 389a131 |
+| A run's folder in `--store` was never synced into its parent, so a power cut could take every commit. | 6 | 9af7689 |
+| A host that joined while the others published wrote `result.json` with no tables, and exited with 0. | 50 | a6899ad |
+| A host that was away when the others finished was still waiting after 180 s. | 24 | f97c256 |
+| Two hosts with empty disks made a majority, and announced commits earlier than the last. | 383 | 389a131 |
+| A restarted survivor with no majority did not go on, so there was no result. | 219 | f97c256 |
+| Hosts that had all just started, and were no quorum, printed `resumed` below an announced commit. | `amnesia` 1 | 4babe45 |
+| So did a restarted host that joined a minority which had never stopped. | 452 | by 0464b28 |
+| A signal that came while a checkpoint was being written took no new one, and the work since was lost. | 2138 | by f99f91f |
+| A move for uneven load made a run four times slower, for good. | by hand | by f99f91f |
+| With every record of a commit damaged, the run began again and announced earlier commits. | 246, 3018 | 52229ef |
+| A signal during a move was followed by four commits before the run stopped. | 3044 | 33175cb |
+| The survivor of two hosts, restarted before any checkpoint, gave up. | 3066 | 594473a |
+| A replay after damage to every record printed neither `recomputing` nor `resumed`. | by hand | 594473a |
+
+The damaged records were also provoked by hand, with one host and with three: f99f91f goes back, and 52229ef does not.
+
+A survivor that finds no majority and has an *empty* disk still gives up after 120 s, [as documented](../docs/cluster.md#starting). A plan that meets this will fail the checks.
+
+### A commit's record on three disks
+
+No check counts the copies of a commit's record, so the syncs of 4babe45's 650 runs were counted once. Each of the 4,949 commits without `--store` had its
+record synced by a majority of hosts, and by three (all, where there were fewer), before it was announced. Each of the 586 with `--store` had it synced there.
+
+### Checks that were changed
+
+No limit, load or seed was changed to make a run pass. The harness has had three errors of its own; the last cut seed 3064 short on f99f91f.
+These checks asked more than the documents do, and were replaced. Each replacement was checked independently, and those found too loose were tightened.
+
+| check | what it now allows |
+| --- | --- |
+| `verify_agrees` | `verify` may exit with 1 if it names a file that the harness damaged. |
+| `recovery_needs_no_person` | A host that comes after the end may give up, with status 1 and the documented message, if its disk has no checkpoint. |
+| `a_preempted_run_stops_at_a_fresh_commit` | T may be null if SIGTERM has ended every host (640b2f0). The cluster page had left that unclear, and now says so. |
+
+## On real machines
+
+Six VMs, 24 ms apart, ran `warpsim host` on `corvane-1k.toml` with `traffic.0.messages=1500` and a checkpoint every 2 s, while a fault
+struck every few seconds. `scripts/faults check` then compared every line and file with sequential runs. It can't see syncs, or the order between logs.
+
+| commit | seed | faults | among them | commits checked | breaches |
+| --- | --- | --- | --- | --- | --- |
+| 09e5b04 | 11 | 24 | 7 power cuts (3 with an empty disk after), 9 partitions (3 one way, 2 into halves), 5 pauses, 3 kills | 47 | 0 |
+| f7cdbf5 | 12 | 22 | 9 power cuts (3 to all machines, 3 with an empty disk after), 11 partitions (7 one way, 2 into halves), 2 pauses | 61 | 0 |
+| 52229ef | 1509 | 26 | 13 power cuts (5 to all machines, 5 with an empty disk after), 12 partitions (6 one way, 4 into halves), 1 pause | 56 | 0 |
+| 33175cb | 1509 | 26 | the same, on six fresh VMs | 57 | 0 |
+| 594473a | 1529 | 23 | 7 power cuts (3 to all machines, 3 with an empty disk after), 12 partitions (4 one way, 5 into halves), 4 pauses | 56 | 0 |
+
+The VMs had two cores each, but eight for seed 1509, with 12 workers in all. Every host ended with status 0 and the sequential result. After the second,
+the fourth and the fifth, no process was left on any machine. The first was not checked for that. The third's search could see hosts and etcd but not workers, which is why it was repeated.
+
+### The main job on 100 eight-core VMs
+
+52229ef ran `corvane.toml` twice with 800 workers and a checkpoint every 2 s, under faults that were chosen by hand. Each run was tried once. Without
+faults, and with default flags, the same VMs took 14.4 to 16.4 s; their speeds are noisy.
+
+| faults, in order | recoveries | launch to result | commits checked | breaches |
+| --- | --- | --- | --- | --- |
+| two power cuts; hosts 30 to 39 cut off for 6 s; a host paused for 3 s; a third power cut | 9 | 28.8 s | 9 | 0 |
+| two power cuts, one with an empty disk after; ten scattered hosts cut off for 7 s, and meanwhile the leader's VM destroyed; the next leader paused for 3 s | 8 | 30.2 s | 12 | 0 |
+
+Both results were byte for byte the sequential one. All hosts agreed on each commit. No `commit` or `resumed` line was below an earlier commit, within a log or,
+by the machines' clocks, between logs. Every host but the destroyed one ended with status 0; that one's log went with it.
+No host or etcd was left running. Stray workers were looked for only later, on 20 of the VMs, which had none.
+In the first run the ten neighbours took every copy of some parcels with them, so the rest [recomputed](../docs/cluster.md#when-something-fails) the first 149 µs.
+
+594473a was checked in the same way, on other VMs. With two power cuts (one to host 0, with an empty disk after), ten scattered hosts cut off for 6 s and a
+pause, it took 27.1 s and 7 recoveries; with one VM destroyed, 24.6 s. Both results were the sequential one, no line went back, and no process was left on any VM.
+
+Sequential runs to each commit would have taken too long. So the commits' events and digests were compared with those of one machine with 16 workers,
+which was taken from each commit's time to the next with `--until`.
