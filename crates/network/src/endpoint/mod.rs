@@ -7,8 +7,6 @@ mod outbox;
 mod transport;
 mod windows;
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Time, ensure, impossible, prefetch};
 
@@ -19,7 +17,7 @@ use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;
 use crate::report::{Delivery, Message, Observation};
-use crate::traffic::{Host, Remains, Role};
+use crate::traffic::{Host, PatternTotals, Role};
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -169,17 +167,13 @@ impl Endpoint {
         self.incomplete().map(|(from, to, manifest)| Message::new(from, to, manifest, Time::MAX))
     }
 
-    /// Adds to each trace's remains what is stuck here.
-    pub fn leave_traces(&self, network: &Network, traces: &mut BTreeMap<EntryId, Remains>) {
+    /// Tells the patterns how far they got here.
+    pub fn finish_traffic(&self, network: &Network, totals: &mut PatternTotals) {
         for (entry, role) in &self.roles {
-            if let Role::Trace(rank) = role {
-                rank.leave(traces.entry(*entry).or_default());
-            }
+            network.traffic[entry.index()].finish(role, totals);
         }
         for (.., Manifest { entry, tag, .. }) in self.incomplete() {
-            if network.traffic[entry.index()].as_trace().is_some() {
-                traces.entry(entry).or_default().lose(tag);
-            }
+            network.traffic[entry.index()].note_failed(tag, totals);
         }
     }
 

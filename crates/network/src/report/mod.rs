@@ -8,7 +8,7 @@ mod totals;
 
 use warpsim_model::{Bytes, Invalid, LpId, Time};
 
-pub use self::summary::conclude;
+pub use self::summary::{conclude, roughly};
 pub use self::tables::{finish_endpoint, finish_router, tables};
 pub use self::totals::{Totals, tally};
 use crate::event::Manifest;

@@ -7,9 +7,7 @@ use super::series::Sample;
 use super::totals::Messages;
 use super::{Totals, tables};
 use crate::Network;
-use crate::ids::EntryId;
 use crate::link::utilisation;
-use crate::traffic::Account;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     tables::record_series(network, output);
@@ -29,45 +27,44 @@ struct Findings<'a> {
     mean_hops: f64,
     /// The buffers of a deadlock, if there is one.
     cycle: Vec<String>,
-    /// Each trace's entry and path, and how it ended.
-    traces: Vec<(EntryId, &'a str, Account)>,
+    /// What each entry's pattern has to add.
+    patterns: Vec<Option<Summary>>,
 }
 
 impl<'a> Findings<'a> {
-    fn new(totals: &'a mut Totals, network: &'a Network) -> Self {
+    fn new(totals: &'a mut Totals, network: &Network) -> Self {
         totals.entries.resize_with(network.traffic.len(), Messages::default);
         let (mut packets, mut messages) = (Sample::default(), Messages::default());
         totals.series.close().values().for_each(|sample| packets.add(sample));
         totals.entries.iter().for_each(|entry| messages.merge(entry.clone()));
-        let traces = (0..).map(EntryId).zip(&network.traffic).filter_map(|(entry, pattern)| {
-            let trace = pattern.as_trace()?;
-            Some((entry, &*trace.path, trace.account(totals.traces.entry(entry).or_default())))
-        });
-        let traces = traces.collect();
         let window =
             network.recording.to.unwrap_or(totals.last_delivery).saturating_sub(network.recording.from);
         Self {
             accepted_load: utilisation(totals.accepted, totals.capacity, window),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
             cycle: totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)).collect(),
+            patterns: network.traffic.iter().map(|pattern| pattern.conclude(&totals.patterns)).collect(),
             totals,
             packets,
             messages,
-            traces,
         }
     }
 
     fn json(&self, network: &Network) -> Value {
-        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, traces } = self;
-        let entry = |entry: &Messages| {
-            json!({
+        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, patterns } = self;
+        let entry = |(entry, pattern): (&Messages, &Option<Summary>)| {
+            let mut json = json!({
                 "messages": counts(entry),
                 "completion_time_ps": entry.last_delivery.0,
                 "message_latency_ps": distribution(&entry.latency),
-            })
+            });
+            for (key, value) in pattern.iter().flat_map(|summary| &summary.json) {
+                json[key] = value.clone();
+            }
+            json
         };
         let shape = network.topology.shape();
-        let mut json = json!({
+        json!({
             "endpoints": shape.endpoints,
             "routers": shape.routers,
             "completion_time_ps": totals.last_delivery.0,
@@ -90,16 +87,12 @@ impl<'a> Findings<'a> {
             "accepted_load": accepted_load,
             "packet_latency_ps": distribution(&totals.packet_latency),
             "message_latency_ps": distribution(&messages.latency),
-            "traffic": totals.entries.iter().map(entry).collect::<Vec<_>>(),
-        });
-        for (entry, _, account) in traces {
-            json["traffic"][entry.index()]["trace"] = json!(account);
-        }
-        json
+            "traffic": totals.entries.iter().zip(patterns).map(entry).collect::<Vec<_>>(),
+        })
     }
 
     fn lines(&self) -> Vec<String> {
-        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, traces } = self;
+        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, patterns } = self;
         let Sample { sent, delivered, dropped, retransmitted, .. } = packets;
         let last = roughly(totals.last_delivery.0 as f64);
         let mut lines = vec![
@@ -117,7 +110,7 @@ impl<'a> Findings<'a> {
         if messages.delivered > 0 && messages.latency.count() == 0 {
             lines.push("No delivered message was created within `output.measure`: move that window.".into());
         }
-        lines.extend(traces.iter().map(|(_, path, account)| verdict(path, account)));
+        lines.extend(patterns.iter().flatten().map(|summary| summary.text.clone()));
         if !cycle.is_empty() {
             lines.push(
                 "DEADLOCKED: each of these buffers waits for room in the next, and the last for the first"
@@ -126,23 +119,6 @@ impl<'a> Findings<'a> {
             lines.extend(cycle.iter().map(|buffer| format!("  {buffer}")));
         }
         lines
-    }
-}
-
-fn verdict(path: &str, account: &Account) -> String {
-    let Account { operations, unfinished_operations: unfinished, unreceived_messages, .. } = *account;
-    if !account.finished {
-        return format!(
-            "UNFINISHED: {unfinished} of the {operations} operations in {path}{}",
-            account.waits()
-        );
-    }
-    let end = roughly(account.end_time_ps as f64);
-    let line = format!("trace            all {operations} operations in {path} finished, the last at {end}");
-    if unreceived_messages == 0 {
-        line
-    } else {
-        format!("{line}; no receive took {unreceived_messages} of the messages")
     }
 }
 
@@ -165,7 +141,7 @@ fn spread(latency: &Histogram) -> String {
 }
 
 /// To four significant digits.
-fn roughly(picoseconds: f64) -> Time {
+pub fn roughly(picoseconds: f64) -> Time {
     let exact = picoseconds.round() as u64;
     let step = 10u64.pow(exact.max(1).ilog10().saturating_sub(3));
     Time((exact + step / 2) / step * step)

@@ -1,7 +1,5 @@
 //! The sums that observations add up to.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Histogram, Output, Statistics, Time};
 
@@ -11,7 +9,7 @@ use super::{Delivery, Observation, tables};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::packet::Leg;
-use crate::traffic::Remains;
+use crate::traffic::PatternTotals;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Totals {
@@ -31,7 +29,7 @@ pub struct Totals {
     pub(super) waits: Waits,
     pub(super) packet_latency: Histogram,
     pub(super) entries: Vec<Messages>,
-    pub(super) traces: BTreeMap<EntryId, Remains>,
+    pub(super) patterns: PatternTotals,
     /// The bandwidth of all endpoints' links, in bits a second.
     pub(super) capacity: u128,
 }
@@ -98,10 +96,7 @@ impl Statistics for Totals {
         self.waits.merge(other.waits);
         self.packet_latency.merge(other.packet_latency);
         self.capacity += other.capacity;
-        other
-            .traces
-            .into_iter()
-            .for_each(|(entry, remains)| self.traces.entry(entry).or_default().merge(remains));
+        self.patterns.merge(other.patterns);
         (0..).map(EntryId).zip(other.entries).for_each(|(entry, messages)| self.entry(entry).merge(messages));
     }
 }

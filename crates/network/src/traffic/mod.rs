@@ -8,13 +8,14 @@ mod shuffle;
 mod sizes;
 mod zipf;
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, Statistics, Summary, Time, impossible};
 
 use self::members::Members;
 use self::sizes::Cost;
-pub use self::trace::{Account, Remains, Trace};
 use crate::endpoint::Interface;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
@@ -69,8 +70,14 @@ pub trait Pattern: Send + Sync {
         Bytes::ZERO
     }
 
-    /// A trace has more to report than its messages.
-    fn as_trace(&self) -> Option<&Trace> {
+    /// Once the run has ended: adds how far an endpoint got to the pattern's own totals, if it keeps any.
+    fn finish(&self, _role: &Role, _totals: &mut PatternTotals) {}
+
+    /// Likewise for one of its messages that never arrived whole.
+    fn note_failed(&self, _tag: u32, _totals: &mut PatternTotals) {}
+
+    /// What it has to report besides its messages: keys for its entry in the result, and lines for the terminal.
+    fn conclude(&self, _totals: &PatternTotals) -> Option<Summary> {
         None
     }
 }
@@ -120,6 +127,7 @@ impl Host<'_, '_> {
 
 /// An entry as it is written, with what all kinds have in common already checked.
 struct Entry<'a> {
+    id: EntryId,
     given: &'a scenario::Traffic,
     keys: Keys<'a>,
     members: Members,
@@ -174,6 +182,7 @@ pub fn build(
     let members = Members::new(given.endpoints, keys, "endpoints", network)?;
     let start = keys.delay("start", Some(given.start))?;
     let entry = Entry {
+        id: EntryId(number as u16),
         given,
         keys,
         members,
@@ -185,10 +194,10 @@ pub fn build(
 }
 
 /// Makes each `Kind` a value of `traffic.N.kind` that `file::Type::new` builds, and gives [`Role`] a variant
-/// `Type` for what each endpoint must remember. The comment above a kind is what the schema and the
-/// scenario reference say of it.
+/// `Type` for what each endpoint must remember. With `-> Totals` after it, [`PatternTotals`] gets a field `file`
+/// of those. The comment above a kind is what the schema and the scenario reference say of it.
 macro_rules! patterns {
-    ($($($(#[$doc:meta])* $kind:ident)|+ => $file:ident::$pattern:ident($role:ty),)*) => {
+    ($($($(#[$doc:meta])* $kind:ident)|+ => $file:ident::$pattern:ident($role:ty) $(-> $totals:ty)?,)*) => {
         $(mod $file;)*
 
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -201,6 +210,20 @@ macro_rules! patterns {
         #[derive(Debug, Serialize, Deserialize)]
         pub enum Role {
             $($pattern($role),)*
+        }
+
+        /// The statistics that patterns keep for themselves, by entry.
+        #[derive(Default, Serialize, Deserialize)]
+        pub struct PatternTotals {
+            $($($file: BTreeMap<EntryId, $totals>,)?)*
+        }
+
+        impl Statistics for PatternTotals {
+            fn merge(&mut self, other: Self) {
+                $($(for (entry, totals) in other.$file {
+                    <$totals>::merge(self.$file.entry(entry).or_default(), totals);
+                })?)*
+            }
         }
 
         impl Entry<'_> {
@@ -231,5 +254,5 @@ patterns! {
     /// In each group, everyone sends a message to everyone else.
     Alltoall => collective::Collective(Box<collective::Rank>),
     /// The messages of a `file`, with their dependencies.
-    Trace => trace::Trace(Box<trace::Rank>),
+    Trace => trace::Trace(Box<trace::Rank>) -> trace::Remains,
 }

@@ -38,7 +38,7 @@ enum Destinations {
 
 impl Stream {
     pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, members, start, network, mut random } = entry;
+        let &Entry { given, keys, members, start, network, mut random, .. } = entry;
         let messages = keys.repeats("messages", given.messages)?;
         let sizes = Sizes::new("size", &given.size, entry, inputs)?;
         let cost = sizes.cost(entry);

@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use super::outcome::{Outcome, Plight};
 use super::schedule::{Action, Milestone, OpId, Selector};
+use crate::report::roughly;
 
 /// How many waits `result.json` lists, and the terminal.
 const LISTED: usize = 100;
@@ -18,9 +19,9 @@ pub struct Account {
     pub operations: usize,
     pub unfinished_operations: usize,
     /// When the last operation finished or message arrived.
-    pub end_time_ps: u64,
+    end_time_ps: u64,
     /// Messages that arrived, but that no receive took.
-    pub unreceived_messages: usize,
+    unreceived_messages: usize,
     waiting: Vec<Wait>,
 }
 
@@ -50,6 +51,25 @@ impl Account {
             end_time_ps: outcome.remains.end.0,
             unreceived_messages: outcome.remains.unreceived.len(),
             waiting: stuck.iter().take(LISTED).map(wait).collect(),
+        }
+    }
+
+    /// For the terminal, after a run of the file at `path`.
+    pub fn verdict(&self, path: &str) -> String {
+        let Self { operations, unfinished_operations: unfinished, unreceived_messages, .. } = *self;
+        if !self.finished {
+            return format!(
+                "UNFINISHED: {unfinished} of the {operations} operations in {path}{}",
+                self.waits()
+            );
+        }
+        let end = roughly(self.end_time_ps as f64);
+        let line =
+            format!("trace            all {operations} operations in {path} finished, the last at {end}");
+        if unreceived_messages == 0 {
+            line
+        } else {
+            format!("{line}; no receive took {unreceived_messages} of the messages")
         }
     }
 

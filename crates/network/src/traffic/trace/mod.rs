@@ -21,9 +21,10 @@ mod signal;
 use std::ops::Range;
 use std::path::Path;
 
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time};
+use serde_json::json;
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Summary, Time};
 
-pub use self::account::Account;
+use self::account::Account;
 use self::fields::{Flaw, Terms};
 use self::outcome::Outcome;
 pub use self::outcome::Remains;
@@ -32,14 +33,15 @@ use self::rank::{Stimulus, Surroundings};
 use self::schedule::{Action, Milestone, OpId, Schedule};
 use self::signal::Signal;
 use super::members::Members;
-use super::{Entry, Host, LONGEST, Pattern, Role, Volume, miscast};
-use crate::ids::EndpointId;
+use super::{Entry, Host, LONGEST, Pattern, PatternTotals, Role, Volume, miscast};
+use crate::ids::{EndpointId, EntryId};
 use crate::text_file;
 
 const DEFAULT_EAGER_LIMIT: Bytes = Bytes(65_535);
 
 pub struct Trace {
-    pub path: String,
+    entry: EntryId,
+    path: String,
     members: Members,
     start: Time,
     schedule: Schedule,
@@ -51,7 +53,8 @@ impl Trace {
         let path = entry.keys.required("file", entry.given.file.clone())?;
         let schedule = read(&path, entry, inputs)?;
         let volume = volume(&schedule, entry)?;
-        let trace = Self { path, members: entry.members, start: entry.start, schedule, volume };
+        let trace =
+            Self { entry: entry.id, path, members: entry.members, start: entry.start, schedule, volume };
         if !inputs.was_validated() {
             trace.rehearse(entry, inputs)?;
         }
@@ -87,7 +90,7 @@ impl Trace {
         Ok(())
     }
 
-    pub fn account(&self, remains: &Remains) -> Account {
+    fn account(&self, remains: &Remains) -> Account {
         Account::new(&Outcome::new(&self.schedule, remains))
     }
 
@@ -201,8 +204,20 @@ impl Pattern for Trace {
         self.schedule.footprint()
     }
 
-    fn as_trace(&self) -> Option<&Trace> {
-        Some(self)
+    fn finish(&self, role: &Role, totals: &mut PatternTotals) {
+        if let Role::Trace(rank) = role {
+            rank.leave(totals.trace.entry(self.entry).or_default());
+        }
+    }
+
+    fn note_failed(&self, tag: u32, totals: &mut PatternTotals) {
+        totals.trace.entry(self.entry).or_default().lost.insert(OpId(tag));
+    }
+
+    fn conclude(&self, totals: &PatternTotals) -> Option<Summary> {
+        let account = self.account(totals.trace.get(&self.entry).unwrap_or(&Remains::default()));
+        let json = [("trace".to_owned(), json!(account))].into_iter().collect();
+        Some(Summary { json, text: account.verdict(&self.path) })
     }
 }
 

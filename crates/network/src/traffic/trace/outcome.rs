@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Time;
+use warpsim_model::{Statistics, Time};
 
 use super::schedule::{Action, Dependency, Milestone, OpId, Schedule};
 
@@ -22,20 +22,17 @@ pub struct Remains {
     pub(super) unreceived: BTreeSet<OpId>,
 }
 
-impl Remains {
-    /// Notes that the network did not deliver the message with this tag.
-    pub fn lose(&mut self, tag: u32) {
-        self.lost.insert(OpId(tag));
-    }
-
-    pub fn merge(&mut self, other: Self) {
+impl Statistics for Remains {
+    fn merge(&mut self, other: Self) {
         self.end = self.end.max(other.end);
         self.waiting.extend(other.waiting);
         self.lost.extend(other.lost);
         self.held_back.extend(other.held_back);
         self.unreceived.extend(other.unreceived);
     }
+}
 
+impl Remains {
     /// Whether a message is still on its way to a receive.
     pub(super) fn holds(&self, send: OpId) -> bool {
         [&self.lost, &self.held_back, &self.unreceived].iter().any(|messages| messages.contains(&send))
