@@ -2,14 +2,15 @@
 
 use crate::study::*;
 
+/// How long endpoints go on sending: past the end of the scenarios' measuring window. A packet takes a cycle.
+const CYCLES: f64 = 11_000.0;
+
 /// BookSim's mean latency in cycles at about half of saturation, and its accepted load when full.
 fn agrees(study: &Study, (load, latency): (f64, f64), saturation: f64) {
     let at = |load: f64| {
+        let messages = (load * CYCLES) as u32;
         study
-            .traffic(&format!(
-                "kind = 'uniform', size = '125B', messages = {}, load = {load:?}",
-                (load * 11e3) as u32
-            ))
+            .traffic(&format!("kind = 'uniform', size = '125B', messages = {messages}, load = {load:?}"))
             .run()
     };
     assert_near(at(load).real("packet_latency_ps/mean"), 1000.0 * latency, 0.05);

@@ -30,7 +30,7 @@ fn mean_shortest_path(outcome: &Outcome) -> f64 {
 }
 
 #[test]
-fn minimal_spray_and_adaptive_routing_take_shortest_paths() {
+fn only_the_rules_that_go_by_waypoints_leave_the_shortest_paths() {
     for study in every_design() {
         let (text, outcome) = (study.to_string(), study.traffic(ALL_PAIRS).run());
         let (mean, shortest) = (outcome.real("mean_hops"), mean_shortest_path(&outcome));

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use warpsim_model::Time;
 
-use crate::study::{Outcome, Study, UNRELIABLE, switch};
+use crate::study::{Outcome, Study, UNRELIABLE, mesh, switch};
 
 /// In nanoseconds: a full packet through an idle switch, its acknowledgement, and word without a packet.
 const TRIP: u64 = 150;
@@ -254,6 +254,17 @@ fn a_message_that_the_network_lost_is_blamed_for_what_waits_on_it() {
     for study in [chain.with(UNRELIABLE), chain] {
         assert_eq!(waits(&study)[0], "0->1 size 1 | its message, which the network did not deliver");
     }
+}
+
+#[test]
+fn each_trace_among_other_traffic_has_its_own_account() {
+    let entry = |first| format!("{{ kind = 'trace', file = 'a.csv', endpoints.first = {first} }}");
+    let entries = format!("traffic = [{}, {{ kind = 'alltoall', size = '1B' }}, {}]", entry(0), entry(2));
+    let study =
+        mesh("[4]").with(&entries).file("0,0,1,1").fault("kind = 'router-down', at = '0ns', router = 3");
+    let outcome = study.with(UNRELIABLE).check();
+    let finished = [0, 1, 2].map(|entry| outcome.json["traffic"][entry]["trace"]["finished"].as_bool());
+    assert_eq!(finished, [Some(true), None, Some(false)]);
 }
 
 #[test]
