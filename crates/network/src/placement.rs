@@ -1,8 +1,6 @@
 //! Which LP each router and endpoint is. A router is followed by its endpoints, and routers come in
 //! the order that their topology finds best for cutting.
 
-use std::ops::Range;
-
 use warpsim_model::{LpId, Segment, Time};
 
 use crate::divisor::Divisor;
@@ -78,7 +76,7 @@ impl Placement {
 
     pub fn endpoints_at(&self, router: RouterId) -> impl Iterator<Item = EndpointId> + use<> {
         let Site { first_endpoint, endpoints, .. } = self.sites[router.index()];
-        Range { start: first_endpoint, end: first_endpoint + endpoints }.map(EndpointId)
+        (first_endpoint..first_endpoint + endpoints).map(EndpointId)
     }
 
     /// The router that an endpoint hangs on, and the port.

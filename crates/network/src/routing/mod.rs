@@ -43,14 +43,20 @@ impl Routing {
         let uses_waypoints = rule.waypoints_from().is_some();
         if uses_waypoints && topology.distance(RouterId(0), RouterId(0)).is_none() {
             let problem =
-                format!("\"{}\" is for a dragonfly or a hyperx, and not a {}", kind.name(), shape.name);
-            return Err(Invalid::new("routing.kind", problem, "use \"minimal\", \"spray\" or \"adaptive\""));
+                format!("\"{}\" goes by waypoints, which a {} does not support", kind.name(), shape.name);
+            let fix =
+                "use a rule that keeps to shortest paths, such as \"minimal\", \"spray\" or \"adaptive\"";
+            return Err(Invalid::new("routing.kind", problem, fix));
         }
-        let classes = shape.classes as u8;
+        let needed = if uses_waypoints { 2 * shape.classes } else { shape.classes };
+        let classes = u8::try_from(needed).map_err(|_| {
+            let problem = format!("on a {} it needs {needed} virtual channels", shape.name);
+            Invalid::new("routing.kind", problem, "use \"minimal\"")
+        })?;
         Ok(Self {
             kind,
-            channels: Channels::new(given, if uses_waypoints { 2 * classes } else { classes }, inputs)?,
-            classes_per_leg: classes,
+            channels: Channels::new(given, classes, inputs)?,
+            classes_per_leg: shape.classes as u8,
             waypoints_from: rule.waypoints_from().unwrap_or(u64::MAX),
             keeps_flows_together: rule.keeps_flows_together(),
             salt: mix(given.seed),

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use warpsim_model::Invalid;
 
-use super::{Blueprint, KEYS, Previous, Shape, Topology, Trip, Wire, largest, only};
+use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, largest, only};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
@@ -46,8 +46,8 @@ impl Dragonfly {
             ("topology.routers_per_group", size),
             ("topology.groups", groups),
         ]);
-        let routers = f64::from(groups) * f64::from(size);
-        let mut shape = Shape::sized(key, routers, routers * f64::from(each), (size + globals).into(), each)?;
+        let (routers, endpoints, most_ports) =
+            Size::regular(f64::from(groups) * f64::from(size), (size + globals).into(), each).check(key)?;
         let parallel = (size * globals).checked_div(groups - 1).unwrap_or(1);
         if parallel == 0 {
             let problem = format!(
@@ -63,13 +63,20 @@ impl Dragonfly {
             return Err(KEYS.invalid("global_links_per_router", problem, fix));
         }
         let pairs = |count: u32| u64::from(count) * u64::from(count - 1) / 2;
-        shape.name = format!("dragonfly of {groups} groups");
-        shape.links = u64::from(groups) * pairs(size) + pairs(groups) * u64::from(parallel);
-        shape.classes = groups.min(2);
-        shape.endpoint_link = links.standard(Tier::Endpoint, true)?;
+        let endpoint_link = links.standard(Tier::Endpoint, true)?;
         let local = links.standard(Tier::Local, size > 1)?;
         let global = links.standard(Tier::Global, groups > 1)?;
-        shape.between_clusters = (groups > 1).then(|| links[global].latency);
+        let shape = Shape {
+            name: format!("dragonfly of {groups} groups"),
+            key,
+            routers,
+            endpoints,
+            links: u64::from(groups) * pairs(size) + pairs(groups) * u64::from(parallel),
+            most_ports,
+            classes: groups.min(2),
+            endpoint_link,
+            between_clusters: (groups > 1).then(|| links[global].latency),
+        };
         Ok(Self {
             shape,
             groups,

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use warpsim_model::Invalid;
 
-use super::{Blueprint, KEYS, Shape, Topology, Trip, Wire, only};
+use super::{Blueprint, KEYS, Shape, Size, Topology, Trip, Wire, only};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
@@ -46,15 +46,29 @@ impl FatTree {
         }
         let per_pod = if deep { half } else { 1 };
         let leaves = f64::from(radix) * f64::from(per_pod);
-        let routers = leaves * if deep { 2.5 } else { 1.5 };
-        let mut shape = Shape::sized("topology.radix", routers, leaves * each, radix.into(), each as u32)?;
+        let size = Size {
+            routers: leaves * if deep { 2.5 } else { 1.5 },
+            endpoints: leaves * each,
+            most_ports: radix.into(),
+            most_endpoints: each as u32,
+        };
+        let key = "topology.radix";
+        let (routers, endpoints, most_ports) = size.check(key)?;
         let leaves = radix * per_pod;
         let middles = if deep { leaves } else { 0 };
-        shape.name = format!("fat tree of {} tiers", 2 + u8::from(deep));
-        shape.links = u64::from(leaves + middles) * u64::from(half);
-        shape.endpoint_link = links.standard(Tier::Endpoint, true)?;
+        let endpoint_link = links.standard(Tier::Endpoint, true)?;
         let (local, global) = (links.standard(Tier::Local, deep)?, links.standard(Tier::Global, true)?);
-        shape.between_clusters = Some(links[global].latency);
+        let shape = Shape {
+            name: format!("fat tree of {} tiers", 2 + u8::from(deep)),
+            key,
+            routers,
+            endpoints,
+            links: u64::from(leaves + middles) * u64::from(half),
+            most_ports,
+            classes: 1,
+            endpoint_link,
+            between_clusters: Some(links[global].latency),
+        };
         Ok(Self { shape, half: Divisor::new(half), leaves, middles, local, global })
     }
 

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use warpsim_model::{Invalid, Time};
 
 use super::wiring_file::{Rating, Wiring};
-use super::{Blueprint, KEYS, Previous, Shape, Topology, Trip, Wire, class_after_valleys, only};
+use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, class_after_valleys, only};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::link::{LinkKind, Links, Tier};
 use crate::{scenario, text_file};
@@ -33,8 +33,7 @@ impl Graph {
         let path = KEYS.required("file", given.file.as_ref())?;
         let text = text_file::read(KEYS, "file", path, inputs)?;
         let cycle = KEYS.period("cycle", given.cycle.or(Some(Time::from_ns(1))))?;
-        let mut graph = Self::wired(&Wiring::parse(path, &text, cycle)?, given, links)?;
-        graph.shape.name = format!("graph from {path}");
+        let mut graph = Self::wired(path, &Wiring::parse(path, &text, cycle)?, given, links)?;
         let whole = graph.components(0..graph.shape.routers, |_| true);
         if whole.last().is_some_and(|found| found.component > 0) {
             let fix = "packets that have no path will be dropped";
@@ -47,8 +46,13 @@ impl Graph {
         Ok(graph)
     }
 
-    /// Its routers, endpoints and links, not yet in any order.
-    fn wired(wiring: &Wiring, given: &scenario::Topology, links: &mut Links) -> Result<Self, Invalid> {
+    /// Its routers, endpoints and links, as yet without classes or clusters.
+    fn wired(
+        path: &str,
+        wiring: &Wiring,
+        given: &scenario::Topology,
+        links: &mut Links,
+    ) -> Result<Self, Invalid> {
         let mut kind = |tier, rating: Rating| {
             let standard = links.latency(tier).or_else(|missing| wiring.fallback.ok_or(missing));
             let latency = rating.latency.map_or(standard, Ok)?;
@@ -67,8 +71,7 @@ impl Graph {
         let mut each = 0;
         if attached.is_empty() {
             each = KEYS.count("endpoints_per_router", given.endpoints_per_router.or(Some(1)))?;
-            let count = f64::from(wiring.routers);
-            Shape::sized("topology.endpoints_per_router", count, count * f64::from(each), 0.0, each)?;
+            Size::regular(wiring.routers.into(), 0.0, each).check("topology.endpoints_per_router")?;
         }
         let implied = (0..wiring.routers * each).map(|endpoint| (endpoint / each, Rating::default()));
         let mut endpoint_links = Vec::new();
@@ -76,16 +79,25 @@ impl Graph {
             routers[router as usize].endpoints += 1;
             endpoint_links.push(kind(Tier::Endpoint, rating)?);
         }
-        let ports = routers.iter().map(|router| router.wires.len()).max().unwrap_or(0);
-        let most = routers.iter().map(|router| router.endpoints).max().unwrap_or(0);
-        let mut shape = Shape::sized(
-            "topology.file",
-            wiring.routers.into(),
-            endpoint_links.len() as f64,
-            ports as f64,
-            most,
-        )?;
-        shape.links = wiring.cables.len() as u64;
+        let size = Size {
+            routers: wiring.routers.into(),
+            endpoints: endpoint_links.len() as f64,
+            most_ports: routers.iter().map(|router| router.wires.len()).max().unwrap_or(0) as f64,
+            most_endpoints: routers.iter().map(|router| router.endpoints).max().unwrap_or(0),
+        };
+        let key = "topology.file";
+        let (_, endpoints, most_ports) = size.check(key)?;
+        let shape = Shape {
+            name: format!("graph from {path}"),
+            key,
+            routers: wiring.routers,
+            endpoints,
+            links: wiring.cables.len() as u64,
+            most_ports,
+            classes: 1,
+            endpoint_link: endpoint_links[0],
+            between_clusters: None,
+        };
         Ok(Self { shape, routers, endpoint_links, arrangement: Vec::new() })
     }
 

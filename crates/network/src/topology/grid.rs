@@ -45,10 +45,6 @@ impl Grid {
             Paths::Any if diameter < directions * (rings + 1) => (Scheme::Hops, diameter),
             Paths::Any => (Scheme::Directions(directions as u8), directions * (rings + 1)),
         };
-        if grid.shape.classes > u8::MAX.into() {
-            let problem = format!("on this grid it needs {} virtual channels", grid.shape.classes);
-            return Err(Invalid::new("routing.kind", problem, "use \"minimal\""));
-        }
         Ok(grid)
     }
 

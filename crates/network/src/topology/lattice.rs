@@ -2,7 +2,7 @@
 
 use warpsim_model::{Invalid, LpId};
 
-use super::{KEYS, Shape, Trip, largest};
+use super::{KEYS, Shape, Size, Trip, largest};
 use crate::divisor::Divisor;
 use crate::link::{LinkKind, Links, Tier};
 use crate::scenario;
@@ -31,7 +31,7 @@ pub struct Offset {
 }
 
 impl Lattice {
-    /// Along an axis of some length, a router has `ports(length)` and a row `links(length)`.
+    /// Along an axis of some length, a router has `ports(length)` and a row `row_links(length)`.
     pub fn new(
         given: &scenario::Topology,
         name: &str,
@@ -52,7 +52,18 @@ impl Lattice {
         let all_ports = lengths.iter().map(|&length| f64::from(ports(length))).sum();
         let at_most = routers.min(LpId::LIMIT.into()) as u32;
         let key = largest([("topology.endpoints_per_router", each), ("topology.dimensions", at_most)]);
-        let mut shape = Shape::sized(key, routers, routers * f64::from(each), all_ports, each)?;
+        let (routers, endpoints, most_ports) = Size::regular(routers, all_ports, each).check(key)?;
+        let mut shape = Shape {
+            name,
+            key,
+            routers,
+            endpoints,
+            links: 0,
+            most_ports,
+            classes: 1,
+            endpoint_link: links.standard(Tier::Endpoint, true)?,
+            between_clusters: None,
+        };
         let (mut axes, mut stride, mut first_port) = (Vec::new(), 1, 0);
         for length in lengths {
             axes.push(Axis { length: Divisor::new(length), stride, first_port });
@@ -60,8 +71,6 @@ impl Lattice {
             stride *= length;
             first_port += ports(length);
         }
-        shape.name = name;
-        shape.endpoint_link = links.standard(Tier::Endpoint, true)?;
         Ok((Self { axes, link: links.standard(Tier::Local, shape.routers > 1)? }, shape))
     }
 

@@ -1,17 +1,21 @@
 //! How routers are wired, and which ways between them are shortest.
 //!
 //! To add a topology, implement [`Topology`] in a file of its own and list it at the end of this one.
-//! Any new keys are fields of [`scenario::Topology`].
+//! `hyperx.rs` is the shortest example. Any new keys are fields of [`scenario::Topology`]. Then add it to
+//! `every_design` in the tests, which try its wiring, its paths, its clusters and its freedom from deadlock.
 
 mod lattice;
+mod shape;
 mod wiring_file;
 
 use std::ops::Range;
 
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::{Inputs, Invalid, LpId, Time};
+use warpsim_model::{Inputs, Invalid};
 
+pub use self::shape::Shape;
+use self::shape::{Size, largest};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::Keys;
 use crate::link::{LinkKind, Links};
@@ -28,9 +32,10 @@ pub trait Topology: Send + Sync {
         self.shape().most_ports
     }
 
-    /// Where one of those ports leads.
+    /// Where one of those ports leads. The port at the far end must lead back to this one.
     fn wire(&self, router: RouterId, port: PortId) -> Option<Wire>;
 
+    /// Endpoints are numbered router by router, and their ports follow those for other routers.
     fn endpoints_at(&self, _router: RouterId) -> u32 {
         self.shape().endpoints / self.shape().routers
     }
@@ -45,7 +50,8 @@ pub trait Topology: Send + Sync {
         (0..self.shape().routers).for_each(|router| place(RouterId(router), 0));
     }
 
-    /// Offers the ports by which a shortest path goes on.
+    /// Offers the ports by which a shortest path goes on, or none if there is no path. The trip ends at
+    /// another router: one that has endpoints, or any at all if there is a [`Self::distance`].
     fn next_hops(&self, trip: Trip, offer: &mut dyn FnMut(Range<u16>));
 
     /// The class of virtual channel on which a packet leaves by `output`: below [`Shape::classes`],
@@ -59,51 +65,9 @@ pub trait Topology: Send + Sync {
         None
     }
 
-    /// The links on a shortest path. Only a topology that can say is fit for Valiant's routing.
+    /// The links on a shortest path. Rules that go by waypoints need it, for all routers or for none.
     fn distance(&self, _from: RouterId, _to: RouterId) -> Option<u32> {
         None
-    }
-}
-
-/// The size of a topology, and what else is the same all over it.
-#[derive(Clone, Debug, Default)]
-pub struct Shape {
-    /// Such as "8×8 torus".
-    pub name: String,
-    /// The key that most decides its size.
-    pub key: &'static str,
-    pub routers: u32,
-    pub endpoints: u32,
-    /// Between routers, counting both directions as one.
-    pub links: u64,
-    pub most_ports: u16,
-    /// How many classes of virtual channel its shortest paths need.
-    pub classes: u32,
-    pub endpoint_link: LinkKind,
-    pub between_clusters: Option<Time>,
-}
-
-impl Shape {
-    /// Refuses what is too large to number. The sizes are real numbers, which can't overflow.
-    fn sized(
-        key: &'static str,
-        routers: f64,
-        endpoints: f64,
-        ports: f64,
-        most_endpoints: u32,
-    ) -> Result<Self, Invalid> {
-        if routers + endpoints > LpId::LIMIT.into() {
-            let problem = format!("{:.0} routers and endpoints cannot fit in memory", routers + endpoints);
-            return Err(Invalid::new(key, problem, format!("a run holds {} at most", LpId::LIMIT)));
-        }
-        let radix = ports + f64::from(most_endpoints);
-        if radix > u16::MAX.into() {
-            let key = if ports < most_endpoints.into() { "topology.endpoints_per_router" } else { key };
-            let fix = format!("a router has {} at most", u16::MAX);
-            return Err(Invalid::new(key, format!("a router would have {radix:.0} ports"), fix));
-        }
-        let (routers, endpoints, most_ports) = (routers as u32, endpoints as u32, ports as u16);
-        Ok(Self { key, routers, endpoints, most_ports, classes: 1, ..Self::default() })
     }
 }
 
@@ -174,11 +138,6 @@ pub fn class_after_valleys(topology: &dyn Topology, at: RouterId, previous: Prev
 #[inline]
 fn only(port: u32) -> Range<u16> {
     port as u16..port as u16 + 1
-}
-
-/// Of a topology's keys and their values, the key with the greatest.
-fn largest<const N: usize>(keys: [(&'static str, u32); N]) -> &'static str {
-    keys.into_iter().max_by_key(|&(_, value)| value).map_or("topology", |(key, _)| key)
 }
 
 /// Makes each `Kind` a value of `topology.kind` that `file::Type::new` builds. The comment above it is

@@ -34,10 +34,14 @@ pub fn every_design() -> Vec<Study> {
     let lattice = |kind, dimensions| {
         format!("topology = {{ kind = '{kind}', dimensions = {dimensions}, endpoints_per_router = 2 }}")
     };
-    let topologies = [
+    let direct = ["minimal", "spray", "adaptive", "two-choices"];
+    let by_waypoints = ["valiant", "ugal"];
+    let with_waypoints = [
         DRAGONFLY.to_owned(),
         DRAGONFLY.replace("groups = 9", "groups = 3").replace("per_group = 4", "per_group = 5"),
         lattice("hyperx", "[3, 2, 4]"),
+    ];
+    let without = [
         lattice("torus", "[6, 5]"),
         lattice("torus", "[4, 2, 3]"),
         lattice("torus", "[8, 1, 6, 5]").replace("router = 2", "router = 1"),
@@ -49,10 +53,10 @@ pub fn every_design() -> Vec<Study> {
     let link =
         |a: u32, step: u32| format!("{a},{},{}ns,{}Gbps\n", (a + step) % 23, 20 * step, 70 + 30 * (a % 3));
     let wiring: String = (0..23).flat_map(|router| [link(router, 1), link(router, 7)]).collect();
-    let routings = ["minimal", "spray", "adaptive", "two-choices", "valiant", "ugal"];
     let mut designs = Vec::new();
-    for (place, topology) in topologies.iter().enumerate() {
-        for routing in &routings[..if place < 3 { 6 } else { 4 }] {
+    for topology in with_waypoints.iter().chain(&without) {
+        for routing in direct.iter().chain(by_waypoints.iter().filter(|_| with_waypoints.contains(topology)))
+        {
             designs.push(Study::new(topology).with(&format!("routing.kind = '{routing}'")).file(&wiring));
         }
     }
