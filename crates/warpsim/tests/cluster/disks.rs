@@ -12,6 +12,10 @@ pub fn parcels_in(folder: &Path) -> Vec<PathBuf> {
     files_in(folder).into_iter().filter(|file| file.parent().unwrap().ends_with("parcels")).collect()
 }
 
+pub fn records_in(folder: &Path) -> Vec<PathBuf> {
+    files_in(folder).into_iter().filter(|file| file.parent().unwrap().ends_with("commits")).collect()
+}
+
 pub fn flip_a_bit(file: &PathBuf) {
     let mut bytes = fs::read(file).unwrap();
     let middle = bytes.len() / 2;
@@ -19,35 +23,71 @@ pub fn flip_a_bit(file: &PathBuf) {
     fs::write(file, bytes).unwrap();
 }
 
-/// How many machines hold each parcel of the last commit, by rank.
-fn copies(site: &Site, hosts: &[usize]) -> Vec<usize> {
-    let prefix = format!("{:020}-", site.committed());
-    let files = hosts.iter().flat_map(|&host| parcels_in(&site.disk(host)));
-    let names: Vec<_> = files.map(|file| file.file_name().unwrap().display().to_string()).collect();
-    let is_of = |name: &str, rank: usize| {
-        name.starts_with(&prefix) && !name.contains('#') && name.split('-').nth(2) == Some(&rank.to_string())
+/// How many machines hold each parcel of the commit at this time, by rank.
+fn copies(site: &Site, time: u64) -> Vec<usize> {
+    let names = |files: Vec<PathBuf>| {
+        let names = files.into_iter().map(|file| file.file_name().unwrap().display().to_string());
+        Vec::from_iter(names.filter(|name| !name.contains('#')))
     };
-    (0..site.wiring.hosts()).map(|rank| names.iter().filter(|name| is_of(name, rank)).count()).collect()
+    // A record is named `TIME-ROUND`, and a parcel `TIME-ROUND-RANK-RANKS-…`.
+    let records = names(records_in(&site.path("")));
+    let record = records.iter().find(|name| name.starts_with(&format!("{time:020}-"))).unwrap();
+    let mut copies = Vec::new();
+    for parcel in names(parcels_in(&site.path(""))) {
+        if let Some(rest) = parcel.strip_prefix(&format!("{record}-")) {
+            let numbers: Vec<usize> = rest.split('-').map(|number| number.parse().unwrap()).collect();
+            copies.resize(numbers[1], 0);
+            copies[numbers[0]] += 1;
+        }
+    }
+    copies
 }
 
-#[test]
-fn a_commit_is_on_three_disks_old_ones_go_and_lost_copies_are_made_again() {
-    let mut site = Site::under_way(Wiring::loopback(5));
+/// A relieved host stores no parcel, and the others make up for the copies that it still has.
+fn has_three_copies(site: &Site, time: u64) -> bool {
+    let copies = copies(site, time);
+    if site.relieved().is_empty() {
+        copies == [3; 5]
+    } else {
+        copies.len() >= 4 && copies.iter().all(|&count| count >= 3)
+    }
+}
+
+/// Holds a site of five hosts to the rules for copies.
+fn check_copies(mut site: Site) {
     (0..6).for_each(|_| site.await_commit());
     site.cut_power();
-    assert_eq!(copies(&site, &[0, 1, 2, 3, 4]), [3; 5]);
+    assert!(has_three_copies(&site, site.committed()), "{:?}", copies(&site, site.committed()));
     assert!(parcels_in(&site.disk(0)).len() <= 3 * 4, "two checkpoints, and two on their way in or out");
 
-    // With no further checkpoint, only a repair can make up for the disk.
-    fs::remove_dir_all(site.disk(1)).unwrap();
+    let victim = (1..5).find(|&host| site.works(host)).unwrap();
+    fs::remove_dir_all(site.disk(victim)).unwrap();
     let whole = |site: &Site| {
         parcels_in(&site.path("")).iter().filter(|file| !file.to_string_lossy().contains('#')).count()
     };
     let survivors = whole(&site);
     site.checkpoint_every = "1h";
+    site.skip_lines();
     (0..5).for_each(|host| site.start(host));
+    let origin = site.await_line("resumed", |_| true)["time_ps"].as_u64().unwrap();
+    site.wait_until("the lost copies are made again", |site| has_three_copies(site, origin).then_some(()));
     site.finish();
-    assert_eq!(whole(&site), survivors + 3);
+    // Only a relief takes a further checkpoint, or makes more copies than were lost.
+    if site.relieved().is_empty() {
+        assert_eq!(whole(&site), survivors + 3);
+    }
+}
+
+#[test]
+fn a_commit_is_on_three_disks_old_ones_go_and_lost_copies_are_made_again() {
+    check_copies(Site::under_way(Wiring::loopback(5)));
+}
+
+#[test]
+fn a_commit_is_on_three_disks_though_a_host_is_relieved() {
+    let mut site = Site::under_way(Wiring::loopback(5));
+    site.starve(1);
+    check_copies(site);
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! Who has what when a run is over, and what becomes of hosts that were away just then.
 
+use std::fs;
+
+use serde_json::Value;
+
 use crate::site::Site;
 use crate::wiring::Wiring;
 
@@ -23,20 +27,30 @@ fn a_host_that_missed_the_end_fetches_the_tables_with_the_result() {
 }
 
 #[test]
-fn large_tables_go_to_three_hosts_and_the_fourth_names_them_and_publishes_nothing() {
-    let mut site = Site::new(Wiring::loopback(4));
+fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
+    let mut site = Site::new(Wiring::loopback(5));
     site.flags =
         r#"--set output.records=["events"] --set traffic.0.messages=800 --set traffic.0.load=0.5"#.into();
     site.unleash();
-    (0..4).for_each(|host| site.start(host));
-    (0..4).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
-    site.start(3);
-    assert_eq!(site.await_exit(3), Some(0));
+    (0..5).for_each(|host| site.start(host));
+    (0..5).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    let account: Value = serde_json::from_slice(&fs::read(site.disk(0).join("run.json")).unwrap()).unwrap();
+    // The leader does not count on a host that is relieved, so the fourth stands in for it.
+    let is_among_the_first = |host: &Value| host.as_u64().unwrap() < 3;
+    let keepers =
+        3 + usize::from(account["relieved_hosts"].as_array().unwrap().iter().any(is_among_the_first));
+    for host in keepers..5 {
+        site.start(host);
+        assert_eq!(site.await_exit(host), Some(0));
+    }
 
     let has = |host, name| site.disk(host).join(name).exists();
-    assert!((0..3).all(|host| has(host, "result.json") && has(host, "tables/events.parquet")));
-    assert!(!has(3, "result.json") && !has(3, "tables"));
-    let lines = site.lines().into_iter().filter(|(out, line)| *out == site.disk(3) && line["type"] == "done");
-    let named: Vec<_> = lines.map(|(_, line)| line["result_hosts"][0].as_u64().unwrap()).collect();
-    assert!(named.len() == 2 && named.iter().all(|&keeper| keeper < 3), "{named:?}");
+    assert!((0..keepers).all(|host| has(host, "result.json") && has(host, "tables/events.parquet")));
+    for host in keepers..5 {
+        assert!(!has(host, "result.json") && !has(host, "tables"), "host {host}");
+        let lines = site.lines().into_iter();
+        let lines = lines.filter(|(out, line)| *out == site.disk(host) && line["type"] == "done");
+        let named: Vec<_> = lines.map(|(_, line)| line["result_hosts"][0].as_u64().unwrap()).collect();
+        assert!(named.len() == 2 && named.iter().all(|&keeper| keeper < keepers as u64), "{named:?}");
+    }
 }

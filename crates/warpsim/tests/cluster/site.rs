@@ -191,6 +191,30 @@ impl Site {
         fs::read_to_string(self.path("stderr")).unwrap_or_default()
     }
 
+    /// The hosts that have been relieved of work. A busy machine may starve any, so no test can rule it out.
+    pub fn relieved(&self) -> Vec<usize> {
+        let moves = self.lines().into_iter().filter(|(_, line)| line["reason"] == "slow");
+        let hosts = moves.flat_map(|(_, line)| line["hosts"].as_array().unwrap().clone());
+        hosts.map(|host| host.as_u64().unwrap() as usize).collect()
+    }
+
+    /// Whether a host has workers, by the latest `started` line.
+    pub fn works(&self, host: usize) -> bool {
+        self.roster()["workers"].as_array().unwrap().iter().any(|worker| worker["host"] == host)
+    }
+
+    /// Keeps a host stopped for most of the time, until the run goes on without its workers.
+    pub fn starve(&mut self, host: usize) {
+        let pid = self.pid(host);
+        self.wait_until("it is relieved", |site| {
+            for (how, millis) in [(Signal::STOP, 150), (Signal::CONT, 50)] {
+                signal(&pid, how);
+                thread::sleep(Duration::from_millis(millis));
+            }
+            (site.relieved().contains(&host) && !site.works(host)).then_some(())
+        });
+    }
+
     /// Passes over all that has been printed so far.
     pub fn skip_lines(&mut self) {
         self.read = self.lines().len();
