@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
-use crate::disks::parcels_in;
+use crate::disks::{parcels_in, records_in};
 use crate::site::{SCENARIO, Site, WARPSIM, files_in, signal};
 use crate::wiring::Wiring;
 
@@ -113,6 +113,20 @@ fn the_one_survivor_of_two_finishes_but_announces_no_more() {
     let before = site.committed();
     site.finish();
     assert_eq!(site.committed(), before);
+}
+
+#[test]
+fn a_host_that_has_worked_with_others_goes_on_alone_though_it_restarts_with_no_checkpoint() {
+    let mut site = Site::new(Wiring::loopback(2));
+    site.checkpoint_every = "1h";
+    (0..2).for_each(|host| site.start(host));
+    site.wait_until("it has marked its disk", |site| {
+        files_in(&site.disk(1)).into_iter().find(|file| file.ends_with("joined"))
+    });
+    site.cut_power();
+    assert!(parcels_in(&site.disk(1)).is_empty() && records_in(&site.disk(1)).is_empty());
+    site.start(1);
+    site.finish();
 }
 
 #[test]
