@@ -4,48 +4,16 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, mpsc};
 
 use futures_util::FutureExt;
-use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use warpsim_links::{DialError, Lobby, Network};
 use warpsim_model::Segment;
 use warpsim_recovery::{Announcement, HostId, Input, Round};
-use warpsim_runtime::{Progress, Simulation};
+use warpsim_runtime::Simulation;
 use warpsim_store::Store;
 
 use crate::career::Career;
 use crate::harvest::Harvest;
-use crate::{Error, Publication, Settings};
-
-/// Something for the user to see.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Bulletin {
-    /// Whose word it is, so that whoever hears many hosts can pick one.
-    pub voice: Voice,
-    /// What it says.
-    pub item: Item,
-}
-
-/// A host's standing in its epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Voice {
-    /// It leads a quorum.
-    Leader,
-    /// It leads hosts that are no quorum.
-    Minority,
-    /// It repeats its leader.
-    Follower,
-}
-
-/// The contents of a [`Bulletin`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Item {
-    /// From the recovery protocol.
-    Announcement(Announcement),
-    /// From the workers.
-    Progress(Progress),
-    /// All the files of a run that is over, for a launcher that can't see this host's disk.
-    Files(Publication),
-}
+use crate::{Error, Item, Settings};
 
 /// What wakes the protocol's thread.
 pub(crate) enum Event {

@@ -4,7 +4,7 @@
 //! machine          the name of the machine that last used it
 //! <fingerprint>/   checkpoints; the job's fingerprint keeps another scenario's from being loaded
 //! hearsay          how the run ended, if this host was not given its files
-//! etcd/            its etcd member, if it has one
+//! etcd/, etcd.log  its etcd member, if it has one
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -19,7 +19,9 @@ use warpsim_store::Store;
 
 use crate::{Error, Tidings, write_atomically};
 
+const MACHINE: &str = "machine";
 const HEARSAY: &str = "hearsay";
+pub(crate) const ETCD: &str = "etcd";
 
 /// How long a lock's holder gets to die, since a run may be started right after one was killed.
 const DYING_TIME: Duration = Duration::from_secs(3);
@@ -102,18 +104,19 @@ impl Folder {
         let mine = self.path.join(job);
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
         for (host, folder) in Folder::all(out).into_iter().filter(|(host, _)| *host != me) {
-            let was_here = || fs::read_to_string(folder.join("machine")).ok().as_deref() == name_of(me);
+            let was_here = || fs::read_to_string(folder.join(MACHINE)).ok().as_deref() == name_of(me);
+            // Its index is no longer listed, or it was on this machine and its index now belongs to another.
             let is_orphan = name_of(host).is_none_or(|name| Some(name) != name_of(me) && was_here());
             if is_orphan
                 && let Ok(idle) = File::open(&folder)
                 && idle.try_lock().is_ok()
             {
                 _ = Store::absorb(&folder.join(job), &mine);
-                _ = fs::remove_dir_all(folder.join("etcd"));
+                _ = fs::remove_dir_all(folder.join(ETCD));
             }
         }
-        _ = fs::write(self.path.join("machine"), name_of(me).unwrap_or(""));
-        _ = fs::remove_dir_all(self.path.join("etcd"));
+        _ = fs::write(self.path.join(MACHINE), name_of(me).unwrap_or(""));
+        _ = fs::remove_dir_all(self.path.join(ETCD));
         Store::sweep(&mine);
         Store::folder(&mine).map_err(Error::other)
     }

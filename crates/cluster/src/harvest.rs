@@ -10,8 +10,8 @@ use warpsim_recovery::{HostId, Plan, Trouble};
 use warpsim_runtime::{Effort, Ending, Usage};
 
 use crate::bulk::{self, Request};
-use crate::context::{Context, Event, Item, offload};
-use crate::{Error, Publication, Tidings};
+use crate::context::{Context, Event, offload};
+use crate::{Error, Item, Publication, Tidings};
 
 /// Writes the files of an outcome into the run's folder.
 pub type Publisher = dyn Fn(Outcome, Tally) -> Result<(), String> + Send + Sync;
@@ -84,19 +84,27 @@ impl Harvest {
 pub(crate) struct Barn {
     pub plan: Arc<Plan>,
     /// Earlier epochs processed at least so many events, though a host that is now relieved can't tell its part.
-    pub kept_events: u64,
-    pub harvests: BTreeMap<HostId, Box<Harvest>>,
+    kept_events: u64,
+    harvests: BTreeMap<HostId, Harvest>,
 }
 
 impl Barn {
+    pub fn new(plan: Arc<Plan>, kept_events: u64) -> Self {
+        Self { plan, kept_events, harvests: BTreeMap::new() }
+    }
+
+    pub fn bring_in(&mut self, host: HostId, harvest: Harvest) {
+        self.harvests.insert(host, harvest);
+    }
+
     /// Whether every host has delivered, and the workers did not merely stop at a checkpoint.
     pub fn holds_an_ending(&self) -> bool {
         let is_final = |harvest: &Harvest| harvest.diagnostic.is_some() || !harvest.ending.ledgers.is_empty();
-        self.harvests.len() == self.plan.crews().count()
-            && self.harvests.values().any(|harvest| is_final(harvest))
+        self.harvests.len() == self.plan.crews().count() && self.harvests.values().any(is_final)
     }
 
-    pub fn empty(&mut self, checkpoints: u64, launch: Option<Instant>) -> (Outcome, Tally) {
+    /// Takes the harvests out, and adds them up.
+    pub fn tally(&mut self, checkpoints: u64, launch: Option<Instant>) -> (Outcome, Tally) {
         let mut outcome = if self.holds_an_ending() { Outcome::Ended } else { Outcome::Reached };
         let mut tally = Tally {
             hosts: self.plan.crews().count(),
@@ -110,7 +118,7 @@ impl Barn {
         };
         let mut before = Effort::default();
         for (host, harvest) in std::mem::take(&mut self.harvests) {
-            let Harvest { ending, earlier, diagnostic, traffic: (bytes, messages) } = *harvest;
+            let Harvest { ending, earlier, diagnostic, traffic: (bytes, messages) } = harvest;
             outcome = diagnostic.map_or(outcome, Outcome::Halted);
             tally.ending.merge(ending);
             before.merge(earlier);

@@ -4,22 +4,26 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use warpsim_recovery::{Action, Config, Ending, Input, Node, Plan, Registry, Timing};
+use warpsim_recovery::{Action, Config, Ending, HostId, Input, Node, Plan, Registry, Timing};
 use warpsim_runtime::Simulation;
 use warpsim_store::Store;
 
 use crate::clerk::{self, Chore};
-use crate::context::{Bulletin, Context, Event, Item, Voice};
+use crate::context::{Context, Event};
 use crate::harvest::{self, Barn};
 use crate::peers::{Doorway, Peers};
 use crate::shift::Shift;
-use crate::{Error, Folder, Outcome, Place, Publication, Publisher, Settings, Tidings};
+use crate::{
+    Bulletin, Error, Folder, Item, Outcome, Place, Publication, Publisher, Settings, Tidings, Voice,
+};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(50);
 /// How often to look whether a host that shares the folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// How long the last records, the last letters and dying workers may take.
+/// How long the last letters may take to leave.
+const LAST_POST: Duration = Duration::from_millis(200);
+/// How long the last records and dying workers may take.
 const CLOSING_TIME: Duration = Duration::from_secs(10);
 
 /// One machine's part of a run.
@@ -61,6 +65,7 @@ struct Supervisor {
     voice: Voice,
     /// The harvests of the last epoch that this host led.
     barn: Option<Barn>,
+    /// How many checkpoints this host has seen settled.
     checkpoints: u64,
     /// When the run began, as far as the node knows.
     launch: Option<Instant>,
@@ -88,7 +93,7 @@ impl Host {
         let Supervisor { shift, chores, peers, .. } = supervisor;
         drop((shift, chores));
         if let Some(peers) = peers {
-            peers.post.drain(TICK * 4);
+            peers.post.drain(LAST_POST);
             runtime.block_on(peers.etcd.close(matches!(ending, Ok(Ending::Published(_)))));
         }
         _ = runtime.block_on(tokio::time::timeout(CLOSING_TIME, clerk));
@@ -127,32 +132,16 @@ impl Host {
         });
         let timing = Timing::for_hosts(machines.len());
         let peers = doorway.map(|doorway| doorway.serve(&context, &timing));
-
-        let settings = &context.settings;
-        let config = Config {
-            me,
-            incarnation: warpsim_links::random(),
-            workers: settings.workers_of(me, &machines),
-            machines,
-            layout: context.layout.clone(),
-            registry: peers.as_ref().map_or(Registry::None, |peers| peers.etcd.registry()),
-            shared_store: settings.store.is_some(),
-            checkpoint_every: settings.checkpoint_every,
-            until: settings.options.until,
-            timing,
-        };
-        let is_over = Publication::is_in(&settings.out);
-        let published =
-            is_over.then(|| Publication::read(&settings.out)).transpose().map_err(Error::other)?;
-        let brief = published.as_ref().map(|files| Tidings::new(me, files).to_bytes());
-        published.into_iter().for_each(|files| context.raise(Event::Show(Item::Files(files))));
+        let registry = peers.as_ref().map_or(Registry::None, |peers| peers.etcd.registry());
+        let config = configure(&context, machines, registry, timing);
+        let tidings = recall_ending(&context)?;
         Ok(Supervisor {
-            node: match brief.clone() {
-                Some(brief) => Node::finished(config, brief),
+            node: match tidings.clone() {
+                Some(tidings) => Node::finished(config, tidings),
                 None => Node::new(config),
             },
-            ending: brief.map(Ending::Published),
-            is_publishing: is_over,
+            is_publishing: tidings.is_some(),
+            ending: tidings.map(Ending::Published),
             hearsay: place.hearsay,
             context,
             peers,
@@ -166,6 +155,33 @@ impl Host {
             bulletins,
         })
     }
+}
+
+fn configure(context: &Context, machines: Vec<HostId>, registry: Registry, timing: Timing) -> Config {
+    let Context { me, settings, layout, .. } = context;
+    Config {
+        me: *me,
+        incarnation: warpsim_links::random(),
+        workers: settings.workers_of(*me, &machines),
+        machines,
+        layout: layout.clone(),
+        registry,
+        shared_store: settings.store.is_some(),
+        checkpoint_every: settings.checkpoint_every,
+        until: settings.options.until,
+        timing,
+    }
+}
+
+/// If the run in this host's folder is over already, shows its files and returns its [`Tidings`].
+fn recall_ending(context: &Context) -> Result<Option<Vec<u8>>, Error> {
+    if !Publication::is_in(&context.settings.out) {
+        return Ok(None);
+    }
+    let files = Publication::read(&context.settings.out).map_err(Error::other)?;
+    let tidings = Tidings::new(context.me, &files);
+    context.raise(Event::Show(Item::Files(files)));
+    Ok(Some(tidings.to_bytes()))
 }
 
 impl Supervisor {
@@ -204,7 +220,7 @@ impl Supervisor {
             }
             Event::Harvest(round, host, harvest) => {
                 if let Some(barn) = self.barn.as_mut().filter(|barn| barn.plan.round == round) {
-                    barn.harvests.insert(host, harvest);
+                    barn.bring_in(host, *harvest);
                     if barn.holds_an_ending() {
                         self.publish(None);
                     }
@@ -251,7 +267,7 @@ impl Supervisor {
                 if let (Ending::Reached(commit), Some(barn)) = (&ending, &mut self.barn)
                     && barn.plan.round == commit.checkpoint.round
                 {
-                    (self.publisher)(Outcome::Reached, barn.empty(self.checkpoints, self.launch).1)
+                    (self.publisher)(Outcome::Reached, barn.tally(self.checkpoints, self.launch).1)
                         .map_err(Error::Other)?;
                 }
                 self.ending = Some(ending);
@@ -273,10 +289,14 @@ impl Supervisor {
             (true, false) => Voice::Minority,
             (false, _) => Voice::Follower,
         };
-        self.context.network.iter().filter(|_| plan.quorate).for_each(|network| network.establish());
+        if plan.quorate
+            && let Some(network) = &self.context.network
+        {
+            network.establish();
+        }
         self.context.career.begin_epoch(&plan);
         let kept_events = self.context.career.record().kept_events;
-        self.barn = leads.then(|| Barn { plan: plan.clone(), kept_events, harvests: Default::default() });
+        self.barn = leads.then(|| Barn::new(plan.clone(), kept_events));
         self.shift = Some(Shift::start(self.context.clone(), plan, silence));
     }
 
@@ -285,7 +305,7 @@ impl Supervisor {
         let Some(barn) = self.barn.as_mut().filter(|_| !self.is_publishing) else { return };
         self.is_publishing = true;
         let ((harvested, tally), publisher) =
-            (barn.empty(self.checkpoints, self.launch), self.publisher.clone());
+            (barn.tally(self.checkpoints, self.launch), self.publisher.clone());
         let write = move || publisher(outcome.unwrap_or(harvested), tally);
         self.context.spawn(harvest::publish(self.context.clone(), barn.plan.clone(), write));
     }

@@ -7,11 +7,15 @@
 //! | the protocol asks to | module |
 //! | --- | --- |
 //! | start an epoch: link up, load, run the workers, store their cuts | `shift`, `parcels` |
+//! | send a letter | `peers` |
 //! | list, record and prune | `clerk` |
 //! | register an epoch or a commit | `etcd` |
 //! | publish | `harvest`, `career`, `publication`, `tidings` |
+//!
+//! Parcels, harvests and files go from host to host through `bulk`.
 
 mod bulk;
+mod bulletin;
 mod career;
 mod clerk;
 mod context;
@@ -26,7 +30,7 @@ mod settings;
 mod shift;
 mod tidings;
 
-pub use context::{Bulletin, Item, Voice};
+pub use bulletin::{Bulletin, Item, Voice};
 pub use etcd::require_program as require_etcd;
 pub use etcd::tether::tether;
 pub use folder::{Folder, lock};

@@ -11,6 +11,7 @@ use warpsim_recovery::{HostId, Input, Timing};
 
 use crate::context::{Context, Event};
 use crate::etcd::Etcd;
+use crate::folder::ETCD;
 use crate::{Error, Settings, bulk};
 
 /// How long a host that has just been killed may keep its port.
@@ -52,7 +53,7 @@ impl Doorway {
                 Err(error) => return Err(Error::Other(format!("can't listen on {address}: {error}"))),
             }
         };
-        let etcd = Etcd::new(&settings.etcd, &hosts, network.interface(), credentials, folder.join("etcd"))?;
+        let etcd = Etcd::new(&settings.etcd, &hosts, network.interface(), credentials, folder.join(ETCD))?;
         Ok(Self { network, port, etcd, hosts })
     }
 

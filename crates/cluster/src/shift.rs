@@ -13,9 +13,9 @@ use warpsim_links::{Mesh, Outlet};
 use warpsim_recovery::{CheckpointId, Input, Label, Pids, Plan, Trouble};
 use warpsim_runtime::{Ailment, Assignment, Crew, Inlet, News};
 
-use crate::context::{Context, Event, Item, offload};
+use crate::context::{Context, Event, offload};
 use crate::harvest::Harvest;
-use crate::parcels;
+use crate::{Item, parcels};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCH_EVERY: Duration = Duration::from_millis(200);
@@ -67,6 +67,7 @@ struct Work {
 }
 
 impl Work {
+    /// Links up, loads the checkpoint and starts the workers. Only trouble ends it.
     async fn run(&mut self, silence: Duration) -> Result<Infallible, Trouble> {
         let (context, plan) = (self.context.clone(), self.plan.clone());
         let (inlet, inlet_to_be) = watch::channel(None);
@@ -77,7 +78,7 @@ impl Work {
             assignment.checkpoint = Some(parcels::load(&context, origin, lps.clone()).await?);
         }
 
-        let (tell, mut news) = mpsc::unbounded_channel();
+        let (tell, news) = mpsc::unbounded_channel();
         let send_frame = move |peer: usize, frame| outlets[&peer].send(frame);
         let crew =
             offload(move || Crew::start(assignment, send_frame, move |item| drop(tell.send(item)))).await;
@@ -92,19 +93,30 @@ impl Work {
         let (cuts, to_store) = mpsc::unbounded_channel();
         self.errands.spawn(store_cuts(context.clone(), plan.clone(), self.rank, lps, to_store));
 
-        let crew = self.crew.insert(crew);
+        self.crew = Some(crew);
+        self.attend(news, cuts).await
+    }
+
+    /// Passes on what the workers say, and what the protocol asks of them, until something fails.
+    async fn attend(
+        &mut self,
+        mut news: mpsc::UnboundedReceiver<News>,
+        cuts: mpsc::UnboundedSender<Checkpoint>,
+    ) -> Result<Infallible, Trouble> {
+        let Self { context, plan, errands, cut_wanted, crew, .. } = self;
+        let crew = crew.as_mut().expect("the workers have been started");
         let mut diagnostic = None;
         let mut watch = tokio::time::interval(WATCH_EVERY);
         watch.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                () = self.cut_wanted.notified() => crew.request_cut(),
+                () = cut_wanted.notified() => crew.request_cut(),
                 _ = watch.tick() => {
                     if let Some(ailment) = crew.examine(context.settings.limits) {
-                        return Err(diagnose(&context, ailment));
+                        return Err(diagnose(context, ailment));
                     }
                 }
-                Some(errand) = self.errands.join_next() => errand.map_err(|panic| Trouble::Fault(panic.to_string()))??,
+                Some(errand) = errands.join_next() => errand.map_err(|panic| Trouble::Fault(panic.to_string()))??,
                 Some(item) = news.recv() => match item {
                     News::Progress(progress) => context.raise(Event::Show(Item::Progress(progress))),
                     News::Loads(loads) => context.tell(Input::Loads(plan.round, loads.into())),
@@ -114,11 +126,11 @@ impl Work {
                     News::Cut(cut) => _ = cuts.send(cut),
                     News::Halted(found) => diagnostic = Some(found),
                     News::Done(ending) => {
-                        let harvest = Harvest::new(&context, ending, diagnostic.take());
-                        self.errands.spawn(harvest.deliver(context.clone(), plan.clone()));
+                        let harvest = Harvest::new(context, ending, diagnostic.take());
+                        errands.spawn(harvest.deliver(context.clone(), plan.clone()));
                     }
                     News::Failed { worker: Some(worker), .. } => {
-                        return Err(diagnose(&context, tokio::task::block_in_place(|| crew.post_mortem(worker))));
+                        return Err(diagnose(context, tokio::task::block_in_place(|| crew.post_mortem(worker))));
                     }
                     News::Failed { worker: None, reason } => return Err(Trouble::Fault(reason)),
                 },

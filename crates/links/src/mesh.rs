@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
@@ -28,7 +28,7 @@ pub struct Lobby {
 impl Lobby {
     /// Takes a link that another host has opened.
     pub fn accept(self: &Arc<Self>, round: Round, from: HostId, link: Link) {
-        self.waiting.lock().expect("nothing panics with the lock").insert((round, from), link);
+        self.waiting().insert((round, from), link);
         self.arrival.notify_waiters();
         let lobby = self.clone();
         tokio::spawn(async move {
@@ -37,8 +37,12 @@ impl Lobby {
         });
     }
 
+    fn waiting(&self) -> MutexGuard<'_, HashMap<(Round, HostId), Link>> {
+        self.waiting.lock().expect("nothing panics with the lock")
+    }
+
     fn take(&self, round: Round, from: HostId) -> Option<Link> {
-        self.waiting.lock().expect("nothing panics with the lock").remove(&(round, from))
+        self.waiting().remove(&(round, from))
     }
 
     async fn await_link(&self, round: Round, from: HostId) -> Link {

@@ -138,6 +138,7 @@ impl Network {
         self.established.load(Relaxed)
     }
 
+    /// With a port, it is bound to this host's interface; 0 is any port.
     fn socket(&self, port: Option<u16>) -> io::Result<TcpSocket> {
         let socket = if self.interface.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // Links carry bursts with pauses between them. BBR, which some systems prefer, takes those for a slow
@@ -206,11 +207,7 @@ impl Network {
         };
         stream.set_nodelay(true)?;
         if lane == Lane::Bulk {
-            // It has no heartbeats, since the peer's disk may take any time.
-            _ = sockopt::set_socket_keepalive(&stream, true);
-            _ = sockopt::set_tcp_keepidle(&stream, BULK_SILENCE / 5);
-            _ = sockopt::set_tcp_keepintvl(&stream, BULK_SILENCE / 5);
-            _ = sockopt::set_tcp_user_timeout(&stream, BULK_SILENCE.as_millis() as u32);
+            keep_alive(&stream);
         }
         timeout(patience * 2, self.introduce(stream, peer, lane)).await.map_err(io::Error::from)?
     }
@@ -257,6 +254,14 @@ impl Network {
             None => Ok(()),
         }
     }
+}
+
+/// A bulk link has no heartbeats, since the peer's disk may take any time. So the kernels watch each other.
+fn keep_alive(stream: &TcpStream) {
+    _ = sockopt::set_socket_keepalive(stream, true);
+    _ = sockopt::set_tcp_keepidle(stream, BULK_SILENCE / 5);
+    _ = sockopt::set_tcp_keepintvl(stream, BULK_SILENCE / 5);
+    _ = sockopt::set_tcp_user_timeout(stream, BULK_SILENCE.as_millis() as u32);
 }
 
 fn buffered(stream: TcpStream) -> BufReader<TcpStream> {

@@ -69,13 +69,7 @@ impl Client {
                     self.failures.store(0, Relaxed);
                     return verdict;
                 }
-                Ok(Err(error)) => {
-                    let first: &dyn std::error::Error = &*error;
-                    std::iter::successors(Some(first), |error| error.source())
-                        .last()
-                        .unwrap_or(first)
-                        .to_string()
-                }
+                Ok(Err(error)) => root_cause(&*error).to_string(),
                 Err(elapsed) => elapsed.to_string(),
             };
             self.turn.fetch_add(1, Relaxed);
@@ -127,6 +121,11 @@ impl Client {
         let url = format!("{scheme}{}/v3/kv/{method}", url.trim_end_matches('/'));
         Ok(self.http.post(url).json(&request).send().await?.error_for_status()?.json().await?)
     }
+}
+
+/// The outer errors of an HTTP client say only that a request failed.
+fn root_cause<'e>(error: &'e (dyn std::error::Error + 'static)) -> &'e dyn std::error::Error {
+    error.source().map_or(error, root_cause)
 }
 
 fn key(run: Round, rest: &str) -> String {

@@ -29,15 +29,16 @@ const STAGGER: Duration = Duration::from_millis(80);
 /// Fails, with what to install, if there is no `etcd` on the path.
 pub fn require_program() -> Result<(), Error> {
     let path = std::env::var_os("PATH").unwrap_or_default();
-    std::env::split_paths(&path).any(|folder| folder.join("etcd").is_file()).then_some(()).ok_or(
-        Error::Other(
-            "a run on several hosts needs etcd, and there is none on PATH. Install it (on Debian or Ubuntu: \
-         apt-get install etcd-server), or name the site's with --etcd URL"
-                .into(),
-        ),
-    )
+    if std::env::split_paths(&path).any(|folder| folder.join("etcd").is_file()) {
+        return Ok(());
+    }
+    Err(Error::other(
+        "a run on several hosts needs etcd, and there is none on PATH. Install it (on Debian or Ubuntu: \
+         apt-get install etcd-server), or name the site's with --etcd URL",
+    ))
 }
 
+/// The council and the seat to take, if any, in place of the last; and where to complain.
 type Order = (Option<(Council, usize)>, Arc<Context>);
 
 /// Two ports, and a thread that runs one member after another on them.
@@ -64,6 +65,7 @@ impl Claim {
     }
 }
 
+/// Starts and ends the members, on a thread that outlives each, since they are tethered to it.
 struct Usher {
     hosts: Hosts,
     interface: IpAddr,
@@ -131,13 +133,18 @@ impl Usher {
 
     fn start(&self, council: &Council, seat: usize) -> io::Result<Child> {
         Folder::private(&self.folder)?;
-        let name_of = |seat: usize| &self.hosts[council.seats[seat].host].name;
-        let pem = self.credentials.pem(vec![name_of(seat).clone()]);
+        let pem = self.credentials.pem(vec![self.hosts[council.seats[seat].host].name.clone()]);
         for (file, text) in [("ca.pem", pem.authority), ("cert.pem", pem.certificate), ("key.pem", pem.key)] {
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(self.folder.join(file))?;
             io::Write::write_all(&mut file, text.as_bytes())?;
         }
+        let log = File::create(self.folder.with_extension("log"))?;
+        tether(self.command(council, seat).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log)).spawn()
+    }
+
+    fn command(&self, council: &Council, seat: usize) -> Command {
+        let name_of = |seat: usize| &self.hosts[council.seats[seat].host].name;
         let peer_url = |seat: usize| url(name_of(seat), council.seats[seat].ports.peer);
         let members: Vec<_> =
             (0..council.seats.len()).map(|seat| format!("seat{seat}={}", peer_url(seat))).collect();
@@ -166,8 +173,7 @@ impl Usher {
         etcd.env("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
         etcd.env("ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
         etcd.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
-        let log = File::create(self.folder.with_extension("log"))?;
-        tether(etcd.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log)).spawn()
+        etcd
     }
 }
 
