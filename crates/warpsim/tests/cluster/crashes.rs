@@ -4,8 +4,8 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
-use crate::disks::{parcels_in, records_in};
-use crate::site::{SCENARIO, Site, WARPSIM, files_in, signal};
+use crate::files::{files_in, parcels_in, records_in};
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
 #[test]
@@ -101,7 +101,7 @@ fn after_a_power_cut_fewer_hosts_resume() {
         site.list_hosts(3);
         (0..3).for_each(|host| site.start(host));
     });
-    assert!(site.lines().iter().all(|(_, line)| line["type"] != "recomputing"));
+    assert!(!site.has_recomputed());
     site.finish();
 }
 

@@ -1,39 +1,19 @@
 //! Disks that are old, damaged, wiped or full, and the shared store that stands in for them.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use rustix::process::Signal;
-
-use crate::site::{Site, files_in, has_root, signal};
+use crate::files::{flip_a_bit, parcels_in, records_in, whole};
+use crate::site::{Site, has_root};
 use crate::wiring::{Wiring, shell};
-
-pub fn parcels_in(folder: &Path) -> Vec<PathBuf> {
-    files_in(folder).into_iter().filter(|file| file.parent().unwrap().ends_with("parcels")).collect()
-}
-
-pub fn records_in(folder: &Path) -> Vec<PathBuf> {
-    files_in(folder).into_iter().filter(|file| file.parent().unwrap().ends_with("commits")).collect()
-}
-
-pub fn flip_a_bit(file: &PathBuf) {
-    let mut bytes = fs::read(file).unwrap();
-    let middle = bytes.len() / 2;
-    bytes.get_mut(middle).into_iter().for_each(|byte| *byte ^= 4);
-    fs::write(file, bytes).unwrap();
-}
 
 /// How many machines hold each parcel of the commit at this time, by rank.
 fn copies(site: &Site, time: u64) -> Vec<usize> {
-    let names = |files: Vec<PathBuf>| {
-        let names = files.into_iter().map(|file| file.file_name().unwrap().display().to_string());
-        Vec::from_iter(names.filter(|name| !name.contains('#')))
-    };
     // A record is named `TIME-ROUND`, and a parcel `TIME-ROUND-RANK-RANKS-…`.
-    let records = names(records_in(&site.path("")));
+    let records = whole(records_in(&site.path("")));
     let record = records.iter().find(|name| name.starts_with(&format!("{time:020}-"))).unwrap();
     let mut copies = Vec::new();
-    for parcel in names(parcels_in(&site.path(""))) {
+    for parcel in whole(parcels_in(&site.path(""))) {
         if let Some(rest) = parcel.strip_prefix(&format!("{record}-")) {
             let numbers: Vec<usize> = rest.split('-').map(|number| number.parse().unwrap()).collect();
             copies.resize(numbers[1], 0);
@@ -62,10 +42,8 @@ fn check_copies(mut site: Site) {
 
     let victim = (1..5).find(|&host| site.works(host)).unwrap();
     fs::remove_dir_all(site.disk(victim)).unwrap();
-    let whole = |site: &Site| {
-        parcels_in(&site.path("")).iter().filter(|file| !file.to_string_lossy().contains('#')).count()
-    };
-    let survivors = whole(&site);
+    let parcels = |site: &Site| whole(parcels_in(&site.path(""))).len();
+    let survivors = parcels(&site);
     site.checkpoint_every = "1h";
     site.skip_lines();
     (0..5).for_each(|host| site.start(host));
@@ -74,7 +52,7 @@ fn check_copies(mut site: Site) {
     site.finish();
     // Only a relief takes a further checkpoint, or makes more copies than were lost.
     if site.relieved().is_empty() {
-        assert_eq!(whole(&site), survivors + 3);
+        assert_eq!(parcels(&site), survivors + 3);
     }
 }
 
@@ -113,7 +91,7 @@ fn a_folder_may_be_wiped_under_a_running_host() {
     let mut site = Site::under_way(Wiring::loopback(3));
     site.survive(3, |site| {
         fs::rename(site.disk(1).join("hosts/1"), site.path("wiped")).unwrap();
-        signal(&site.roster()["workers"][0]["pid"], Signal::KILL);
+        site.kill_worker(0);
     });
     site.finish();
 }
@@ -127,7 +105,7 @@ fn a_damaged_copy_is_named_and_another_is_used() {
         (0..3).for_each(|host| site.start(host));
     });
     assert!(site.stderr().contains("is damaged"));
-    assert!(site.lines().iter().all(|(_, line)| line["type"] != "recomputing"));
+    assert!(!site.has_recomputed());
     site.finish();
 }
 
@@ -156,7 +134,7 @@ fn a_shared_store_outlives_every_machine() {
         site.list_hosts(2);
         (0..2).for_each(|host| site.start(host));
     });
-    assert!(site.lines().iter().all(|(_, line)| line["type"] != "recomputing"));
+    assert!(!site.has_recomputed());
     site.finish();
     assert!(parcels_in(&site.path("store")).len() <= 2 * 4);
 }

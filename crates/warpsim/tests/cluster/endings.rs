@@ -1,9 +1,8 @@
 //! Who has what when a run is over, and what becomes of hosts that were away just then.
 
-use std::fs;
-
 use serde_json::Value;
 
+use crate::files::json_in;
 use crate::site::Site;
 use crate::wiring::Wiring;
 
@@ -34,7 +33,7 @@ fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
     site.unleash();
     (0..5).for_each(|host| site.start(host));
     (0..5).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
-    let account: Value = serde_json::from_slice(&fs::read(site.disk(0).join("run.json")).unwrap()).unwrap();
+    let account = json_in(&site.disk(0).join("run.json")).unwrap();
     // The leader does not count on a host that is relieved, so the fourth stands in for it.
     let is_among_the_first = |host: &Value| host.as_u64().unwrap() < 3;
     let keepers =
@@ -48,9 +47,8 @@ fn large_tables_go_to_three_hosts_and_the_rest_name_them_and_publish_nothing() {
     assert!((0..keepers).all(|host| has(host, "result.json") && has(host, "tables/events.parquet")));
     for host in keepers..5 {
         assert!(!has(host, "result.json") && !has(host, "tables"), "host {host}");
-        let lines = site.lines().into_iter();
-        let lines = lines.filter(|(out, line)| *out == site.disk(host) && line["type"] == "done");
-        let named: Vec<_> = lines.map(|(_, line)| line["result_hosts"][0].as_u64().unwrap()).collect();
+        let done = site.lines_by(host).into_iter().filter(|line| line["type"] == "done");
+        let named: Vec<_> = done.map(|line| line["result_hosts"][0].as_u64().unwrap()).collect();
         assert!(named.len() == 2 && named.iter().all(|&keeper| keeper < keepers as u64), "{named:?}");
     }
 }

@@ -1,32 +1,18 @@
 //! Work that is moved off a slow host, and the account of a run that had several epochs.
 
-use std::time::Duration;
-
-use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::site::{Site, signal};
+use crate::files::json_in;
+use crate::site::Site;
 use crate::wiring::Wiring;
 
-/// Keeps the leader stopped for most of the time, until three hosts go on without its workers. Returns it.
-fn relieve_the_leader(site: &mut Site) -> usize {
+/// Starves the leader, until three hosts go on without its workers.
+fn relieve_the_leader(site: &mut Site) {
     let slow = site.leader();
-    let pid = site.pid(slow);
-    site.wait_until("it is relieved", |site| {
-        for (how, millis) in [(Signal::STOP, 150), (Signal::CONT, 50)] {
-            signal(&pid, how);
-            std::thread::sleep(Duration::from_millis(millis));
-        }
-        let roster = site.roster();
-        let is_idle = roster["workers"].as_array()?.iter().all(|worker| worker["host"] != slow);
-        let is_said =
-            site.lines().iter().any(|(_, line)| line["type"] == "moving" && line["hosts"][0] == slow);
-        (is_idle && is_said && roster["hosts"].as_array()?.len() == 3).then_some(slow)
-    })
-}
-
-fn read(site: &Site, host: usize, name: &str) -> Option<Value> {
-    Some(serde_json::from_slice(&std::fs::read(site.disk(host).join(name)).ok()?).unwrap())
+    site.wait_until("three hosts go on", |site| {
+        site.starve(slow);
+        (site.roster()["hosts"].as_array()?.len() == 3).then_some(())
+    });
 }
 
 #[test]
@@ -48,7 +34,7 @@ fn a_relieved_leader_leaves_the_account_of_until_to_its_heir() {
     relieve_the_leader(&mut site);
     site.unleash();
     (0..4).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
-    let accounts = Vec::from_iter((0..4).filter_map(|host| read(&site, host, "run.json")));
+    let accounts = Vec::from_iter((0..4).filter_map(|host| json_in(&site.disk(host).join("run.json"))));
     assert!(accounts.len() == 1 && accounts[0]["moves"] != 0, "{accounts:?}");
 }
 
@@ -57,9 +43,10 @@ fn the_account_covers_the_epochs_before_the_last() {
     let mut site = Site::new(Wiring::loopback(1));
     site.run(&["--workers", "3"]);
     site.await_line("commit", |line| line["time_ps"].as_u64() >= Some(300_000_000));
-    site.survive(1, |site| signal(&site.roster()["workers"][1]["pid"], Signal::KILL));
+    site.survive(1, |site| site.kill_worker(1));
     site.finish();
-    let [account, result] = ["run.json", "result.json"].map(|name| read(&site, 0, name).unwrap());
+    let [account, result] =
+        ["run.json", "result.json"].map(|name| json_in(&site.disk(0).join(name)).unwrap());
     let count = |value: &Value| value.as_u64().unwrap();
     let stood = count(&account["events_processed"]) - count(&account["events_rolled_back"]);
     assert!(stood >= count(&result["events"]["real"]) + count(&result["events"]["maintenance"]), "{account}");

@@ -5,8 +5,8 @@ use std::process::{Command, Output};
 
 use rustix::process::Signal;
 
-use crate::disks::{flip_a_bit, parcels_in};
-use crate::site::{SCENARIO, Site, WARPSIM, files_in, signal};
+use crate::files::{files_in, flip_a_bit, parcels_in, records_in};
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
 fn under_way(flags: &[&str]) -> Site {
@@ -32,7 +32,7 @@ fn a_killed_run_resumes_with_any_number_of_hosts_and_workers() {
             site.run(&Vec::from_iter(flags.split(' ')));
         });
     }
-    assert!(site.lines().iter().all(|(_, line)| line["type"] != "recomputing"));
+    assert!(!site.has_recomputed());
     site.finish();
     assert!(warpsim(&site, &["verify"]).status.success());
 }
@@ -40,7 +40,7 @@ fn a_killed_run_resumes_with_any_number_of_hosts_and_workers() {
 #[test]
 fn one_machine_replaces_a_dead_worker_and_a_finished_run_is_not_run_again() {
     let mut site = under_way(&["--workers", "3"]);
-    site.survive(1, |site| signal(&site.roster()["workers"][1]["pid"], Signal::KILL));
+    site.survive(1, |site| site.kill_worker(1));
     site.finish();
     let account = fs::read_to_string(site.disk(0).join("run.json")).unwrap();
     assert!(account.contains("\"recoveries\": 1,"), "{account}");
@@ -55,7 +55,7 @@ fn one_machine_replaces_a_dead_worker_and_a_finished_run_is_not_run_again() {
 fn checkpoints_keep_up_with_the_work_after_a_recovery() {
     let mut site = under_way(&["--workers", "3"]);
     site.survive(1, |site| {
-        signal(&site.roster()["workers"][1]["pid"], Signal::KILL);
+        site.kill_worker(1);
         site.unleash();
     });
     site.finish();
@@ -83,9 +83,7 @@ fn commits_do_not_go_back_when_every_record_of_them_is_damaged() {
     site.run(&["--workers", "3", "--until", "600us"]);
     site.unleash();
     assert_eq!(site.await_exit(0), Some(0));
-    let records =
-        files_in(&site.disk(0)).into_iter().filter(|file| file.parent().unwrap().ends_with("commits"));
-    records.for_each(|record| flip_a_bit(&record));
+    records_in(&site.disk(0)).iter().for_each(flip_a_bit);
     site.run(&["--workers", "1"]);
     site.finish();
     assert!(site.lines().iter().any(|(_, line)| line["type"] == "resumed" && line["time_ps"] == 600_000_000));

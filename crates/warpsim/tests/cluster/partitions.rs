@@ -6,7 +6,7 @@ use crate::site::{Site, has_root};
 use crate::wiring::Wiring;
 
 fn commits_by(site: &Site, host: usize) -> usize {
-    site.lines().iter().filter(|(out, line)| *out == site.disk(host) && line["type"] == "commit").count()
+    site.lines_by(host).iter().filter(|line| line["type"] == "commit").count()
 }
 
 #[test]
@@ -45,14 +45,10 @@ fn a_leader_that_has_gone_on_alone_claims_nothing_and_is_taken_back() {
     let mut site = Site::under_way(Wiring::namespaces(5));
     let deaf = [site.leader()];
     site.survive(4, |site| site.wiring.mute(&site.wiring.all_but(&deaf), &deaf));
-    let lines_by_deaf = |site: &Site| {
-        let lines = site.lines().into_iter().filter(|(out, _)| *out == site.disk(deaf[0]));
-        Vec::from_iter(lines.map(|(_, line)| line))
-    };
     let is_alone = |line: &Value| line["hosts"].as_array().is_some_and(|hosts| hosts.len() == 1);
-    site.wait_until("it goes on alone", |site| lines_by_deaf(site).into_iter().find(is_alone));
+    site.wait_until("it goes on alone", |site| site.lines_by(deaf[0]).into_iter().find(is_alone));
     (0..5).for_each(|_| site.await_commit());
-    let mut since = lines_by_deaf(&site).into_iter().skip_while(|line| !is_alone(line));
+    let mut since = site.lines_by(deaf[0]).into_iter().skip_while(|line| !is_alone(line));
     assert!(since.all(|line| is_alone(&line)));
     site.survive(5, |site| site.wiring.heal());
     site.finish();

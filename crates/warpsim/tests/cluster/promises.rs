@@ -10,7 +10,8 @@ use warpsim_engine::sequential::Sequential;
 use warpsim_model::{FromScenario, Inputs, Invalid, Time};
 use warpsim_network::Network;
 
-use crate::site::{Line, SCENARIO, WARPSIM, files_in};
+use crate::files::files_in;
+use crate::site::{Line, SCENARIO, WARPSIM};
 
 struct NoInputs;
 

@@ -50,12 +50,6 @@ pub fn signal(pid: &Value, signal: Signal) {
     kill_process(Pid::from_raw(pid.as_i64().expect("a pid") as i32).unwrap(), signal).unwrap();
 }
 
-/// Every file under a folder.
-pub fn files_in(folder: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
-}
-
 impl Site {
     pub fn new(wiring: Wiring) -> Self {
         let root = TempDir::new().unwrap();
@@ -148,6 +142,11 @@ impl Site {
         self.await_exit(host);
     }
 
+    /// Kills a worker, by its place in the latest `started` line.
+    pub fn kill_worker(&self, worker: usize) {
+        signal(&self.roster()["workers"][worker]["pid"], Signal::KILL);
+    }
+
     pub fn destroy(&mut self, host: usize) {
         self.kill(host);
         self.wait_until("its files can be removed", |site| fs::remove_dir_all(site.disk(host)).ok());
@@ -185,6 +184,15 @@ impl Site {
 
     pub fn lines(&self) -> Vec<Line> {
         self.lines.lock().unwrap().clone()
+    }
+
+    /// What was printed on one machine.
+    pub fn lines_by(&self, host: usize) -> Vec<Value> {
+        self.lines().into_iter().filter(|(out, _)| *out == self.disk(host)).map(|(_, line)| line).collect()
+    }
+
+    pub fn has_recomputed(&self) -> bool {
+        self.lines().iter().any(|(_, line)| line["type"] == "recomputing")
     }
 
     pub fn stderr(&self) -> String {

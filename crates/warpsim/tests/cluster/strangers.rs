@@ -10,14 +10,15 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::client::ResolvesClientCert;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, SignatureScheme, StreamOwned};
 use warpsim_links::{Credentials, Secret};
 use warpsim_model::Random;
 
-use crate::site::{Site, files_in, signal};
+use crate::files::files_in;
+use crate::site::Site;
 use crate::wiring::Wiring;
 
 const HOSTS: usize = 3;
@@ -131,7 +132,7 @@ fn a_run_commits_recovers_and_ends_among_garbage_drips_and_idle_connections() {
     });
     site.await_commit();
     // A new epoch needs new links, which must get through the crowd.
-    site.survive(HOSTS, |site| signal(&site.roster()["workers"][0]["pid"], Signal::KILL));
+    site.survive(HOSTS, |site| site.kill_worker(0));
     site.finish();
 }
 
