@@ -1,11 +1,16 @@
 //! The network between a test's machines: loopback, or namespaces on a bridge that can be cut.
 
+use std::net::{Ipv4Addr, UdpSocket};
 use std::process::Command;
+
+const CLAIM_PORT: u16 = 7410;
 
 pub struct Wiring {
     hosts: usize,
     /// Keeps tests that run at once apart.
     id: u16,
+    /// While this is bound, no other test on the machine takes the id.
+    _claim: UdpSocket,
     has_namespaces: bool,
 }
 
@@ -18,7 +23,13 @@ pub fn shell(script: &str) {
 
 impl Wiring {
     pub fn loopback(hosts: usize) -> Self {
-        Self { hosts, id: 256 | warpsim_links::random() as u16, has_namespaces: false }
+        let claim = |id: u16| {
+            let [high, low] = id.to_be_bytes();
+            let _claim = UdpSocket::bind((Ipv4Addr::new(127, high, low, 1), CLAIM_PORT)).ok()?;
+            Some(Self { hosts, id, _claim, has_namespaces: false })
+        };
+        // At random, so as not to meet what a killed test has left; and never in 127.0.0.0/16, which others use.
+        (0..100).find_map(|_| claim(256 | warpsim_links::random() as u16)).expect("an id is free")
     }
 
     /// It needs root.
