@@ -30,3 +30,8 @@ It costs a safe event nothing: an LP with sends in doubt leaves the fast loop by
 
 **Holding back loses, for a plain reason.** GVT can't pass a held event, and what is held can't go before GVT has reached its cause. So each hop between
 workers takes a round, much as with no optimism at all, and the speculation is paid for as well.
+
+**Sends in doubt count as memory.** At first they did not: they had been counted in the history, and we took that for a bound. But their pages are freed
+while they stand. In `crates/engine/tests/memory.rs` each straggler is undone by the next, and 20,000 sends (480 kB in the receiver's queue alone) stood under a
+limit of 64 KiB. An assertion in the seeded simulation found 200 of 2,000 seeds speculating when history and doubts together were past the limit. They now count,
+at the cost of reading two lengths for each speculative event, and a worker that ends its sweep at the limit cancels them.

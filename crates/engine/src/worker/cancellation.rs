@@ -33,6 +33,12 @@ impl<E: Event> Doubts<E> {
         }
     }
 
+    /// The memory that it holds, and that the sends hold in someone's queue.
+    pub fn footprint(&self) -> usize {
+        self.sends.len() * (size_of::<Key>() + 2 * size_of::<Envelope<E>>())
+            + self.causes.len() * size_of::<(LpId, Key, Key)>()
+    }
+
     /// Casts doubt on what an undone event sent.
     pub fn cast(&mut self, cause: &Envelope<E>, sends: &[Envelope<E>]) {
         for sent in sends {

@@ -22,6 +22,7 @@ impl<M: Model> Worker<'_, M> {
     }
 
     /// At the memory limit, undoes the further half of the speculation, if nearer work waits for room.
+    /// The sends in doubt go in any case, since there is no room to run their causes again.
     pub(super) fn shed_load(&mut self) {
         if !self.is_short_of_memory() {
             return;
@@ -30,9 +31,9 @@ impl<M: Model> Worker<'_, M> {
         let midpoint = Key::at(Time(self.horizon.time().0.midpoint(furthest.time().0))).max(self.horizon);
         if self.earliest_pending() < midpoint {
             self.roll_all_back(midpoint);
-            self.cancel_doubts();
-            self.collect_fossils();
         }
+        self.cancel_doubts();
+        self.collect_fossils();
     }
 
     /// Leaves every LP as it was just after the run's `last` event, and closes the ledger.

@@ -281,6 +281,6 @@ impl<'m, M: Model> Worker<'m, M> {
     }
 
     fn is_short_of_memory(&self) -> bool {
-        (self.history.footprint() + self.backlog) as u64 >= self.options.memory.0
+        (self.history.footprint() + self.doubts.footprint() + self.backlog) as u64 >= self.options.memory.0
     }
 }
