@@ -195,7 +195,7 @@ impl Gateway {
         self.spare.push(batch);
         let squeezed = frame.len();
         report.inspect(|report| wire::append(report, &mut frame));
-        frame.push((frame.len() - squeezed) as u8);
+        frame.push(u8::try_from(frame.len() - squeezed).expect("a report's length fits in a byte"));
         Some((peer, frame))
     }
 

@@ -12,8 +12,15 @@
 //! Rounds run at two speeds. A host's workers hold fast ones in shared memory. Its [`Gateway`] joins
 //! them like one more worker, and stands for the host in the slow rounds between hosts.
 //!
-//! A worker's side of this is all in `worker/rounds.rs`. The runtime passes reports on without reading them,
-//! except to tell of progress.
+//! # Replacing the algorithm
+//!
+//! It is all in this folder: a worker's side in `member`, a host's in `gateway` and `grid`, and here the
+//! reports and how they merge. `course` says what GVT means for the run, however it was found.
+//!
+//! A worker tells its `Member` of all that it sends, and has it complete each report. The runtime carries
+//! reports as [words](Report::to_words). Both read a [`Round`] only for [`Report::gvt`], `last_real` and
+//! the counts, so a report can be given more to carry. An algorithm that counts what is received needs one
+//! call more, in [`Worker::handle_batch`](crate::worker::Worker::handle_batch).
 //!
 //! # What the runtime must do
 //!
@@ -25,10 +32,12 @@
 mod course;
 mod gateway;
 mod grid;
+mod member;
 
 pub(crate) use course::{Course, Decision};
 pub use gateway::Gateway;
 pub use grid::Grid;
+pub(crate) use member::Member;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Key, Time};
 

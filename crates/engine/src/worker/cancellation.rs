@@ -125,7 +125,7 @@ impl<M: Model> Worker<'_, M> {
                 }
                 Place::Port(port) => {
                     self.outbox.push_anti(port as usize, to, key);
-                    self.sent.note(key, !self.reach.host.contains(&to.0));
+                    self.member.note_sent(key, to);
                     self.pace.should_flush = true;
                 }
             }

@@ -61,7 +61,7 @@ impl<M: Model> Worker<'_, M> {
                 Place::Block(other) => self.blocks[other as usize].calendar.post(*sent),
                 Place::Port(port) => {
                     self.outbox.push_event(port as usize, sent);
-                    self.sent.note(sent.key, !self.reach.host.contains(&sent.to.0));
+                    self.member.note_sent(sent.key, sent.to);
                 }
             }
         }

@@ -51,7 +51,6 @@ use history::History;
 pub use options::{Optimism, Options, Tuning};
 use page::Mark;
 use reach::Reach;
-use rounds::InFlight;
 pub use shard::{Checkpoint, Damaged, Shard};
 use suspension::Suspension;
 use warpsim_model::{Effects, Key, LpId, Model, Time};
@@ -59,7 +58,7 @@ use window::Window;
 
 use crate::directory::Directory;
 use crate::execution::{Process, silence_handler_panics};
-use crate::gvt::Course;
+use crate::gvt::{Course, Member};
 use crate::partition::HostPlan;
 use crate::wire::Outbox;
 use crate::{Diagnostic, Ledger};
@@ -86,13 +85,13 @@ pub struct Worker<'m, M: Model> {
     /// Bytes held by the runtime for batches that it could not yet deliver.
     backlog: usize,
 
+    member: Member,
     course: Course,
     /// No other block can send or cancel anything below this key.
     horizon: Key,
     /// The latest real event that is known to belong to the run.
     last_real: Key,
     outbox: Outbox,
-    sent: InFlight,
     wants_cut: bool,
     pace: Pace,
     activity: Activity,
@@ -214,11 +213,11 @@ impl<'m, M: Model> Worker<'m, M> {
             suspended: BTreeMap::new(),
             window: Window::new(options.optimism, options.tuning, plan.far),
             backlog: 0,
+            member: Member::new(plan),
             course: Course::new(plan.far, cuts),
             horizon: Key::ZERO,
             last_real: Key::ZERO,
             outbox: Outbox::new(plan.workers() + 1),
-            sent: InFlight::NONE,
             wants_cut: false,
             pace: Pace { idle: true, ..Pace::default() },
             activity: Activity::default(),

@@ -1,29 +1,9 @@
-//! A worker's part in [GVT](crate::gvt): what it reports, and what it makes of a round's result.
-//!
-//! The rest of the worker notes what it sends in [`InFlight`], and goes by the horizon and the course.
+//! When a worker reports in a round of [GVT](crate::gvt), and how it acts on the round's result.
 
 use warpsim_model::{Key, Model};
 
 use super::{Outcome, Pace, Worker};
-use crate::gvt::{self, Decision, Report, Round};
-
-/// The earliest event or anti-message sent since the last report: to anyone, and to other hosts.
-pub(super) struct InFlight {
-    earliest: Key,
-    exported: Key,
-}
-
-impl InFlight {
-    pub const NONE: Self = Self { earliest: Key::MAX, exported: Key::MAX };
-
-    #[inline]
-    pub fn note(&mut self, key: Key, is_export: bool) {
-        self.earliest = self.earliest.min(key);
-        if is_export {
-            self.exported = self.exported.min(key);
-        }
-    }
-}
+use crate::gvt::{Decision, Report, Round};
 
 impl<M: Model> Worker<'_, M> {
     /// Hands over the batches that are ready, each with its port, and then the worker's report for
@@ -44,17 +24,16 @@ impl<M: Model> Worker<'_, M> {
 
     fn report(&mut self) -> Report {
         self.pace.reported = true;
-        let sent = std::mem::replace(&mut self.sent, InFlight::NONE);
-        Report {
-            floor: self.earliest_pending().min(sent.earliest),
-            exported: sent.exported,
+        self.member.report(Report {
+            floor: self.earliest_pending(),
             trigger: self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
             last_real: self.last_real,
             wants_cut: self.wants_cut,
             committed: self.ledger.totals.events(),
             processed: self.activity.processed,
             rolled_back: self.activity.rolled_back,
-        }
+            ..Report::EMPTY
+        })
     }
 
     /// Asks all workers to cut a checkpoint soon.
@@ -69,12 +48,8 @@ impl<M: Model> Worker<'_, M> {
         self.last_real = self.last_real.max(round.host.last_real);
         let outcome = round.run.and_then(|run| self.follow_course(&run));
 
-        let gvt = self.course.gvt();
-        let within_host = gvt::horizon(round.host.gvt(), self.reach.near);
-        let between_hosts =
-            if self.course.has_begun() { gvt::horizon(gvt, self.reach.far) } else { Key::ZERO };
-        let allowed = self.course.barrier().min(self.window.ceiling(gvt));
-        self.horizon = self.horizon.max(within_host.min(between_hosts).min(allowed));
+        let allowed = self.course.barrier().min(self.window.ceiling(self.course.gvt()));
+        self.horizon = self.horizon.max(self.member.handle_round(round).min(allowed));
         outcome
     }
 
