@@ -17,12 +17,7 @@ use crate::control::{self, Dispatch, Orders, Post};
 use crate::desk::Desk;
 use crate::gateway::{self, Doorstep};
 use crate::shared::Region;
-use crate::{Ailment, Effort, Job, Leash, Limits, News, WORKER_COMMAND, Watch, starvation};
-
-/// How long workers with cores of their own stay awake for news. Alone, a longer wait means that one of
-/// them has stalled; in a cluster, that they are waiting for the network, which needs the cores.
-const VIGIL_ALONE: Duration = Duration::from_millis(5);
-const VIGIL_IN_A_CLUSTER: Duration = Duration::from_micros(200);
+use crate::{Ailment, Effort, Job, Leash, Limits, News, WORKER_COMMAND, Watch, starvation, vigil};
 
 /// What a crew is to do.
 pub struct Assignment {
@@ -85,12 +80,7 @@ impl Crew {
     ) -> io::Result<Self> {
         let Assignment { job, plan, mut options, delay, leash, workers_on_machine, checkpoint } = assignment;
         let region = Region::create(&plan)?;
-        let mut vigil = match plan.has_gateway() {
-            false => VIGIL_ALONE,
-            true if plan.near < plan.far => VIGIL_IN_A_CLUSTER,
-            // Every round waits for the network.
-            true => Duration::ZERO,
-        };
+        let mut vigil = vigil::longest(&plan);
         if thread::available_parallelism().is_ok_and(|cores| workers_on_machine > cores.get()) {
             (vigil, options.tuning) = (Duration::ZERO, options.tuning.for_shared_cores());
         }

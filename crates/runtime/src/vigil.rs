@@ -9,14 +9,30 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use warpsim_engine::partition::HostPlan;
+
 use crate::procfs::parse_schedstat;
 use crate::shared::Region;
 
+/// How long workers with cores of their own stay awake. Alone, a longer wait means that one of
+/// them has stalled; in a cluster, that they are waiting for the network, which needs the cores.
+const ALONE: Duration = Duration::from_millis(5);
+const IN_A_CLUSTER: Duration = Duration::from_micros(200);
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// A thread is crowded if it waits for a core for one part in this many of the time that it runs.
 const CROWDED: u32 = 4;
 /// While a few ports are crowded, the rest soon sleep, to leave them cores to move to.
 const BRIEF: Duration = Duration::from_micros(200);
+
+/// The longest vigil for a host's workers, if they have cores of their own.
+pub(crate) fn longest(plan: &HostPlan) -> Duration {
+    match plan.has_gateway() {
+        false => ALONE,
+        true if plan.near < plan.far => IN_A_CLUSTER,
+        // Every round waits for the network.
+        true => Duration::ZERO,
+    }
+}
 
 pub(crate) struct Vigil<'r> {
     longest: Duration,

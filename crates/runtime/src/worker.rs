@@ -50,7 +50,7 @@ impl Enlistment {
 
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
         let Orders { plan, options, region, delay, vigil, .. } = &self.orders;
-        let watch = Stopwatch::start();
+        let stopwatch = Stopwatch::start();
         let (me, checkpoint): Post = control::read(&self.host)?;
         let region: &Region = Box::leak(Box::new(Region::open(region, plan)?));
         region.breadcrumb(me).install();
@@ -67,7 +67,7 @@ impl Enlistment {
             port: Port::new(region, me, *delay, *vigil),
             foreman: (me == 0).then(|| (region, Instant::now())),
             is_cutting: false,
-            watch,
+            stopwatch,
             time: Timesheet::default(),
         };
         let ledgers = service.run()?.into_iter().collect();
@@ -87,14 +87,14 @@ struct Service<'a, M: Model> {
     /// Whether this worker has passed on a request for a checkpoint that is yet to be cut.
     is_cutting: bool,
     meter: Meter,
-    watch: Stopwatch,
+    stopwatch: Stopwatch,
     time: Timesheet,
 }
 
 impl<M: Model> Service<'_, M> {
     /// Runs until the run is over, and returns the ledger if it ended well.
     fn run(&mut self) -> io::Result<Option<ByteBuf>> {
-        self.time.start += self.watch.lap();
+        self.time.start += self.stopwatch.lap();
         loop {
             let mut filed = Ok(());
             let round = self.port.receive(|batch| {
@@ -103,31 +103,31 @@ impl<M: Model> Service<'_, M> {
                 }
             });
             filed.map_err(io::Error::other)?;
-            self.time.messaging += self.watch.lap();
+            self.time.messaging += self.stopwatch.lap();
             if let Some(round) = round {
                 if let Some(outcome) = self.worker.handle_round(&round) {
                     self.is_cutting = false;
                     let flow = self.hand_over(outcome)?;
-                    self.time.checkpoints += self.watch.lap();
+                    self.time.checkpoints += self.stopwatch.lap();
                     if let Break(ledger) = flow {
                         return Ok(ledger);
                     }
                 }
                 round.run.map_or(Ok(()), |run| self.liaise(&run))?;
-                self.time.gvt += self.watch.lap();
+                self.time.gvt += self.stopwatch.lap();
             }
 
             let task = self.worker.next_task();
             let is_busy = self.worker.advance();
-            *self.time.of_task(task) += self.watch.lap();
+            *self.time.of_task(task) += self.stopwatch.lap();
 
             let report = self.worker.poll_output(|to, batch| self.port.send(to, batch));
             self.port.flush(report.map(|host| Round { host, run: None }));
             self.worker.set_backlog(self.port.backlog());
             if !is_busy {
-                self.time.messaging += self.watch.lap();
+                self.time.messaging += self.stopwatch.lap();
                 self.port.wait(|| false);
-                let waited = self.watch.lap();
+                let waited = self.stopwatch.lap();
                 self.time.idle += waited;
                 self.worker.note_wait(waited);
             }
