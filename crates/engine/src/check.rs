@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use warpsim_model::{Effects, Envelope, Event, Impossible, LpId, Model, Time, impossible};
 
-use crate::execution::Process;
+use crate::execution::{Process, too_fast};
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, Ledger, wire};
 
@@ -132,17 +132,6 @@ fn check_travel<E: Event>(event: &E) -> Result<(), Impossible> {
     };
     compare("serialised", postcard::to_stdvec(event).and_then(|bytes| postcard::from_bytes(&bytes)).ok())?;
     event.pack().map_or(Ok(()), |packed| compare("packed", E::unpack(&wire::as_received(packed))))
-}
-
-/// The complaint about an event that crosses a seam faster than the layout promised.
-pub(crate) fn too_fast<M: Model>(
-    model: &M,
-    sent: &Envelope<M::Event>,
-    delay: Time,
-    lookahead: Time,
-) -> Impossible {
-    let to = model.name(sent.to);
-    impossible!("{:?} reaches {to} in {delay}, but the model's layout promises {lookahead}", sent.event)
 }
 
 /// All that one run of a handler did.

@@ -6,7 +6,7 @@ use std::sync::Once;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Context, Counters, Effects, Envelope, Impossible, Key, LpId, Model, Segment, impossible,
+    Context, Counters, Effects, Envelope, Impossible, Key, LpId, Model, Segment, Time, impossible,
 };
 
 use crate::breadcrumb::{Breadcrumb, Call};
@@ -95,6 +95,17 @@ pub(crate) fn silence_handler_panics() {
             LAST_PANIC.set(Some(impossible!("the handler panicked{place}: {message}")));
         }));
     });
+}
+
+/// The complaint about an event that crosses a seam faster than the layout promised.
+pub(crate) fn too_fast<M: Model>(
+    model: &M,
+    sent: &Envelope<M::Event>,
+    delay: Time,
+    lookahead: Time,
+) -> Impossible {
+    let to = model.name(sent.to);
+    impossible!("{:?} reaches {to} in {delay}, but the model's layout promises {lookahead}", sent.event)
 }
 
 /// How many LPs a layout has.

@@ -1,6 +1,6 @@
 //! Getting events to their LPs: into a block's calendar, or through a port to another worker.
 
-use warpsim_model::{LpId, Model, Time};
+use warpsim_model::{Model, Time};
 
 use super::Worker;
 use super::reach::holds;
@@ -38,7 +38,7 @@ impl<M: Model> Worker<'_, M> {
             if key < self.horizon || key.time() == Time::MAX {
                 return Err(Malformed::Time(key));
             }
-            let is_mine = |lp: LpId| (lp.0.wrapping_sub(self.reach.first) as usize) < self.lps.len();
+            let is_mine = |lp| holds(&self.reach.worker, lp);
             let place = (is_mine(to) && !is_mine(key.sender())).then(|| self.directory.find(to));
             let Some(Place::Block(block)) = place else { return Err(Malformed::Route(key)) };
             match entry.open()? {

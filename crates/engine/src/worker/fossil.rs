@@ -42,7 +42,7 @@ impl<M: Model> Worker<'_, M> {
         self.roll_all_back(last.next());
         self.commit_before(last.next());
         assert!(self.history.is_empty(), "the run ended with events uncommitted");
-        for (id, lp) in (self.reach.first..).zip(&self.lps) {
+        for (id, lp) in self.reach.worker.clone().zip(&self.lps) {
             self.model.finish(LpId(id), &lp.process.state, last.time(), &mut self.ledger.output);
         }
         std::mem::take(&mut self.ledger)

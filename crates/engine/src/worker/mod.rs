@@ -14,7 +14,7 @@
 //!
 //! | for | read |
 //! | --- | --- |
-//! | pending events | `calendar`, with its `days` and their `sorting`; `delivery` fills it |
+//! | pending events | `calendar`, which `delivery` fills |
 //! | running them | `safe` and `speculation`, within the `reach` and the `window` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | going on | `rounds`, `fossil` and `shard` |
@@ -22,7 +22,6 @@
 mod activity;
 mod calendar;
 mod cancellation;
-mod days;
 mod delivery;
 mod fossil;
 mod history;
@@ -33,7 +32,6 @@ mod rollback;
 mod rounds;
 mod safe;
 mod shard;
-mod sorting;
 mod speculation;
 mod suspension;
 mod window;
@@ -195,12 +193,7 @@ impl<'m, M: Model> Worker<'m, M> {
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > now).chain(options.until).collect();
         Self {
             model,
-            reach: Reach {
-                first: plan.worker_lps(me).start,
-                host: plan.lps(),
-                near: plan.near,
-                far: plan.far,
-            },
+            reach: Reach { worker: plan.worker_lps(me), host: plan.lps(), near: plan.near, far: plan.far },
             directory: directory(plan, me),
             lps: Vec::with_capacity(plan.worker_lps(me).len()),
             blocks: plan.blocks[me].windows(2).map(block).collect(),

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use warpsim_model::{Envelope, Impossible, LpId, Model, Time};
 
-use crate::check::too_fast;
+use crate::execution::too_fast;
 
 pub(super) struct Reach {
-    /// The worker's first LP.
-    pub first: u32,
+    /// The LPs of the worker, and of its host.
+    pub worker: Range<u32>,
     pub host: Range<u32>,
     /// The lookahead between the host's blocks, and between hosts.
     pub near: Time,
@@ -20,7 +20,7 @@ impl Reach {
     /// An LP's position among this worker's.
     #[inline]
     pub fn index(&self, lp: LpId) -> usize {
-        (lp.0 - self.first) as usize
+        (lp.0 - self.worker.start) as usize
     }
 
     /// Holds what an event in `block` has sent to the lookahead, and returns when the first of that is due.

@@ -41,7 +41,7 @@ impl<M: Model> Worker<'_, M> {
                 Break::Failed(reason) => {
                     let envelope = self.blocks[block].calendar.pop_before(self.horizon);
                     self.activity.processed += 1;
-                    self.suspend(envelope.expect("the event that failed is still the first"), reason);
+                    self.suspend(envelope.expect("the event that failed is still the first"), None, reason);
                 }
             }
         }
@@ -67,7 +67,7 @@ impl<M: Model> Worker<'_, M> {
                 }
                 self.last_real = envelope.key;
             }
-            fetch_ahead(*model, later, lps, reach.first);
+            fetch_ahead(*model, later, lps, reach.worker.start);
             let lp = &mut lps[reach.index(envelope.to)];
             if lp.has_history() {
                 break Break::History;
@@ -105,7 +105,7 @@ impl<M: Model> Worker<'_, M> {
                 self.resolve_doubts(&envelope);
                 self.dispatch(block);
             }
-            Err(reason) => self.suspend(envelope, reason),
+            Err(reason) => self.suspend(envelope, None, reason),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Envelope, Event, Key, Model, Output, Time};
+use warpsim_model::{Envelope, Event, Key, LpId, Model, Output, Time};
 
 use super::{Lp, Options, Place, Worker};
 use crate::execution::{Process, attempt};
@@ -53,7 +53,7 @@ impl<'m, M: Model> Worker<'m, M> {
         assert!(self.history.is_empty(), "a cut was taken with events uncommitted");
         let mut ledger = Some(&self.ledger);
         let shards = self.blocks.iter().map(|block| {
-            let lps = &self.lps[(block.lps.start - self.reach.first) as usize..][..block.lps.len()];
+            let lps = &self.lps[self.reach.index(LpId(block.lps.start))..][..block.lps.len()];
             let processes: Vec<_> = lps.iter().map(|lp| &lp.process).collect();
             let pending: Vec<_> = block.calendar.events().collect();
             let ledger = ledger.take();
@@ -85,13 +85,14 @@ impl<'m, M: Model> Worker<'m, M> {
             if shard.lps.start.max(mine.start) != next {
                 return Err(Damaged(next));
             }
-            attempt(|| worker.load(shard, &mine, checkpoint.time)).ok_or(Damaged(next))?;
+            attempt(|| worker.load(shard, checkpoint.time)).ok_or(Damaged(next))?;
             next = shard.lps.end.min(mine.end);
         }
         if next == mine.end { Ok(worker) } else { Err(Damaged(next)) }
     }
 
-    fn load(&mut self, shard: &Shard, mine: &Range<u32>, time: Time) -> Option<()> {
+    fn load(&mut self, shard: &Shard, time: Time) -> Option<()> {
+        let mine = &self.reach.worker;
         let (processes, pending, output): Contents<M> = postcard::from_bytes(&shard.bytes).ok()?;
         let belongs =
             |envelope: &Envelope<_>| shard.lps.contains(&envelope.to.0) && envelope.key.time() >= time;

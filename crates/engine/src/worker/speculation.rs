@@ -67,7 +67,7 @@ impl<M: Model> Worker<'_, M> {
         self.window.note_speculative();
 
         if let Err(reason) = self.execute(block, &envelope) {
-            return self.freeze(envelope, Some(before), reason);
+            return self.suspend(envelope, Some(before), reason);
         }
         // If the run ended before this event, the real events that it sends would keep it going.
         let is_revival = envelope.event.is_maintenance()

@@ -14,16 +14,12 @@ use crate::Diagnostic;
 pub(super) type Suspension<E> = (Envelope<E>, Impossible);
 
 impl<M: Model> Worker<'_, M> {
-    /// Freezes an LP for good, at a safe event that it found impossible.
-    #[cold]
-    pub(super) fn suspend(&mut self, envelope: Envelope<M::Event>, reason: Impossible) {
-        self.freeze(envelope, None, reason);
-    }
-
+    /// Freezes an LP at an event that it found impossible. A safe event has no `before`, since nothing can undo it.
+    ///
     /// What the handler sent is dropped now. What it changed is undone when a rollback wakes the LP, and
     /// shown in the diagnostic if none does.
     #[cold]
-    pub(super) fn freeze(
+    pub(super) fn suspend(
         &mut self,
         envelope: Envelope<M::Event>,
         before: Option<Before>,

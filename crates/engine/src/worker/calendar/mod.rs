@@ -5,17 +5,19 @@
 //! calendar, far ahead or in the past after a rollback, goes to a B-tree, so no pattern of times costs
 //! more than a logarithm.
 
+mod days;
+mod sorting;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use days::{DAYS, Days};
+use sorting::Sorter;
 use warpsim_model::{Envelope, Key, Time};
 
-use super::days::{DAYS, Days};
-use super::sorting::Sorter;
-
-/// The most events that one insertion or removal may move or look through.
-const REACH: usize = 64;
-const SEARCH: usize = 1024;
+/// The most events that one insertion may move, and that one removal may move or look through.
+const MOST_MOVED: usize = 64;
+const MOST_SEARCHED: usize = 1024;
 
 pub(super) struct Calendar<E> {
     /// Events before `tomorrow`, sorted, with the earliest last.
@@ -123,9 +125,9 @@ impl<E: Copy + 'static> Calendar<E> {
     fn file_outside(&mut self, envelope: Envelope<E>) {
         if self.day_of(envelope.key) < self.tomorrow {
             self.census.early += 1;
-            let reach = self.today.len().saturating_sub(REACH);
-            let place = reach + self.today[reach..].partition_point(|other| other.key > envelope.key);
-            if place > reach || self.today.len() < REACH {
+            let start = self.today.len().saturating_sub(MOST_MOVED);
+            let place = start + self.today[start..].partition_point(|other| other.key > envelope.key);
+            if place > start || self.today.len() < MOST_MOVED {
                 return self.today.insert(place, envelope);
             }
         }
@@ -145,7 +147,7 @@ impl<E: Copy + 'static> Calendar<E> {
     /// Whether there is an event before `limit`.
     #[inline]
     pub fn has_before(&mut self, limit: Key) -> bool {
-        self.is_ready(limit) || self.turn_page(limit)
+        self.is_ready(limit) || self.make_ready(limit)
     }
 
     /// The next few events before `limit`, the earliest last. There is one at least, if
@@ -176,7 +178,7 @@ impl<E: Copy + 'static> Calendar<E> {
 
     /// Puts the earliest event first in today, if it is before `limit`.
     #[inline(never)]
-    fn turn_page(&mut self, limit: Key) -> bool {
+    fn make_ready(&mut self, limit: Key) -> bool {
         self.file_post();
         if self.census.remaining == 0 {
             self.tune();
@@ -218,13 +220,13 @@ impl<E: Copy + 'static> Calendar<E> {
         let day = self.day_of(key);
         let mut crowd = Vec::new();
         if self.held().contains(&day) {
-            if self.days.size(day) > SEARCH {
+            if self.days.size(day) > MOST_SEARCHED {
                 self.days.take(day, |_, page| crowd.extend_from_slice(page));
             } else if self.days.remove(day, key) {
                 return true;
             }
         } else if let Ok(place) = self.today.binary_search_by(|other| key.cmp(&other.key)) {
-            if self.today.len() - place <= SEARCH {
+            if self.today.len() - place <= MOST_SEARCHED {
                 self.today.remove(place);
                 return true;
             }

@@ -1,4 +1,4 @@
-//! The days of a [calendar](super::calendar): a ring of unsorted lists that share a pool of pages.
+//! The days of a [calendar](super): a ring of unsorted lists that share a pool of pages.
 //!
 //! A page that has just been emptied is the next to be filled, so writes mostly hit the cache, and
 //! memory follows the number of events and not the number of days.
