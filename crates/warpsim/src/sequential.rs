@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Instant;
 
+use warpsim_cluster::Publication;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -43,7 +44,9 @@ pub(crate) fn run(
             Ok(Pause::Reached) => {
                 display.commit(until, replay.totals());
                 display.stopped_at(until, replay.totals());
-                return publish::account(&out, account(processed), launch);
+                // A finished run's account goes with its result.
+                let is_over = Publication::is_in(&out);
+                return if is_over { Ok(()) } else { publish::account(&out, account(processed), launch) };
             }
             Ok(Pause::Ended) => {
                 publish::result(&out, &replay.conclude(), account(processed), launch)?;

@@ -8,7 +8,7 @@ use std::fmt::Write;
 use std::fs;
 use std::process::Command;
 
-use program::{Finished, Program, Running};
+use program::{Finished, Program};
 use tempfile::TempDir;
 
 const RANKS: u32 = 24;
@@ -108,28 +108,17 @@ fn traces_that_the_network_cuts_short_agree_on_what_waits_for_what() {
 #[test]
 fn traces_go_on_from_checkpoints_with_other_workers() {
     let (program, _folder) = workload(12);
-    let out = TempDir::new().unwrap();
-    let run = |flags: &str| {
-        let (given, unused) = program.command(flags);
-        let arguments =
-            given.get_args().map(|word| if word == unused.path() { out.path().as_os_str() } else { word });
-        let mut command = Command::new(given.get_program());
-        command.args(arguments).stdout(std::process::Stdio::piped()).stderr(std::process::Stdio::piped());
-        Running::new((command, unused)).finish()
-    };
-    assert_eq!(run("--workers 2 --until 3us").status, Some(0));
+    let mut run = program.run("--workers 2 --until 3us");
+    assert_eq!(run.status, Some(0));
     for flags in ["--workers 5 --until 20us", "--workers 3"] {
-        let run = run(flags);
+        run = program.run_after(run, flags);
         assert!(
             run.status == Some(0) && run.lines.iter().any(|line| line["type"] == "resumed"),
             "{}",
             run.stderr
         );
     }
-    assert_eq!(
-        fs::read_to_string(out.path().join("result.json")).unwrap(),
-        program.run("--sequential").result()
-    );
+    assert_eq!(run.result(), program.run("--sequential").result());
 }
 
 #[test]

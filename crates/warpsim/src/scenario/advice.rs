@@ -2,36 +2,29 @@
 
 use serde_json::Value;
 use serde_path_to_error::Segment;
-use warpsim_model::{Invalid, Schema};
+use warpsim_model::Invalid;
+
+use super::keys;
 
 /// With the model's `schema`, it can also say where a stray key belongs, and what a table holds.
-pub(super) fn from_serde(
-    error: serde_path_to_error::Error<toml::de::Error>,
-    schema: Option<Schema>,
-) -> Invalid {
+pub(super) fn from_serde(error: serde_path_to_error::Error<toml::de::Error>, schema: &Value) -> Invalid {
     let part = |segment: &Segment| match segment {
         Segment::Seq { index } => Some(index.to_string()),
         Segment::Map { key } => Some(key.clone()),
         Segment::Enum { .. } | Segment::Unknown => None,
     };
     let mut path: Vec<_> = error.path().iter().filter_map(part).collect();
-    let schema = schema.map_or(Value::Null, Schema::to_value);
     let message = error.inner().message();
     let quoted: Vec<_> = message.split('`').skip(1).step_by(2).collect();
 
-    // `serde` reads a list as a table's values in order, and would complain of those.
-    let is_table = |depth: &usize| describe(&schema, &path[..*depth])["properties"].is_object();
-    let is_in_list = |depth: &usize| matches!(error.path().iter().nth(*depth), Some(Segment::Seq { .. }));
-    if let Some(depth) = (1..path.len()).filter(is_in_list).find(is_table) {
-        let table = path[..depth].join(".");
-        return Invalid::new(&table, "this is one table, not a list", format!("write [{table}]"));
-    }
+    let key = keys::at(schema, &path);
+    let words = keys::words(key);
 
     let (problem, fix) = match (message.split(" `").next(), quoted.as_slice()) {
         (Some("unknown field"), [name, known @ ..]) => {
-            let fix = match homes(&schema, name).as_slice() {
+            let fix = match keys::homes(schema, name).as_slice() {
                 [] => suggest(name, known),
-                homes => format!("{}; or is this {}?", suggest(name, known), homes.join(" or ")),
+                homes => format!("{}; or is this `{}`?", suggest(name, known), homes.join("` or `")),
             };
             ("there is no such key".to_owned(), fix)
         }
@@ -40,17 +33,19 @@ pub(super) fn from_serde(
         }
         (Some("missing field"), [name]) => {
             path.push((*name).to_owned());
-            let is_table = describe(&schema, &path)["properties"].is_object();
-            let fix =
-                if is_table { format!("add a [{}] table", path.join(".")) } else { format!("add `{name}`") };
+            let fix = match keys::is_table(keys::at(schema, &path)) {
+                true => format!("add a [{}] table", path.join(".")),
+                false => format!("add `{name}`"),
+            };
             ("this key is missing".to_owned(), fix)
         }
+        _ if !words.is_empty() => ("this is not a choice".to_owned(), suggest("", &words)),
         _ => match message.split_once(", expected ").or_else(|| message.split_once(": write ")) {
-            Some(("invalid type: map", "a sequence")) => {
+            Some((_, "a sequence")) if keys::is_table(keys::item(key)) => {
                 ("this is a list of tables".to_owned(), format!("write [[{}]] above each", path.join(".")))
             }
             Some((problem, expected)) => {
-                (problem.to_owned(), format!("write {}", in_plain_words(expected, describe(&schema, &path))))
+                (problem.to_owned(), format!("write {}", in_plain_words(expected, key)))
             }
             None => (message.to_owned(), "correct the value".to_owned()),
         },
@@ -58,43 +53,20 @@ pub(super) fn from_serde(
     Invalid::new(path.join("."), problem, fix)
 }
 
-/// What the schema says of the key at `path`, or null.
-fn describe<'a>(schema: &'a Value, path: &[String]) -> &'a Value {
-    path.iter().fold(schema, |outer, part| outer.get("items").unwrap_or(&outer["properties"][part]))
-}
-
-/// The full path of every key with this name, in backticks.
-fn homes(schema: &Value, name: &str) -> Vec<String> {
-    fn search(schema: &Value, path: &str, name: &str, found: &mut Vec<String>) {
-        if let Some(item) = schema.get("items") {
-            search(item, &format!("{path}0."), name, found);
-        }
-        for (key, inner) in schema["properties"].as_object().into_iter().flatten() {
-            found.extend((key == name).then(|| format!("`{path}{key}`")));
-            search(inner, &format!("{path}{key}."), name, found);
-        }
-    }
-    let mut found = Vec::new();
-    search(schema, "", name, &mut found);
-    found
-}
-
 fn in_plain_words(expected: &str, key: &Value) -> String {
-    match (expected, key["properties"].as_object()) {
-        ("u64" | "usize", _) => "a whole number, 0 or more, in digits".to_owned(),
-        ("u8" | "u16" | "u32", _) => {
-            let bits: u32 = expected[1..].parse().unwrap_or(32);
-            format!("a whole number from 0 to {}", (1u64 << bits) - 1)
-        }
-        ("i64", _) => "a whole number".to_owned(),
-        ("f32" | "f64", _) => "a number, such as 0.5".to_owned(),
-        ("a sequence", _) => "a list, such as [1, 2]; a list of tables is written [[name]]".to_owned(),
-        (_, Some(keys)) => {
-            format!(
-                "a table: {{ {} }}",
-                Vec::from_iter(keys.keys().map(|key| format!("{key} = …"))).join(", ")
-            )
-        }
+    let up_to = |most: u32| format!("a whole number from 0 to {most}");
+    match expected {
+        "u64" | "usize" => "a whole number, 0 or more, in digits".to_owned(),
+        "u32" => up_to(u32::MAX),
+        "u16" => up_to(u16::MAX.into()),
+        "u8" => up_to(u8::MAX.into()),
+        "i64" => "a whole number".to_owned(),
+        "f32" | "f64" => "a number, such as 0.5".to_owned(),
+        "a sequence" => match keys::words(keys::item(key)).first() {
+            Some(word) => format!("a list, such as [\"{word}\"]"),
+            None => "a list, such as [1, 2]".to_owned(),
+        },
+        _ if keys::is_table(key) => format!("a table: {}", keys::sketch(key)),
         _ if expected.starts_with("struct ") => "a table of keys and values".to_owned(),
         _ => expected.to_owned(),
     }
@@ -103,6 +75,7 @@ fn in_plain_words(expected: &str, key: &Value) -> String {
 /// The likeliest of `known` that `name` was meant to be, and all of them.
 pub(super) fn suggest(name: &str, known: &[&str]) -> String {
     let name = &name.to_lowercase();
+    // The first measure favours a shared beginning, and the second catches a slip in a short word.
     let likeness = |other: &str| {
         strsim::jaro_winkler(name, other).max(strsim::normalized_damerau_levenshtein(name, other) + 0.15)
     };

@@ -8,6 +8,7 @@ use warpsim_model::Invalid;
 
 use super::Override;
 use crate::arguments::Source;
+use crate::display;
 use crate::failure::Failure;
 
 /// A scenario as the user wrote it.
@@ -56,7 +57,12 @@ impl Document {
         Failure::BadInput(self.blame(invalid, Severity::Error))
     }
 
-    pub fn blame(&self, Invalid { key, problem, fix }: &Invalid, severity: Severity) -> Report {
+    pub fn warn(&self, warning: &Invalid) {
+        display::warn(&format!("{:?}", self.blame(warning, Severity::Warning)));
+    }
+
+    /// Points at the last override that has a hand in the key, or else at the file.
+    fn blame(&self, Invalid { key, problem, fix }: &Invalid, severity: Severity) -> Report {
         let within = |outer: &str, inner: &str| format!("{inner}.").starts_with(&format!("{outer}."));
         let (span, is_exact) = locate(&self.text, key);
         // A key may be missing from a table that only an override made.

@@ -2,9 +2,11 @@
 
 mod advice;
 mod blame;
+mod keys;
 mod overrides;
 mod reference;
 pub(crate) mod schema;
+mod screening;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,8 +16,8 @@ use std::sync::Arc;
 
 use blame::Document;
 use indicatif::HumanBytes;
-use miette::Severity;
 pub(crate) use overrides::Override;
+use serde_json::Value;
 use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema};
 use warpsim_runtime::{Job, Simulation};
 
@@ -28,7 +30,8 @@ pub struct ModelKind {
     name: &'static str,
     version: u32,
     build: fn(toml::Table, &mut dyn Inputs) -> Result<Built, Invalid>,
-    schema: fn() -> Option<Schema>,
+    /// Null if the model offers none.
+    schema: fn() -> Value,
 }
 
 struct Built {
@@ -42,15 +45,32 @@ impl ModelKind {
     pub fn of<M: FromScenario>() -> Self {
         let build = |table: toml::Table, inputs: &mut dyn Inputs| {
             let given = serde_path_to_error::deserialize(table);
-            let model = M::build(given.map_err(|error| advice::from_serde(error, M::schema()))?, inputs)?;
+            let model =
+                M::build(given.map_err(|error| advice::from_serde(error, &schema_of::<M>()))?, inputs)?;
             Ok(Built {
                 description: model.describe(),
                 footprint: model.footprint(),
                 simulation: Arc::new(model),
             })
         };
-        Self { name: M::NAME, version: M::VERSION, build, schema: M::schema }
+        Self { name: M::NAME, version: M::VERSION, build, schema: schema_of::<M> }
     }
+
+    /// Sets other models' keys aside, and refuses what this one would misread.
+    fn screen(&self, table: &mut toml::Table, models: &[Self], document: &Document) -> Result<(), Failure> {
+        let schema = (self.schema)();
+        for other in models.iter().filter(|other| other.name != self.name) {
+            for key in screening::remove_foreign(table, &schema, &(other.schema)()) {
+                let fix = format!("remove it, or write model = \"{}\" at the top", other.name);
+                document.warn(&Invalid::new(key, format!("this is ignored by the {} model", self.name), fix));
+            }
+        }
+        screening::refuse_lists_for_tables(table, &schema, "").map_err(|invalid| document.refuse(&invalid))
+    }
+}
+
+fn schema_of<M: FromScenario>() -> Value {
+    M::schema().map_or(Value::Null, Schema::to_value)
 }
 
 /// A scenario that has been read and found valid.
@@ -68,14 +88,13 @@ impl Scenario {
         let document = Document::read(source)?;
         let mut table = document.parse()?;
         let kind = choose(table.remove("model"), models).map_err(|invalid| document.refuse(&invalid))?;
+        kind.screen(&mut table, models, &document)?;
         let scenario = table.to_string();
         let folder = source.scenario.parent().map(Path::to_owned);
         let mut inputs = Files { folder, read: BTreeMap::new(), warnings: Vec::new() };
         let Built { simulation, description, footprint } =
             (kind.build)(table, &mut inputs).map_err(|invalid| document.refuse(&invalid))?;
-        for warning in &inputs.warnings {
-            crate::display::warn(&format!("{:?}", document.blame(warning, Severity::Warning)));
-        }
+        inputs.warnings.iter().for_each(|warning| document.warn(warning));
         let job = Job { model: kind.name.to_owned(), version: kind.version, scenario, files: inputs.read };
         Ok(Self { job, simulation, description, footprint, document })
     }

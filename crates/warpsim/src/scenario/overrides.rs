@@ -41,7 +41,7 @@ impl Override {
     /// Sets the value. Text that is not TOML is taken as a string, so `100ns` needs no quotes.
     pub fn apply(&self, scenario: &mut Table) -> Result<(), Invalid> {
         let empty = || Value::Table(Table::new());
-        let mut parts = self.key.split('.').peekable();
+        let mut parts = self.key.split('.');
         let mut place = scenario.entry(parts.next().unwrap_or_default()).or_insert_with(empty);
         for part in parts {
             let position = part.parse::<usize>().ok();

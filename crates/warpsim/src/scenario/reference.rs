@@ -2,12 +2,15 @@
 
 use serde_json::Value;
 
+use super::keys::{self, item};
+
 const PREFACE: &str = "# Scenario reference
 
 <!-- Printed by `warpsim schema --markdown` from the doc comments on the scenarios' types. Edit those. -->
 
 A scenario is a TOML file. An unknown key is an error. A key that is not for the chosen `kind` is ignored, and one that
-is for it and has no default must be given. `--set traffic.0.load=0.6` overrides a key on the command line.
+is for it and has no default must be given. Another model's keys are ignored, with a warning.
+`--set traffic.0.load=0.6` overrides a key on the command line.
 
 For completion and checks as you type, save what `warpsim schema` prints, and start the scenario with a line such as
 `#:schema network.json`. Editors that use Taplo or Tombi read it.";
@@ -36,8 +39,7 @@ struct Page {
 impl Page {
     /// A table's own keys, then the words that they choose from, and then the tables within it.
     fn table(&mut self, path: &str, schema: &Value) {
-        let keys = || schema["properties"].as_object().into_iter().flatten();
-        let plain = || keys().filter(|(_, key)| item(key)["properties"].is_null());
+        let plain = || keys::within(schema).filter(|(_, key)| !keys::is_table(item(key)));
         let has_kinds = plain().any(|(_, key)| Comment::of(key).kinds.is_some());
         let row = |[key, kinds, rest @ ..]: [&str; 5]| match has_kinds {
             true => format!("| {key} | {kinds} | {} |", rest.join(" | ")),
@@ -57,7 +59,7 @@ impl Page {
         self.blocks.extend(schema["description"].as_str().map(str::to_owned));
         self.blocks.push(rows.join("\n"));
         self.blocks.extend(plain().filter_map(|(name, key)| choices(name, item(key))));
-        for (name, key) in keys().filter(|(_, key)| item(key)["properties"].is_object()) {
+        for (name, key) in keys::within(schema).filter(|(_, key)| keys::is_table(item(key))) {
             let brackets = if key["type"] == "array" { 2 } else { 1 };
             self.blocks.push(format!("### `{}{path}{name}{}`", "[".repeat(brackets), "]".repeat(brackets)));
             let mut inner = item(key).clone();
@@ -85,16 +87,13 @@ impl Page {
         if let Some(words) = key["enum"].as_array() {
             return Vec::from_iter(words.iter().map(|word| format!("`{word}`"))).join(" or ");
         }
-        match (text(&key["type"]), key["properties"].as_object()) {
-            (_, Some(keys)) => {
-                let pairs = Vec::from_iter(keys.keys().map(|name| format!("{name} = …")));
-                format!("`{{ {} }}`", pairs.join(", "))
-            }
-            ("array", _) => format!("a list, each {}", self.value(&key["items"])),
-            ("integer", _) => "a whole number".to_owned(),
-            ("number", _) => "a number".to_owned(),
-            ("boolean", _) => "`true` or `false`".to_owned(),
-            ("string", _) => "text".to_owned(),
+        match text(&key["type"]) {
+            _ if keys::is_table(key) => format!("`{}`", keys::sketch(key)),
+            "array" => format!("a list, each {}", self.value(&key["items"])),
+            "integer" => "a whole number".to_owned(),
+            "number" => "a number".to_owned(),
+            "boolean" => "`true` or `false`".to_owned(),
+            "string" => "text".to_owned(),
             _ => "any".to_owned(),
         }
     }
@@ -130,11 +129,6 @@ fn choices(name: &str, key: &Value) -> Option<String> {
     };
     let rows: String = key["oneOf"].as_array()?.iter().map(row).collect::<Option<_>>()?;
     Some(format!("| `{name}` | meaning |\n| --- | --- |{rows}"))
-}
-
-/// One item of a list, or else the value itself.
-fn item(key: &Value) -> &Value {
-    key.get("items").unwrap_or(key)
 }
 
 fn text(value: &Value) -> &str {

@@ -46,6 +46,8 @@ fn a_newcomers_mistakes_are_answered_with_what_was_meant() {
         ("traffic={kind='uniform'}", &["write [[traffic]]"]),
         ("traffic.1.load=0.3", &["traffic.1.kind", "--set traffic.1.load=0.3"]),
         ("links.latency=50ns", &["{ endpoint = …, local = …, global = … }"]),
+        ("topology.kind=3", &["the choices are dragonfly"]),
+        ("output.records=events", &["such as [\"messages\"]"]),
         ("links.bandwidth=25GB/s", &["help: write one of bps"]),
     ] {
         assert_refused(&torus.run(&format!("--set {setting}")), words);
@@ -54,6 +56,23 @@ fn a_newcomers_mistakes_are_answered_with_what_was_meant() {
         &Program::warpsim("../../examples/torus".as_ref()).run(""),
         &["did you mean", "torus.toml"],
     );
+}
+
+#[test]
+fn a_list_of_endpoints_is_not_taken_for_a_first_and_a_count() {
+    let torus = Program::warpsim("../../examples/torus.toml".as_ref());
+    assert_refused(&torus.run("--set traffic.0.endpoints=[1,5]"), &["not a list", "{ first = …"]);
+}
+
+#[test]
+fn another_models_keys_are_ignored_unless_they_are_misspelt() {
+    let phold = Program::phold("lps=10 end=5us");
+    let foreign = "--set topology.kind=mesh --set traffic.0.load=0.5 --set output.sample_every=1us";
+    let run = phold.run(&format!("--sequential {foreign}"));
+    assert_eq!(run.result(), phold.run("--sequential").result());
+    assert!(run.stderr.contains("topology: this is ignored"), "{}", run.stderr);
+    assert_refused(&phold.run("--set traffic.0.lode=0.5"), &["no such key"]);
+    assert_refused(&run_edited("model = \"phold\"", ""), &["model = \"phold\""]);
 }
 
 #[test]

@@ -74,3 +74,13 @@ fn a_run_that_ends_before_until_ends_as_usual() {
     let phold = Program::phold("lps=100 end=5us");
     assert_eq!(phold.run("--workers 3 --until 5us").result(), phold.run("--sequential").result());
 }
+
+#[test]
+fn a_sequential_prefix_leaves_a_finished_runs_account_alone() {
+    let phold = Program::phold("lps=100 end=5us");
+    let whole = phold.run("--workers 3");
+    let account = whole.json("run.json");
+    let prefix = phold.run_after(whole, "--sequential --until 1us");
+    assert_eq!(prefix.lines.last().unwrap()["type"], "commit");
+    assert_eq!(prefix.json("run.json"), account);
+}

@@ -34,7 +34,10 @@ impl Program {
     }
 
     pub fn command(&self, flags: &str) -> (Command, TempDir) {
-        let out = TempDir::new().unwrap();
+        self.command_in(TempDir::new().unwrap(), flags)
+    }
+
+    fn command_in(&self, out: TempDir, flags: &str) -> (Command, TempDir) {
         let mut command = Command::new(&self.path);
         command.arg("run").arg(&self.scenario).arg("--json").arg("--out").arg(out.path());
         command.args(self.flags.split_whitespace()).args(flags.split_whitespace());
@@ -48,6 +51,11 @@ impl Program {
 
     pub fn run(&self, flags: &str) -> Finished {
         self.start(flags).finish()
+    }
+
+    /// Runs in the folder of an earlier run.
+    pub fn run_after(&self, earlier: Finished, flags: &str) -> Finished {
+        Running::new(self.command_in(earlier.out, flags)).finish()
     }
 }
 

@@ -1,0 +1,44 @@
+//! Reading what a model's JSON Schema says of its keys. Null stands for a key of which it says nothing.
+
+use serde_json::Value;
+
+/// The key at `path`, whose parts are names and positions.
+pub(super) fn at<'a>(schema: &'a Value, path: &[String]) -> &'a Value {
+    path.iter().fold(schema, |outer, part| outer.get("items").unwrap_or(&outer["properties"][part]))
+}
+
+/// One item of a list, or else the key itself.
+pub(super) fn item(key: &Value) -> &Value {
+    key.get("items").unwrap_or(key)
+}
+
+pub(super) fn is_table(key: &Value) -> bool {
+    key["properties"].is_object()
+}
+
+/// The keys of a table, by name.
+pub(super) fn within(table: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    table["properties"].as_object().into_iter().flatten()
+}
+
+/// How a table is written, without its values.
+pub(super) fn sketch(table: &Value) -> String {
+    format!("{{ {} }}", Vec::from_iter(within(table).map(|(name, _)| format!("{name} = …"))).join(", "))
+}
+
+/// The words that a key may be, if it is a choice.
+pub(super) fn words(key: &Value) -> Vec<&str> {
+    let described = key["oneOf"].as_array().into_iter().flatten().map(|option| &option["const"]);
+    described.chain(key["enum"].as_array().into_iter().flatten()).filter_map(Value::as_str).collect()
+}
+
+/// The full path of every key with this name.
+pub(super) fn homes(schema: &Value, name: &str) -> Vec<String> {
+    let position = if schema.get("items").is_some() { "0." } else { "" };
+    let mut found = Vec::new();
+    for (key, inner) in within(item(schema)) {
+        found.extend((key == name).then(|| format!("{position}{key}")));
+        found.extend(homes(inner, name).iter().map(|rest| format!("{position}{key}.{rest}")));
+    }
+    found
+}
