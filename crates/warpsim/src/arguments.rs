@@ -164,7 +164,7 @@ pub(crate) struct Work {
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
 
-    /// Worker processes in all [default: one for each core]
+    /// Worker processes in all, of which each host gets one at least [default: one for each core]
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=16_384))]
     pub workers: Option<usize>,
 

@@ -1,9 +1,11 @@
 //! A run's folder belongs to one job, which `job.json` holds in full.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use miette::miette;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use warpsim_cluster::{Folder, Publication, write_atomically};
 use warpsim_runtime::Job;
 
@@ -13,28 +15,26 @@ const JOB: &str = "job.json";
 
 /// Makes the folder this job's, unless it is another's: then it is left untouched.
 pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
-    let help = "give --out another folder, or remove this one";
-    let refuse = |what: &str| Err(Failure::BadInput(miette!(help = help, "{} holds {what}", out.display())));
-    // A run that is over has its job written first, so this must be looked at in the other order.
+    // Another host may be claiming it now, so this is looked at before the job is read.
     let is_used = Publication::is_in(out) || out.join(JOB).exists();
     let has_our_checkpoints =
         || Folder::all(out).iter().any(|(_, host)| host.join(job.fingerprint()).exists());
-    match job_in(out) {
+    let what = match job_in(out) {
         Ok(found) if found == *job => return Ok(()),
         Ok(found) if found.model == job.model && found.version != job.version => {
-            return refuse(&format!(
-                "a run of version {} of the model, and this is {}",
-                found.version, job.version
-            ));
+            format!("a run of version {} of the model, and this is {}", found.version, job.version)
         }
-        Ok(_) => return refuse("the run of another scenario"),
-        Err(_) if is_used && !has_our_checkpoints() => {
-            return refuse(&format!("a run whose {JOB} is missing or damaged"));
-        }
-        Err(_) => {}
-    }
-    let text = serde_json::to_string_pretty(job).expect("all keys are strings") + "\n";
-    write_atomically(out, JOB, text.as_bytes()).while_(format_args!("writing {}", out.join(JOB).display()))
+        Ok(_) => "the run of another scenario".to_owned(),
+        Err(_) if is_used && !has_our_checkpoints() => format!("a run whose {JOB} is missing or damaged"),
+        Err(_) => return write(out, JOB, pretty(job)),
+    };
+    Err(occupied(out, &what))
+}
+
+/// The refusal of a folder that holds `what`.
+pub(crate) fn occupied(out: &Path, what: &str) -> Failure {
+    let help = "give --out another folder, or remove this one";
+    Failure::BadInput(miette!(help = help, "{} holds {what}", out.display()))
 }
 
 /// Makes the folder if need be, and locks it: against all others, or against those who need it all.
@@ -56,8 +56,8 @@ pub(crate) fn remove_drafts(out: &Path) {
 }
 
 /// The job that the folder belongs to.
-pub(crate) fn job_in(out: &Path) -> std::io::Result<Job> {
-    Ok(serde_json::from_slice(&fs::read(out.join(JOB))?)?)
+pub(crate) fn job_in(out: &Path) -> io::Result<Job> {
+    read_json(&out.join(JOB))
 }
 
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
@@ -65,8 +65,17 @@ pub(crate) fn of_launcher(out: &Path) -> PathBuf {
     out.join("launcher")
 }
 
-/// The folders that hold checkpoints or commit records of the job with this fingerprint.
-pub(crate) fn stores(out: &Path, job: &str) -> Vec<PathBuf> {
-    let owners = Folder::all(out).into_iter().map(|(_, host)| host).chain([of_launcher(out)]);
-    owners.map(|owner| owner.join(job)).filter(|store| store.exists()).collect()
+/// Writes a file that appears whole or not at all.
+pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    write_atomically(out, name, contents.as_ref())
+        .while_(format_args!("writing {}", out.join(name).display()))
+}
+
+/// The text of a JSON file.
+pub(crate) fn pretty(value: &impl Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("all keys are strings") + "\n"
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(file: &Path) -> io::Result<T> {
+    Ok(serde_json::from_slice(&fs::read(file)?)?)
 }

@@ -16,6 +16,7 @@ use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, Move};
 use warpsim_runtime::Progress;
 
+use crate::directory;
 use crate::failure::{Failure, While};
 use crate::publish::Account;
 
@@ -255,8 +256,7 @@ impl Display {
 }
 
 fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T, Failure> {
-    let parsed = fs::read(file).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-    parsed.while_(format_args!("reading {}", file.display()))
+    directory::read_json(file).while_(format_args!("reading {}", file.display()))
 }
 
 impl Drop for Display {

@@ -8,6 +8,7 @@ mod host;
 mod launch;
 mod preemption;
 mod publish;
+mod records;
 mod report;
 mod run;
 mod scenario;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use signal_hook::consts::{SIGTERM, SIGUSR1};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use warpsim_cluster::Item;
 use warpsim_model::Time;
 use warpsim_recovery::Announcement;
@@ -62,6 +62,13 @@ impl Notices {
             .into_iter()
             .find(|&notice| self.0[notice as usize].load(Relaxed))
     }
+}
+
+/// Catches Ctrl-C, for a process that has others to end first. The flag tells of it.
+pub(crate) fn catch_interrupt() -> Result<Arc<AtomicBool>, Failure> {
+    let flag = Arc::<AtomicBool>::default();
+    signal_hook::flag::register(SIGINT, flag.clone()).while_("catching signals")?;
+    Ok(flag)
 }
 
 /// Follows a run from a notice to the commit that it can stop at.

@@ -11,6 +11,7 @@ use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
+use crate::directory::{pretty, write};
 use crate::failure::{Failure, While};
 use crate::spending::Spending;
 use crate::tables;
@@ -50,7 +51,7 @@ pub(crate) struct Account {
 /// What one host has sent to others: events, checkpoints and all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Traffic {
-    host: u32,
+    host: HostId,
     bytes: u64,
     messages: u64,
 }
@@ -86,32 +87,19 @@ pub(crate) fn outcome(
     launch: Instant,
 ) -> Result<(), Failure> {
     let launch = tally.launch.map_or(launch, |first| first.min(launch));
-    let Tally {
-        ending,
-        hosts,
-        workers,
-        checkpoints,
-        recoveries,
-        moves,
-        relieved: relieved_hosts,
-        traffic,
-        ..
-    } = tally;
-    let network_by_host: Vec<_> =
-        traffic.iter().map(|&(host, bytes, messages)| Traffic { host: host.0, bytes, messages }).collect();
-    let network_bytes = network_by_host.iter().map(|host| host.bytes).sum();
-    let alone = Account::new(workers, ending.effort.activity, ending.usage);
-    let worker_time_s = Spending::new(ending.effort.time, ending.effort.activity);
+    let (ending, effort) = (&tally.ending, &tally.ending.effort);
+    let sent = |&(host, bytes, messages): &(HostId, u64, u64)| Traffic { host, bytes, messages };
+    let network_by_host = Vec::from_iter(tally.traffic.iter().map(sent));
     let run = Account {
-        worker_time_s,
-        hosts,
-        checkpoints,
-        recoveries,
-        moves,
-        relieved_hosts,
-        network_bytes,
+        hosts: tally.hosts,
+        checkpoints: tally.checkpoints,
+        recoveries: tally.recoveries,
+        moves: tally.moves,
+        relieved_hosts: tally.relieved,
+        worker_time_s: Spending::new(effort.time, effort.activity),
+        network_bytes: network_by_host.iter().map(|host| host.bytes).sum(),
         network_by_host,
-        ..alone
+        ..Account::new(tally.workers, effort.activity, ending.usage)
     };
     match outcome {
         Outcome::Ended => {
@@ -131,9 +119,9 @@ pub(crate) fn result(
     launch: Instant,
 ) -> Result<(), Failure> {
     tables::write(out, &conclusion.tables).while_(format_args!("writing tables in {}", out.display()))?;
-    write_atomically(out, "summary.txt", &conclusion.summary.text)?;
+    write(out, "summary.txt", &conclusion.summary.text)?;
     self::account(out, account, launch)?;
-    write_atomically(out, "result.json", &result_json(conclusion))
+    write(out, "result.json", result_json(conclusion))
 }
 
 /// Publishes a real bug.
@@ -144,12 +132,12 @@ pub(crate) fn diagnostic(
     launch: Instant,
 ) -> Result<(), Failure> {
     self::account(out, account, launch)?;
-    write_atomically(out, "diagnostic.json", &pretty(diagnostic))
+    write(out, "diagnostic.json", pretty(diagnostic))
 }
 
 /// Publishes `run.json`, with the wall time so far.
 pub(crate) fn account(out: &Path, account: Account, launch: Instant) -> Result<(), Failure> {
-    write_atomically(out, "run.json", &pretty(&Account { wall_s: launch.elapsed().as_secs_f64(), ..account }))
+    write(out, "run.json", pretty(&Account { wall_s: launch.elapsed().as_secs_f64(), ..account }))
 }
 
 /// The text of `result.json`.
@@ -162,13 +150,4 @@ pub(crate) fn result_json(Conclusion { lps, totals, summary, .. }: &Conclusion) 
     });
     summary.json.iter().for_each(|(key, value)| result[key] = value.clone());
     pretty(&result)
-}
-
-pub(crate) fn pretty(value: &impl Serialize) -> String {
-    serde_json::to_string_pretty(value).expect("all keys are strings") + "\n"
-}
-
-fn write_atomically(folder: &Path, name: &str, text: &str) -> Result<(), Failure> {
-    warpsim_cluster::write_atomically(folder, name, text.as_bytes())
-        .while_(format_args!("writing {}", folder.join(name).display()))
 }

@@ -15,7 +15,7 @@ use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedW
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 use warpsim_cluster::{Publication, draft_of};
-use warpsim_model::{Cell, Column, ColumnKind, Table};
+use warpsim_model::{Cell, ColumnKind, Table};
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
 /// So many are encoded side by side, in memory.
@@ -40,7 +40,11 @@ fn write_table(folder: &Path, table: &Table, pieces: &[Vec<Cell>]) -> Result<()>
     let mut rows: Vec<_> = pieces.iter().flat_map(|cells| cells.chunks_exact(table.columns.len())).collect();
     rows.par_sort();
 
-    let fields = table.columns.iter().map(field).collect::<Result<_>>()?;
+    let fields = table
+        .columns
+        .iter()
+        .map(|column| field(column.name, physical(column.kind)))
+        .collect::<Result<_>>()?;
     let schema = Type::group_type_builder(table.name).with_fields(fields).build()?;
     let mut properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
     for column in table.columns.iter().filter(|column| !matches!(column.kind, ColumnKind::Label(_))) {
@@ -73,13 +77,18 @@ fn write_table(folder: &Path, table: &Table, pieces: &[Vec<Cell>]) -> Result<()>
     Ok(file.sync_all()?)
 }
 
-fn field(column: &Column) -> Result<Arc<Type>> {
-    let (physical, logical) = match column.kind {
-        ColumnKind::Integer => (Physical::INT64, None),
-        ColumnKind::Real => (Physical::DOUBLE, None),
-        ColumnKind::Label(_) => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
-    };
-    let field = Type::primitive_type_builder(column.name, physical).with_logical_type(logical);
+fn physical(kind: ColumnKind) -> Physical {
+    match kind {
+        ColumnKind::Integer => Physical::INT64,
+        ColumnKind::Real => Physical::DOUBLE,
+        ColumnKind::Label(_) => Physical::BYTE_ARRAY,
+    }
+}
+
+/// A column that may have gaps. One of bytes holds text.
+pub(crate) fn field(name: &str, physical: Physical) -> Result<Arc<Type>> {
+    let logical = (physical == Physical::BYTE_ARRAY).then_some(LogicalType::String);
+    let field = Type::primitive_type_builder(name, physical).with_logical_type(logical);
     field.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
 }
 

@@ -1,6 +1,5 @@
 //! `warpsim verify`: replays a run sequentially, and holds all that the run recorded to the replay.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
@@ -10,15 +9,11 @@ use warpsim_engine::sequential::Pause;
 use warpsim_engine::{Diagnostic, Totals, check};
 use warpsim_model::Time;
 use warpsim_runtime::{Progress, Replay};
-use warpsim_store::Store;
 
 use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::scenario::{self, ModelKind};
-use crate::{arguments, directory, publish, sequential};
-
-/// The totals recorded for each time. Each host has a record of its own.
-type Commits = BTreeMap<Time, Vec<Totals>>;
+use crate::{arguments, directory, publish, records, sequential};
 
 pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
@@ -26,19 +21,17 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
         Failure::BadInput(miette!("{} holds no run that can be read: {error}", out.display()))
     })?;
     let simulation = scenario::rebuild(&job, models)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().build().while_("starting")?;
-    let commits =
-        runtime.block_on(read_stores(out, &job.fingerprint())).while_("checking the checkpoints")?;
+    let commits = records::audit(out, &job)?;
 
     let (folder, model) = (out.to_owned(), simulation.clone());
     let last_rites =
         move |call| compare_diagnostic(&folder, &model.accuse(call)).map_or_else(Failure::report, |()| 0);
     warpsim_runtime::guard(arguments.handler_limit, last_rites).while_("starting to watch handlers")?;
     let (mut replay, mut bar) = (simulation.replay(false), Display::new(false, simulation.expected_end()));
-    for (&time, records) in &commits {
+    for (&time, copies) in &commits {
         let reached = advance(&mut *replay, time, &mut bar).is_ok();
         let replayed = replay.totals();
-        if let Some(wrong) = records.iter().find(|&&recorded| !reached || recorded != replayed) {
+        if let Some(wrong) = copies.iter().find(|&&recorded| !reached || recorded != replayed) {
             let describe = |totals: &Totals| format!("{} events, digest {}", totals.events(), totals.digest);
             let (wrong, replayed) = (describe(wrong), describe(&replayed));
             return Err(Failure::Other(miette!(
@@ -59,26 +52,6 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     }
 }
 
-/// Reads every commit record, and checks every parcel against its checksum.
-async fn read_stores(out: &Path, job: &str) -> Result<Commits, warpsim_store::Error> {
-    let mut commits = Commits::new();
-    for folder in directory::stores(out, job) {
-        let store = Store::folder(&folder)?;
-        for checkpoint in store.checkpoints().await? {
-            commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);
-        }
-        for label in store.labels().await? {
-            // A run that is still going may have removed it since.
-            if let Err(error) = store.get(label).await
-                && !matches!(error, warpsim_store::Error::Missing(_))
-            {
-                return Err(error);
-            }
-        }
-    }
-    Ok(commits)
-}
-
 fn advance(replay: &mut dyn Replay, until: Time, bar: &mut Display) -> Result<(), Box<Diagnostic>> {
     loop {
         match replay.run(until, sequential::STRETCH) {
@@ -93,7 +66,7 @@ fn advance(replay: &mut dyn Replay, until: Time, bar: &mut Display) -> Result<()
 }
 
 fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<(), Failure> {
-    compare(out, "diagnostic.json", &publish::pretty(diagnostic))
+    compare(out, "diagnostic.json", &directory::pretty(diagnostic))
 }
 
 fn compare(out: &Path, name: &str, replayed: &str) -> Result<(), Failure> {

@@ -12,7 +12,7 @@ mod reprieve;
 mod slot;
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -25,12 +25,12 @@ use warpsim_cluster::{Bulletin, Error, Item, Publication, Settings, Voice};
 use warpsim_links::Secret;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Commit, Ending, HostId};
-use warpsim_store::Store;
 
 use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
-use crate::preemption::{Notices, Order, Preemption};
+use crate::preemption::{Notices, Order, Preemption, catch_interrupt};
+use crate::records::Recorder;
 
 const TICK: Duration = Duration::from_millis(20);
 /// While a quorum was heard from this recently, hosts that work apart from it are not shown.
@@ -44,8 +44,7 @@ struct Launcher<'a> {
     display: &'a mut Display,
     slots: Vec<Slot>,
     inbox: mpsc::Receiver<(HostId, Heard)>,
-    /// Where it records the commits that it hears of, if it can't see the hosts' own records.
-    records: Option<(Store, tokio::runtime::Runtime)>,
+    recorder: Option<Recorder>,
     quorum_heard: Option<Instant>,
     committed: Option<Time>,
     preemption: Preemption,
@@ -59,30 +58,10 @@ pub(crate) fn run(
     launch: Instant,
     notices: Notices,
 ) -> Result<(), Failure> {
-    let (mut secret, mut records) = (Secret::generate(), None);
-    if !fleet.is_local() {
-        let folder = directory::of_launcher(out);
-        secret = Secret::kept_in(&folder.join("secret"), secret)
-            .while_(format_args!("keeping the secret in {}", folder.display()))?;
-        let store =
-            Store::folder(&folder.join(settings.job.fingerprint())).while_("preparing to record commits")?;
-        records = Some((store, tokio::runtime::Builder::new_current_thread().build().while_("starting")?));
-    } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
-        warpsim_cluster::require_etcd()?;
-    }
-    // Hosts of a launch with other flags get another secret, so the two never mix.
-    let secret = secret.derive(dispatch::encode(&(&settings, &fleet.hosts)).as_bytes());
-    let mut briefing = Briefing {
-        settings,
-        hosts: fleet.hosts.clone(),
-        secret,
-        is_local: fleet.is_local(),
-        age: Duration::ZERO,
-    };
-    let interrupted = Arc::new(AtomicBool::new(false));
-    if !fleet.is_local() {
-        signal_hook::flag::register(signal_hook::consts::SIGINT, interrupted.clone()).while_("starting")?;
-    }
+    let mut briefing = brief(&fleet, settings, out)?;
+    let is_remote = !fleet.is_local();
+    let recorder = is_remote.then(|| Recorder::open(out, &briefing.settings.job)).transpose()?;
+    let interrupted = if is_remote { catch_interrupt()? } else { Arc::default() };
 
     let (post, inbox) = mpsc::channel();
     let slots = (0..fleet.hosts.0.len() as u32).map(|host| Slot::new(HostId(host), post.clone())).collect();
@@ -92,7 +71,7 @@ pub(crate) fn run(
         display,
         slots,
         inbox,
-        records,
+        recorder,
         quorum_heard: None,
         committed: None,
         preemption: Preemption::new(notices),
@@ -111,6 +90,20 @@ pub(crate) fn run(
     };
     launcher.part();
     ending
+}
+
+fn brief(fleet: &Fleet, settings: Settings, out: &Path) -> Result<Briefing, Failure> {
+    let (mut secret, is_local) = (Secret::generate(), fleet.is_local());
+    if !is_local {
+        let folder = directory::of_launcher(out);
+        secret = Secret::kept_in(&folder.join("secret"), secret)
+            .while_(format_args!("keeping the secret in {}", folder.display()))?;
+    } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
+        warpsim_cluster::require_etcd()?;
+    }
+    // Hosts of a launch with other flags get another secret, so the two never mix.
+    let secret = secret.derive(dispatch::encode(&(&settings, &fleet.hosts)).as_bytes());
+    Ok(Briefing { settings, hosts: fleet.hosts.clone(), secret, is_local, age: Duration::ZERO })
 }
 
 impl Launcher<'_> {
@@ -205,11 +198,9 @@ impl Launcher<'_> {
         if self.committed < Some(commit.time()) {
             self.committed = Some(commit.time());
             self.display.commit(commit.time(), commit.totals);
-            if let Some((store, runtime)) = &self.records {
-                // Only `verify` reads these, so the run goes on without.
-                runtime
-                    .block_on(store.record(&commit))
-                    .unwrap_or_else(|error| self.display.warn(&error.to_string()));
+            // Only `verify` and `report` read these, so the run goes on without.
+            if let Some(Err(error)) = self.recorder.as_ref().map(|recorder| recorder.record(&commit)) {
+                self.display.warn(&error.to_string());
             }
         }
     }

@@ -82,7 +82,10 @@ impl<'a> Board<'a> {
         let [csv, parquet] = Table::FILES.map(|name| self.plan.out.join(name).display().to_string());
         self.tell(
             json!({ "type": "table", "csv": csv, "parquet": parquet, "rows": table.rows }),
-            Some(format!("\n{}\nAll the columns are in {csv} and {parquet}", table.digest(&self.plan.keys))),
+            Some(format!(
+                "\n{}\nAll the columns are in {csv} and {parquet}",
+                table.overview(&self.plan.keys)
+            )),
         );
     }
 

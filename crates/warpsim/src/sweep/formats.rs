@@ -1,6 +1,6 @@
 //! A sweep's table as CSV and as Parquet.
 
-use parquet::basic::{LogicalType, Repetition, Type as Physical};
+use parquet::basic::Type as Physical;
 use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
@@ -8,6 +8,7 @@ use parquet::schema::types::Type;
 use serde_json::Value;
 
 use super::table::Table;
+use crate::tables::field;
 
 pub(super) fn text(value: &Value) -> String {
     match value {
@@ -29,11 +30,7 @@ pub(super) fn csv(table: &Table) -> csv::Result<Vec<u8>> {
 pub(super) fn parquet(table: &Table) -> Result<Vec<u8>> {
     let columns =
         Vec::from_iter(table.columns().into_iter().map(|name| (name, narrowest(table.column(name)))));
-    let fields = columns.iter().map(|&(name, kind)| {
-        let logical = (kind == Physical::BYTE_ARRAY).then_some(LogicalType::String);
-        let field = Type::primitive_type_builder(name, kind).with_repetition(Repetition::OPTIONAL);
-        field.with_logical_type(logical).build().map(Into::into)
-    });
+    let fields = columns.iter().map(|&(name, kind)| field(name, kind));
     let schema = Type::group_type_builder("results").with_fields(fields.collect::<Result<_>>()?).build()?;
     let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default())?;
     let mut group = writer.next_row_group()?;

@@ -17,8 +17,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::fs::File;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -32,7 +31,7 @@ use table::Table;
 use trial::Trial;
 
 use crate::failure::{Failure, While};
-use crate::preemption::Notices;
+use crate::preemption::{Notices, catch_interrupt};
 use crate::scenario::ModelKind;
 use crate::slurm;
 
@@ -55,9 +54,7 @@ struct Sweep<'a> {
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let (run_flags, plan) = (flags.run_flags()?, Plan::new(flags, models)?);
     plan.publish()?;
-    let interrupted = Arc::new(AtomicBool::new(false));
-    signal_hook::flag::register(signal_hook::consts::SIGINT, interrupted.clone()).while_("starting")?;
-    let notices = Notices::for_whole()?;
+    let (interrupted, notices) = (catch_interrupt()?, Notices::for_whole()?);
 
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let all = Room {
@@ -137,8 +134,7 @@ impl Sweep<'_> {
         let folder = self.plan.path(point);
         match complaint {
             _ if Standing::of(&folder).is_final() => {}
-            Some(why) => standing::record_failure(&folder, &why)
-                .while_(format_args!("writing in {}", folder.display()))?,
+            Some(why) => standing::record_failure(&folder, &why)?,
             None => self.abandoned += 1,
         }
         self.board.ended(point);

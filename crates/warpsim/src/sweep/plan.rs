@@ -6,7 +6,6 @@ use std::path::PathBuf;
 
 use miette::miette;
 use serde_json::{Map, Value, json};
-use warpsim_cluster::write_atomically;
 use warpsim_engine::count_lps;
 use warpsim_model::{Bytes, Time};
 use warpsim_runtime::Job;
@@ -14,9 +13,9 @@ use warpsim_runtime::Job;
 use super::axis::combinations;
 use super::flags::Flags;
 use crate::arguments::Source;
-use crate::failure::{Failure, While};
+use crate::failure::Failure;
 use crate::scenario::{ModelKind, Scenario};
-use crate::{directory, display, publish};
+use crate::{directory, display};
 
 const MANIFEST: &str = "sweep.json";
 const RUNS: &str = "runs";
@@ -86,20 +85,17 @@ impl Plan {
 
     /// Makes the folder this sweep's, unless it is another scenario's, and lists the runs in it.
     pub fn publish(&self) -> Result<(), Failure> {
-        let earlier = fs::read(self.out.join(MANIFEST)).ok();
-        let earlier = earlier.and_then(|bytes| serde_json::from_slice::<Value>(&bytes).ok());
+        let earlier = directory::read_json::<Value>(&self.out.join(MANIFEST)).ok();
         let other =
             earlier.map(|manifest| manifest["scenario"].clone()).filter(|name| *name != self.scenario);
         let run = directory::job_in(&self.out).ok().map(|_| "a single run".into());
         if let Some(what) = other.map(|name| format!("a sweep of {name}")).or(run) {
-            let help = "give --out another folder, or remove this one";
-            return Err(Failure::BadInput(miette!(help = help, "{} holds {what}", self.out.display())));
+            return Err(directory::occupied(&self.out, &what));
         }
         directory::lock(&self.out, false)?;
         let runs = Vec::from_iter(self.points.iter().map(|point| self.entry(point)));
         let manifest = json!({ "scenario": self.scenario, "varied": self.keys, "runs": runs });
-        write_atomically(&self.out, MANIFEST, publish::pretty(&manifest).as_bytes())
-            .while_(format_args!("writing in {}", self.out.display()))
+        directory::write(&self.out, MANIFEST, directory::pretty(&manifest))
     }
 
     /// A run, as the manifest and the JSON lines name it.

@@ -5,7 +5,9 @@ use std::io;
 use std::path::Path;
 
 use serde_json::Value;
-use warpsim_cluster::write_atomically;
+
+use crate::directory::{self, read_json};
+use crate::failure::Failure;
 
 const FAILURE: &str = "failure.txt";
 const CLAIM: &str = ".claim";
@@ -22,9 +24,9 @@ pub(super) enum Standing {
 
 impl Standing {
     pub fn of(folder: &Path) -> Self {
-        if let Some(result) = read_json(&folder.join("result.json")) {
+        if let Ok(result) = read_json(&folder.join("result.json")) {
             Self::Done(result)
-        } else if let Some(bug) = read_json(&folder.join("diagnostic.json")) {
+        } else if let Ok(bug) = read_json::<Value>(&folder.join("diagnostic.json")) {
             let text = |key: &str| bug[key].as_str().unwrap_or_default().to_owned();
             Self::Bug(format!("{}: {}", text("lp"), text("reason")))
         } else {
@@ -51,12 +53,8 @@ impl Standing {
     }
 }
 
-pub(super) fn read_json(file: &Path) -> Option<Value> {
-    serde_json::from_slice(&fs::read(file).ok()?).ok()
-}
-
-pub(super) fn record_failure(folder: &Path, why: &str) -> io::Result<()> {
-    write_atomically(folder, FAILURE, why.as_bytes())
+pub(super) fn record_failure(folder: &Path, why: &str) -> Result<(), Failure> {
+    directory::write(folder, FAILURE, why)
 }
 
 /// Takes a run for this process, until the file is dropped, unless another has it.

@@ -4,11 +4,11 @@ use std::collections::HashSet;
 use std::fs::File;
 
 use serde_json::{Map, Value, json};
-use warpsim_cluster::write_atomically;
 
 use super::formats;
 use super::plan::{Plan, Point};
-use super::standing::{Standing, read_json};
+use super::standing::Standing;
+use crate::directory;
 use crate::failure::{Failure, While};
 
 /// The columns that a terminal has room for: heading, name, unit and decimals.
@@ -40,7 +40,7 @@ impl Table {
         let table = Self { rows: plan.points.iter().map(|point| row(plan, point)).collect() };
         let contents = [formats::csv(&table).while_(&doing)?, formats::parquet(&table).while_(&doing)?];
         for (name, contents) in Self::FILES.iter().zip(contents) {
-            write_atomically(&plan.out, name, &contents).while_(&doing)?;
+            directory::write(&plan.out, name, contents)?;
         }
         Ok(table)
     }
@@ -60,7 +60,7 @@ impl Table {
     }
 
     /// The main columns, lined up for a terminal.
-    pub fn digest(&self, keys: &[String]) -> String {
+    pub fn overview(&self, keys: &[String]) -> String {
         let headed = |heading: &str, cells: Vec<String>| [vec![heading.to_owned()], cells].concat();
         let mut columns =
             Vec::from_iter(keys.iter().map(|key| headed(key, self.column(key).map(formats::text).collect())));
@@ -96,7 +96,7 @@ fn row(plan: &Plan, point: &Point) -> Map<String, Value> {
     row.insert("status".into(), json!(standing.word()));
     row.insert("reason".into(), json!(standing.reason()));
     row.insert("folder".into(), json!(point.folder.to_string_lossy()));
-    let account = read_json(&plan.path(point).join("run.json")).unwrap_or_default();
+    let account: Value = directory::read_json(&plan.path(point).join("run.json")).unwrap_or_default();
     row.extend(["wall_s", "cpu_s", "workers"].map(|key| (key.into(), account[key].clone())));
     if let Standing::Done(result) = standing {
         flatten("", result, &mut row);
