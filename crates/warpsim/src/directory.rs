@@ -12,11 +12,15 @@ use warpsim_runtime::Job;
 use crate::failure::{Failure, While};
 
 const JOB: &str = "job.json";
+pub(crate) const TABLES: &str = "tables";
+/// Lists the runs in a sweep's folder.
+pub(crate) const SWEEP: &str = "sweep.json";
 
 /// Makes the folder this job's, unless it is another's: then it is left untouched.
 pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
-    // Another host may be claiming it now, so this is looked at before the job is read.
+    // Another host may be claiming it now, so these are looked at before the job is read.
     let is_used = Publication::is_in(out) || out.join(JOB).exists();
+    let has_tables = fs::read_dir(out.join(TABLES)).is_ok_and(|mut tables| tables.next().is_some());
     let has_our_checkpoints =
         || Folder::all(out).iter().any(|(_, host)| host.join(job.fingerprint()).exists());
     let what = match job_in(out) {
@@ -25,7 +29,11 @@ pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
             format!("a run of version {} of the model, and this is {}", found.version, job.version)
         }
         Ok(_) => "the run of another scenario".to_owned(),
-        Err(_) if is_used && !has_our_checkpoints() => format!("a run whose {JOB} is missing or damaged"),
+        Err(_) if has_our_checkpoints() => return write(out, JOB, pretty(job)),
+        Err(_) if is_used => format!("a run whose {JOB} is missing or damaged"),
+        // They would be taken for this run's, and kept.
+        Err(_) if has_tables => "tables from elsewhere".to_owned(),
+        Err(_) if out.join(SWEEP).exists() => "a sweep".to_owned(),
         Err(_) => return write(out, JOB, pretty(job)),
     };
     Err(occupied(out, &what))

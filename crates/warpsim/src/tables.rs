@@ -17,6 +17,8 @@ use rayon::prelude::*;
 use warpsim_cluster::{Publication, draft_of};
 use warpsim_model::{Cell, ColumnKind, Table};
 
+use crate::directory::TABLES;
+
 const ROWS_IN_A_GROUP: usize = 1 << 17;
 /// So many are encoded side by side, in memory.
 const GROUPS_AT_ONCE: usize = 16;
@@ -26,7 +28,7 @@ pub(crate) fn write(out: &Path, tables: &[(Table, Vec<Vec<Cell>>)]) -> Result<()
     if tables.is_empty() {
         return Ok(());
     }
-    let draft = draft_of(out, "tables");
+    let draft = draft_of(out, TABLES);
     fs::create_dir_all(&draft)?;
     tables.par_iter().try_for_each(|(table, pieces)| write_table(&draft, table, pieces))?;
     File::open(&draft)?.sync_all()?;

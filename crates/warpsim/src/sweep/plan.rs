@@ -17,7 +17,6 @@ use crate::failure::Failure;
 use crate::scenario::{ModelKind, Scenario};
 use crate::{directory, display};
 
-const MANIFEST: &str = "sweep.json";
 const RUNS: &str = "runs";
 const MOST_RUNS: usize = 100_000;
 /// How much of a job's fingerprint ends its folder's name. The job itself is compared too.
@@ -85,7 +84,7 @@ impl Plan {
 
     /// Makes the folder this sweep's, unless it is another scenario's, and lists the runs in it.
     pub fn publish(&self) -> Result<(), Failure> {
-        let earlier = directory::read_json::<Value>(&self.out.join(MANIFEST)).ok();
+        let earlier = directory::read_json::<Value>(&self.out.join(directory::SWEEP)).ok();
         let other =
             earlier.map(|manifest| manifest["scenario"].clone()).filter(|name| *name != self.scenario);
         let run = directory::job_in(&self.out).ok().map(|_| "a single run".into());
@@ -95,7 +94,7 @@ impl Plan {
         directory::lock(&self.out, false)?;
         let runs = Vec::from_iter(self.points.iter().map(|point| self.entry(point)));
         let manifest = json!({ "scenario": self.scenario, "varied": self.keys, "runs": runs });
-        directory::write(&self.out, MANIFEST, directory::pretty(&manifest))
+        directory::write(&self.out, directory::SWEEP, directory::pretty(&manifest))
     }
 
     /// A run, as the manifest and the JSON lines name it.

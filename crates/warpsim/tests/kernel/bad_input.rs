@@ -1,6 +1,6 @@
 //! Bad input gets exit 2, and an error that points at the fault and suggests the fix.
 
-use crate::program::{Finished, Program};
+use crate::program::{Finished, Program, Running};
 
 fn run_edited(from: &str, to: &str) -> Finished {
     let folder = tempfile::tempdir().unwrap();
@@ -73,6 +73,18 @@ fn another_models_keys_are_ignored_unless_they_are_misspelt() {
     assert!(run.stderr.contains("topology: this is ignored"), "{}", run.stderr);
     assert_refused(&phold.run("--set traffic.0.lode=0.5"), &["no such key"]);
     assert_refused(&run_edited("model = \"phold\"", ""), &["model = \"phold\""]);
+}
+
+#[test]
+fn a_folder_with_someone_elses_tables_or_a_sweep_is_refused() {
+    for (file, words) in [("tables/links.parquet", "tables"), ("sweep.json", "a sweep")] {
+        let (command, out) = Program::phold("lps=10 end=5us").command("--workers 1");
+        std::fs::create_dir(out.path().join("tables")).unwrap();
+        std::fs::write(out.path().join(file), "").unwrap();
+        let run = Running::new((command, out)).finish();
+        assert_refused(&run, &[words]);
+        assert_eq!(run.file("job.json"), None);
+    }
 }
 
 #[test]
