@@ -79,12 +79,13 @@ impl HeatMap {
     pub fn new(
         name: &'static str,
         links: &[&Link],
-        layout: Layout,
+        mut layout: Layout,
         budget: usize,
         place: impl Fn(&Link) -> [usize; 2],
     ) -> Option<Self> {
         let far = links.iter().map(|link| place(link)).reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])?;
         let extent = far.map(|last| last + 1);
+        layout.bands.retain(|&(_, first)| first < extent[1]);
         let step = coarsen(extent, budget);
         let mut cells = vec![vec![None; extent[0].div_ceil(step[0])]; extent[1].div_ceil(step[1])];
         for link in links {
@@ -120,5 +121,12 @@ mod tests {
         assert_eq!(cells.iter().map(|cell| cell.links).sum::<u32>(), 1 << 20);
         let hot: Vec<_> = cells.iter().filter(|cell| cell.peak > 0.1).map(|cell| cell.busiest).collect();
         assert_eq!(hot, [9000]);
+    }
+
+    #[test]
+    fn a_band_beyond_the_last_link_is_not_named() {
+        let layout = Layout { bands: vec![("leaf", 0), ("top", 1)], ..Layout::default() };
+        let map = HeatMap::new("", &[&Link::default()], layout, 100, |_| [0, 0]).unwrap();
+        assert_eq!(map.layout.bands, [("leaf", 0)]);
     }
 }
