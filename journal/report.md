@@ -10,8 +10,8 @@ Rust boils the tables down, and scripts draw the rest. What reaches the page has
 the start: they are 15 MB as Parquet.
 
 The `report` crate reads only the files that runs leave. So it needs no rebuilt model, a user's program can report on anyone's runs,
-and no engine knows of it. The price is that the network's view repeats a little of the model: the names of columns, how each
-topology numbers its routers, and the default `sample_every`. An unknown topology is drawn in rows by number.
+and no engine knows of it. The price is that the network's view repeats a little of the model: the names of columns, and how each
+topology numbers its routers. An unknown topology is drawn in rows by number. The defaults of keys come from `schemas/network.json`.
 
 Plotly's cartesian bundle (1.5 MB, MIT) was chosen over ECharts (1.1 MB) without building both. It has logarithmic axes, shapes
 for faults, and heat maps drawn as one image, and its SVG lets a test see what was drawn. It reads tags in labels, `<a href>` among

@@ -98,6 +98,14 @@ def test_a_run_shows_its_tails_faults_hot_spots_and_workers_time(run, report):
     press_every_button(page)
 
 
+def test_keys_that_are_left_out_have_the_models_defaults(run, report):
+    folder = run("out", "output={}")
+    page = report(folder)
+    starts = pandas.read_parquet(folder / "tables/time_series.parquet")["time_ps"]
+    assert traces(page, "Accepted load over time")[0]["x"][:-1] == list(starts / 1e6)
+    assert "minimal routing" in page.inner_text("#overview")
+
+
 @pytest.mark.parametrize(
     "topology",
     [

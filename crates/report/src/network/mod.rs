@@ -1,5 +1,6 @@
 //! The network model's tables, boiled down to what its charts show.
 
+mod defaults;
 mod endpoints;
 mod floor_plan;
 mod heat_map;
@@ -12,6 +13,7 @@ use std::path::Path;
 
 use serde::Serialize;
 
+use self::defaults::given_or_default;
 use self::floor_plan::FloorPlan;
 use crate::Unreadable;
 use crate::table::Table;
@@ -28,6 +30,7 @@ const POINTS: [usize; 2] = [1000, 100];
 
 #[derive(Serialize)]
 pub struct Charts {
+    routing: String,
     latency: Vec<latency::Distribution>,
     series: series::Series,
     timetable: timetable::Timetable,
@@ -43,13 +46,14 @@ impl Charts {
         let links = links::read(&table("links")?, &table("outages")?)?;
         let routers = links.iter().map(|link| link.router).max().unwrap_or(0) + 1;
         let plan = FloorPlan::new(scenario.get("topology"), routers);
-        let timetable = timetable::Timetable::new(scenario);
+        let sample_every = given_or_default(scenario, "output", "sample_every");
         Ok(Self {
+            routing: given_or_default(scenario, "routing", "kind"),
             latency: latency::read(&table("latency")?)?,
-            series: series::read(&table("time_series")?, timetable.sample_every_ps, share(POINTS))?,
+            series: series::read(&table("time_series")?, sample_every, share(POINTS))?,
+            timetable: timetable::Timetable::new(scenario),
             links: links::Charts::new(&links, &plan, share(CELLS)),
             endpoints: endpoints::read(&table("endpoints")?)?,
-            timetable,
         })
     }
 }

@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use warpsim_model::Time;
 
 use crate::table::Table;
 use crate::{Unreadable, rounded};
-
-/// What the model samples by when the scenario does not say.
-const DEFAULT_SAMPLE_PS: u64 = 10_000_000;
 
 /// Equal intervals, from time zero.
 #[derive(Default, Serialize)]
@@ -33,9 +31,8 @@ const COLUMNS: [&str; 8] = [
     "max_packet_latency_ps",
 ];
 
-pub fn read(table: &Table, sample_every_ps: Option<u64>, points: usize) -> Result<Series, Unreadable> {
-    let every = sample_every_ps.unwrap_or(DEFAULT_SAMPLE_PS).max(1);
-    Ok(merge(&table.numbers(COLUMNS)?, every as f64, points))
+pub fn read(table: &Table, sample_every: Time, points: usize) -> Result<Series, Unreadable> {
+    Ok(merge(&table.numbers(COLUMNS)?, sample_every.0.max(1) as f64, points))
 }
 
 /// An interval without a row is one in which nothing happened.

@@ -9,8 +9,6 @@ pub struct Timetable {
     faults: Vec<Fault>,
     measure_from_ps: Option<u64>,
     measure_to_ps: Option<u64>,
-    #[serde(skip)]
-    pub sample_every_ps: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -27,7 +25,6 @@ impl Timetable {
             faults: faults.filter_map(fault).collect(),
             measure_from_ps: time(scenario, &["output", "measure", "from"]),
             measure_to_ps: time(scenario, &["output", "measure", "to"]),
-            sample_every_ps: time(scenario, &["output", "sample_every"]),
         }
     }
 }

@@ -15,10 +15,9 @@ function networkNotice({ deadlocked, deadlock_cycle, packets, messages, traffic 
   return messages.failed > 0 && notice("wary", `${plural(messages.failed, "message")} never arrived whole.`);
 }
 
-function overviewSection({ result, settings, summary }) {
+function overviewSection({ result, settings, summary, network: { routing } }) {
   const { network } = result;
   const { messages, packets } = network;
-  const routing = `${settings["routing.kind"] ?? "minimal"} routing`;
   const tail = (of, latency) => [
     `${of} latency, p99`,
     time(latency.p99 || null),
@@ -34,7 +33,11 @@ function overviewSection({ result, settings, summary }) {
         `on ${plural(network.routers, "router")}`,
       ],
       ["messages delivered", roughly(messages.delivered), `${count(messages.failed)} failed`],
-      ["accepted load", percent(network.accepted_load), `${routing}, ${figure(network.mean_hops)} hops`],
+      [
+        "accepted load",
+        percent(network.accepted_load),
+        `${routing} routing, ${figure(network.mean_hops)} hops`,
+      ],
       tail("packet", network.packet_latency_ps),
       tail("message", network.message_latency_ps),
       ["last delivery", time(network.completion_time_ps), `${plural(packets.dropped, "packet")} dropped`],
