@@ -63,10 +63,10 @@ impl Run {
         last_commit: fn(&Path) -> Option<Time>,
     ) -> Result<Self, Unreadable> {
         let folder = &source.folder;
-        let job: Job = read_json(&folder.join("job.json"))?
+        let job_file = folder.join("job.json");
+        let job: Job = read_json(&job_file)?
             .ok_or_else(|| Unreadable::new(folder, "it holds no run (job.json) and no sweep (sweep.json)"))?;
-        let scenario =
-            job.scenario.parse().map_err(|error| Unreadable::new(&folder.join("job.json"), error))?;
+        let scenario = job.scenario.parse().map_err(|error| Unreadable::new(&job_file, error))?;
         let scenario = toml::Value::Table(scenario);
         let result: Option<Value> = read_json(&folder.join(RESULT))?;
         let tables = folder.join("tables");

@@ -1,7 +1,5 @@
 //! The time series, with neighbouring intervals merged if there are too many to draw.
 
-use std::collections::BTreeMap;
-
 use serde::Serialize;
 use warpsim_model::Time;
 
@@ -30,42 +28,57 @@ const COLUMNS: [&str; 8] = [
     "mean_packet_latency_ps",
     "max_packet_latency_ps",
 ];
+type Row = [f64; COLUMNS.len()];
+
+/// The sums of some neighbouring rows.
+#[derive(Clone, Default)]
+struct Interval {
+    load: f64,
+    bytes: f64,
+    dropped: f64,
+    retransmitted: f64,
+    delivered: f64,
+    latency: f64,
+    worst: Option<f64>,
+}
+
+impl Interval {
+    fn add(&mut self, &[_, load, bytes, dropped, retransmitted, delivered, mean, max]: &Row) {
+        self.load += load;
+        self.bytes += bytes;
+        self.dropped += dropped;
+        self.retransmitted += retransmitted;
+        if delivered > 0.0 {
+            self.delivered += delivered;
+            self.latency += mean * delivered;
+            self.worst = Some(max.max(self.worst.unwrap_or(0.0)));
+        }
+    }
+}
 
 pub fn read(table: &Table, sample_every: Time, points: usize) -> Result<Series, Unreadable> {
     Ok(merge(&table.numbers(COLUMNS)?, sample_every.0.max(1) as f64, points))
 }
 
 /// An interval without a row is one in which nothing happened.
-fn merge(rows: &[[f64; 8]], every: f64, points: usize) -> Series {
-    let Some(last) = rows.iter().map(|[time, ..]| *time).reduce(f64::max) else { return Series::default() };
-    let samples = (last / every).round() + 1.0;
-    let merged = (samples / points as f64).ceil();
-    let mut groups = BTreeMap::<usize, Vec<_>>::new();
+fn merge(rows: &[Row], every: f64, points: usize) -> Series {
+    let sample = |[time, ..]: &Row| (time / every).round() as u64;
+    let Some(last) = rows.iter().map(sample).max() else { return Series::default() };
+    let merged = last / points as u64 + 1;
+    let mut intervals = vec![Interval::default(); (last / merged) as usize + 1];
     for row in rows {
-        groups.entry(((row[0] / every).round() / merged) as usize).or_default().push(*row);
+        intervals[(sample(row) / merged) as usize].add(row);
     }
-    let mut series = Series { interval_ps: every * merged, ..Series::default() };
-    for interval in 0..(samples / merged).ceil() as usize {
-        let mut sums = [0.0; 6];
-        let mut worst = f64::NAN;
-        for [_, load, bytes, dropped, resent, delivered, mean, max] in
-            groups.remove(&interval).unwrap_or_default()
-        {
-            let latency = if delivered > 0.0 { mean * delivered } else { 0.0 };
-            sums.iter_mut()
-                .zip([load, bytes, dropped, resent, delivered, latency])
-                .for_each(|(sum, part)| *sum += part);
-            worst = worst.max(max);
-        }
-        let [load, bytes, dropped, resent, delivered, latency] = sums;
-        series.accepted_load.push(rounded(load / merged));
-        series.bytes_delivered.push(bytes);
-        series.dropped.push(dropped);
-        series.retransmitted.push(resent);
-        series.mean_latency_ps.push(rounded(latency / delivered));
-        series.max_latency_ps.push(worst);
+    let each = |value: &dyn Fn(&Interval) -> f64| intervals.iter().map(value).collect();
+    Series {
+        interval_ps: every * merged as f64,
+        accepted_load: each(&|sum| rounded(sum.load / merged as f64)),
+        bytes_delivered: each(&|sum| sum.bytes),
+        dropped: each(&|sum| sum.dropped),
+        retransmitted: each(&|sum| sum.retransmitted),
+        mean_latency_ps: each(&|sum| rounded(sum.latency / sum.delivered)),
+        max_latency_ps: each(&|sum| sum.worst.unwrap_or(f64::NAN)),
     }
-    series
 }
 
 #[cfg(test)]
