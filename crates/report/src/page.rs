@@ -24,7 +24,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../web/network/throughput.js"),
     include_str!("../web/network/links.js"),
     include_str!("../web/network/rankings.js"),
-    include_str!("../web/network/load.js"),
+    include_str!("../web/network/comparison.js"),
     include_str!("../web/network/view.js"),
     include_str!("../web/main.js"),
 ];

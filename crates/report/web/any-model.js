@@ -20,6 +20,8 @@ function timelineCard({ name, timeline: { interval_ps, rows } }) {
 }
 
 const anyModelView = {
+  suits: () => true,
+
   sections({ result, summary, tables }) {
     return section(
       "Result",

@@ -5,6 +5,13 @@ const FAINT = "#5f6b7a";
 const ALARM = "#b3261e";
 /** A longer legend would crowd out its chart. Lines still give their names under the pointer. */
 const LONGEST_LEGEND = 10;
+/** For an axis of so many decades or more, the ticks in each that leave room for their labels. */
+const LOG_TICKS = [
+  [3.5, [1]],
+  [1, [1, 2, 5]],
+  [0.6, [1, 1.5, 2, 3, 5, 7]],
+  [0, [1, 1.2, 1.5, 2, 2.5, 3, 4, 5, 6, 8]],
+];
 
 const colour = (place) => PALETTE[place % PALETTE.length];
 
@@ -46,12 +53,12 @@ function axis(title, more) {
 
 const shareAxis = (title, more) => axis(title, { tickformat: ".3~p", rangemode: "tozero", ...more });
 
-/** A logarithmic axis for times in picoseconds, with round ticks among `values`. */
-function logTimeAxis(title, values) {
-  const times = values.filter((value) => value > 0);
+/** A logarithmic axis for times in picoseconds, with round ticks among the x or y of some lines. */
+function logTimeAxis(title, lines, along = "y") {
+  const times = lines.flatMap((trace) => trace[along]).filter((value) => value > 0);
   const [low, high] = times.length ? [least(times), greatest(times)] : [1e6, 1e6];
   const decades = Math.log10(high / low);
-  const steps = decades > 3.5 ? [1] : decades > 1 ? [1, 2, 5] : [1, 1.2, 1.5, 2, 2.5, 3, 4, 5, 6, 8];
+  const [, steps] = LOG_TICKS.find(([span]) => decades >= span);
   const ticks = Array.from({ length: 19 }, (_, power) => steps.map((step) => step * 10 ** power)).flat();
   const range = decades < 0.3 ? [low / 1.3, high * 1.3].map(Math.log10) : undefined;
   return axis(title, { type: "log", tickvals: ticks, ticktext: ticks.map(time), range });

@@ -3,8 +3,11 @@
 /**
  * A view draws runs that have a result: `sections(run)` one, and `comparison(runs)` several. Its
  * `conditions(runs)` are the keys that say how a design was tried, and are not part of the design.
+ * A run gets the first view that `suits` it.
  */
-const viewOf = (run) => (run.network ? networkView : anyModelView);
+const VIEWS = [networkView, anyModelView];
+
+const viewOf = (run) => VIEWS.find((view) => view.suits(run));
 
 function comparisonSection(runs) {
   const finished = runs.filter((run) => run.result);
@@ -40,10 +43,8 @@ function showStudy({ title, runs, pending }) {
   document.title = `${title} · warpsim`;
   document.querySelector("h1").textContent = title;
   runs.forEach((run) => (run.label = labelOf(run)));
-  colourRuns(
-    runs,
-    [networkView, anyModelView].flatMap((view) => view.conditions(runs)),
-  );
+  const conditions = VIEWS.flatMap((view) => view.conditions(runs));
+  colourRuns(runs, conditions);
   const box = element("div");
   const several = runs.length > 1 && [comparisonSection(runs), runPicker(runs, box)];
   document.querySelector("main").replaceChildren(element("div", pendingSection(pending), several, box));

@@ -1,7 +1,6 @@
 // How a run ended, if not with a result, and what it was given and left.
 
 function outcomeNotice(run) {
-  if (run.result) return null;
   if (run.diagnostic) {
     const { lp, time_ps, event, sender, reason, state } = run.diagnostic;
     const facts = [

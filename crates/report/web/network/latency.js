@@ -1,5 +1,8 @@
 // Latency distributions: the body, where most are, and the tail, where the trouble is.
 
+/** A statistic of some latencies. A result has zeros for them if none was measured. */
+const measured = (latency, statistic) => (latency.max ? latency[statistic] : null);
+
 function distributionName({ of, traffic }, settings) {
   return traffic === null ? `${of}s` : `traffic ${traffic} (${settings[`traffic.${traffic}.kind`]})`;
 }
@@ -28,10 +31,7 @@ function drawTails(box, lines) {
       ticktext: rarities.map(name),
       tickangle: 0,
     }),
-    yaxis: logTimeAxis(
-      "latency",
-      lines.flatMap((trace) => trace.y),
-    ),
+    yaxis: logTimeAxis("latency", lines),
   });
 }
 
@@ -42,7 +42,7 @@ function percentilesCard({ result: { network }, settings }) {
     count(counts.delivered),
     count(counts.sent - counts.delivered),
     time(finish),
-    ...columns.map((column) => time(latency.max ? latency[column] : null)),
+    ...columns.map((column) => time(measured(latency, column))),
   ];
   const entry = (sent, traffic) =>
     row(
@@ -88,13 +88,7 @@ function latencySection(run) {
   const tails = curves.map(({ name, shade, distribution, style }) =>
     tailLine(name, shade, distribution, style),
   );
-  const layout = {
-    xaxis: logTimeAxis(
-      "latency",
-      bodies.flatMap((trace) => trace.x),
-    ),
-    yaxis: shareAxis("share"),
-  };
+  const layout = { xaxis: logTimeAxis("latency", bodies, "x"), yaxis: shareAxis("share") };
   return section(
     "Latency",
     curves.length > 0 && [

@@ -98,13 +98,7 @@ function throughputSection(run) {
     ),
     card(
       { title: "Packet latency over time", wide: !hasLosses },
-      below(
-        latencies,
-        logTimeAxis(
-          "latency",
-          latencies.flatMap((trace) => trace.y),
-        ),
-      ),
+      below(latencies, logTimeAxis("latency", latencies)),
     ),
     hasLosses && card({ title: "Losses over time" }, below(losses, axis("packets", { rangemode: "tozero" }))),
   );

@@ -20,8 +20,8 @@ function overviewSection({ result, settings, summary, network: { routing } }) {
   const { messages, packets } = network;
   const tail = (of, latency) => [
     `${of} latency, p99`,
-    time(latency.p99 || null),
-    `median ${time(latency.p50 || null)}`,
+    time(measured(latency, "p99")),
+    `median ${time(measured(latency, "p50"))}`,
   ];
   return section(
     "Overview",
@@ -46,6 +46,8 @@ function overviewSection({ result, settings, summary, network: { routing } }) {
 }
 
 const networkView = {
+  suits: (run) => run.network !== null,
+
   sections(run) {
     if (!hasTraffic(run)) return overviewSection(run);
     const { links, endpoints } = run.network;

@@ -6,7 +6,7 @@ const STATISTICS = [
   ["p50", "p50"],
   ["mean", "mean"],
 ];
-const MEASURED = [
+const LATENCIES = [
   ["Messages", "message"],
   ["Packets", "packet"],
 ];
@@ -35,20 +35,10 @@ function loadCards(runs) {
   const xaxis = () => shareAxis(key ? `offered load (${key})` : "accepted load");
 
   const box = chartBox();
-  const pickers = choices({ of: MEASURED, statistic: STATISTICS }, ({ of, statistic }) => {
-    const lines = designLines(
-      designs,
-      load,
-      (network) => network[`${of}_latency_ps`][statistic] || null,
-      time,
-    );
-    draw(box, lines, {
-      xaxis: xaxis(),
-      yaxis: logTimeAxis(
-        `${of} latency`,
-        lines.flatMap((trace) => trace.y),
-      ),
-    });
+  const pickers = choices({ of: LATENCIES, statistic: STATISTICS }, ({ of, statistic }) => {
+    const measure = (network) => measured(network[`${of}_latency_ps`], statistic);
+    const lines = designLines(designs, load, measure, time);
+    draw(box, lines, { xaxis: xaxis(), yaxis: logTimeAxis(`${of} latency`, lines) });
   });
   const latency = card({ title: "Latency against load", controls: pickers }, box);
   if (!key) return [latency, completionCard(runs)];
@@ -93,7 +83,7 @@ function overlays(runs) {
 
 function overlayCards(all) {
   const [tails, throughputs] = [chartBox(), chartBox()];
-  const tailControls = choices({ of: MEASURED, runs: overlays(all) }, ({ of, runs }) => {
+  const tailControls = choices({ of: LATENCIES, runs: overlays(all) }, ({ of, runs }) => {
     const whole = (run) => run.network.latency.filter((found) => found.of === of && found.traffic === null);
     drawTails(
       tails,
@@ -115,13 +105,11 @@ function overlayCards(all) {
 function resultsCard(runs) {
   const row = (run) => {
     const { network } = run.result;
-    const [packet, message] = [network.packet_latency_ps, network.message_latency_ps];
     return [
       [badge(run), network.deadlocked && element("span.flag", "deadlocked")],
       percent(network.accepted_load),
-      ...[packet.p50, packet.p99, message.p50, message.p99, message.p999].map((latency) =>
-        time(latency || null),
-      ),
+      ...["p50", "p99"].map((statistic) => time(measured(network.packet_latency_ps, statistic))),
+      ...["p50", "p99", "p999"].map((statistic) => time(measured(network.message_latency_ps, statistic))),
       time(network.completion_time_ps),
       figure(network.mean_hops),
       count(network.packets.dropped),
