@@ -1,13 +1,28 @@
 """Runs the program as a user would. `scripts/test-results` starts these tests."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
 
+import pandas
 import pytest
 
-HERE = Path(__file__).parent
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[2]
 WARPSIM = Path(os.environ["WARPSIM"])
+
+
+def result(folder):
+    return json.loads((folder / "result.json").read_text())
+
+
+def network(folder):
+    return result(folder)["network"]
+
+
+def table(folder, name):
+    return pandas.read_parquet(folder / f"tables/{name}.parquet")
 
 
 @pytest.fixture

@@ -3,12 +3,10 @@
 import json
 import shutil
 
-import pandas
 import pytest
-from conftest import HERE, WARPSIM
+from conftest import HERE, ROOT, WARPSIM, network, result, table
 from playwright.sync_api import sync_playwright
 
-ROOT = HERE / "../../.."
 PHOLD = ROOT / "scenarios/phold-remote.toml"
 SMALL_PHOLD = ["phold.lps=64", "phold.end=1us", "phold.mean=10ns", "phold.lookahead=10ns"]
 
@@ -64,36 +62,46 @@ def traces(page, title):
     return card(page, title).locator(".chart").evaluate("chart => chart.data")
 
 
-def result(folder):
-    return json.loads((folder / "result.json").read_text())["network"]
+@pytest.fixture
+def folder(run):
+    return run("out", flags=("--workers", "2"))
 
 
-def test_a_run_shows_its_tails_faults_hot_spots_and_workers_time(run, report):
-    folder = run("out", flags=("--workers", "2"))
-    page, expected = report(folder), result(folder)
-
+def test_the_tail_passes_through_the_results_percentiles(folder, report):
+    page, expected = report(folder), network(folder)
     packets = traces(page, "Tail")[0]
     assert packets["y"][packets["x"].index(100)] == expected["packet_latency_ps"]["p99"]
     assert packets["y"][-1] == pytest.approx(expected["packet_latency_ps"]["max"], rel=0.01)
     assert sum(traces(page, "Distribution")[0]["y"]) == pytest.approx(1, rel=0.001)
 
-    marks = card(page, "Accepted load over time").locator(".annotation-text").all_text_contents()
+
+def test_faults_and_repairs_are_marked_on_the_throughput(folder, report):
+    marks = card(report(folder), "Accepted load over time").locator(".annotation-text").all_text_contents()
     assert marks == ["2 links down, 12 µs", "repaired, 30 µs"]
 
-    links = pandas.read_parquet(folder / "tables/links.parquet")
-    heat, rings, _ = traces(page, "Heat map")
+
+def test_the_heat_map_has_each_routers_busiest_link_and_rings_those_that_failed(folder, report):
+    links = table(folder, "links")
+    heat, rings, _ = traces(report(folder), "Heat map")
     busiest = links[links["kind"] != "endpoint"].groupby("router")["utilisation"].max()
     assert [heat["z"][router % 4][router // 4] for router in range(36)] == pytest.approx(
         list(busiest), rel=0.001
     )
-    assert len(rings["x"]) == pandas.read_parquet(folder / "tables/outages.parquet")["router"].nunique()
+    assert len(rings["x"]) == table(folder, "outages")["router"].nunique()
 
+
+def test_hot_spots_begin_with_the_worst_link_and_the_slowest_endpoint(folder, report):
+    page, links = report(folder), table(folder, "links")
     worst = links.loc[links["peak_queue_bytes"].idxmax()]
     assert (
         f"router {worst['router']} →" in card(page, "Most congested links").locator("td").first.inner_text()
     )
-    slowest = pandas.read_parquet(folder / "tables/endpoints.parquet")["mean_message_latency_ps"].idxmax()
+    slowest = table(folder, "endpoints")["mean_message_latency_ps"].idxmax()
     assert card(page, "Slowest endpoints").locator("td").first.inner_text() == f"endpoint {slowest}"
+
+
+def test_all_of_the_workers_time_is_shown_and_every_button_draws(folder, report):
+    page = report(folder)
     assert sum(traces(page, "Where the workers' time went")[0]["x"]) == pytest.approx(1)
     press_every_button(page)
 
@@ -101,7 +109,7 @@ def test_a_run_shows_its_tails_faults_hot_spots_and_workers_time(run, report):
 def test_keys_that_are_left_out_have_the_models_defaults(run, report):
     folder = run("out", "output={}")
     page = report(folder)
-    starts = pandas.read_parquet(folder / "tables/time_series.parquet")["time_ps"]
+    starts = table(folder, "time_series")["time_ps"]
     assert traces(page, "Accepted load over time")[0]["x"][:-1] == list(starts / 1e6)
     assert "minimal routing" in page.inner_text("#overview")
 
@@ -121,7 +129,7 @@ def test_every_topology_has_a_cell_for_each_router(run, report, topology):
     folder = run("out", f"topology={{ {topology} }}", "faults=[]")
     page = report(folder)
     cells = [cell for row in traces(page, "Heat map")[0]["z"] for cell in row if cell is not None]
-    assert len(cells) == result(folder)["routers"]
+    assert len(cells) == network(folder)["routers"]
     press_every_button(page)
 
 
@@ -159,7 +167,7 @@ def test_a_sweep_has_a_curve_of_latency_against_load_for_each_design(warpsim, re
         "ugal",
         [0.2, 0.6],
     )
-    assert ugal["y"][1] == result(folders["ugal", "0.6"])["message_latency_ps"]["p99"]
+    assert ugal["y"][1] == network(folders["ugal", "0.6"])["message_latency_ps"]["p99"]
     assert [trace["name"] for trace in traces(page, "Tails")] == ["minimal, load 0.2", "ugal, load 0.2"]
     assert "ugal, load 0.4" in page.inner_text("#still-to-come")
     page.select_option(".picker select", label="ugal, load 0.2")
@@ -207,7 +215,7 @@ def test_every_kind_of_ending_has_its_story_and_all_share_a_page(run, report, tm
 
 def test_phold_shows_its_events_over_time(run, report):
     folder = run("out", *SMALL_PHOLD, "output.records=['events']", scenario=PHOLD)
-    events = json.loads((folder / "result.json").read_text())["events"]["real"]
+    events = result(folder)["events"]["real"]
     assert sum(traces(report(folder), "The events table over time")[0]["y"]) == events
 
 
@@ -215,7 +223,7 @@ def test_a_users_own_program_reports_on_its_own_model(run, report):
     program = WARPSIM.parent / "examples/relay_race"
     folder = run("out", scenario=ROOT / "crates/warpsim/tests/fixtures/relay_race.toml", program=program)
     text = report(folder, program=program).inner_text("main")
-    assert "runners" in text and json.loads((folder / "result.json").read_text())["digest"] in text
+    assert "runners" in text and result(folder)["digest"] in text
 
 
 def test_nothing_from_input_is_read_as_markup(run, report, tmp_path):

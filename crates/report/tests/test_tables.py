@@ -1,12 +1,11 @@
 """The tables open in pandas and DuckDB with no code of ours, and agree with result.json."""
 
-import json
 import re
 
 import duckdb
 import pandas
 import pytest
-from conftest import HERE
+from conftest import ROOT, network, table
 
 TABLES = ["endpoints", "events", "latency", "links", "messages", "outages", "time_series"]
 
@@ -14,10 +13,6 @@ TABLES = ["endpoints", "events", "latency", "links", "messages", "outages", "tim
 @pytest.fixture
 def folder(run):
     return run("out", "output.records=['messages', 'events']", flags=("--workers", "2"))
-
-
-def network(folder):
-    return json.loads((folder / "result.json").read_text())["network"]
 
 
 def test_pandas_and_duckdb_read_the_same_rows_from_every_table(folder):
@@ -36,15 +31,15 @@ def test_a_table_without_rows_still_has_its_columns(run):
 
 
 def test_the_documents_name_every_column(folder):
-    text = (HERE / "../../../docs/results.md").read_text()
-    for table in TABLES:
-        described = re.search(rf"### `{table}`(.*?)\n#", text, re.DOTALL)[1]
-        for column in pandas.read_parquet(folder / f"tables/{table}.parquet"):
-            assert f"`{column}`" in described, table
+    text = (ROOT / "docs/results.md").read_text()
+    for name in TABLES:
+        described = re.search(rf"### `{name}`(.*?)\n#", text, re.DOTALL)[1]
+        for column in table(folder, name):
+            assert f"`{column}`" in described, name
 
 
 def test_the_histograms_give_the_percentiles_of_the_result(folder):
-    bins = pandas.read_parquet(folder / "tables/latency.parquet")
+    bins = table(folder, "latency")
     for of in "packet", "message":
         counts = bins[bins["of"] == of].groupby("latency_ps")["count"].sum().cumsum()
         assert counts.iloc[-1] == network(folder)[f"{of}s"]["delivered"]
