@@ -17,14 +17,18 @@ const SCENARIO: &str = r#"
     traffic = [{ kind = "uniform", messages = 4, size = "2KiB", load = 0.9 }]
 "#;
 
-pub static MODEL: LazyLock<Network> =
-    LazyLock::new(|| Network::build(toml::from_str(SCENARIO).unwrap(), &mut NoFiles).unwrap());
+pub static MODEL: LazyLock<Network> = LazyLock::new(|| build(SCENARIO, "").unwrap());
 
-struct NoFiles;
+/// Any file that the scenario names has these `contents`.
+pub fn build(scenario: &str, contents: &str) -> Result<Network, Invalid> {
+    Network::build(toml::from_str(scenario).unwrap(), &mut AnyFile(contents))
+}
 
-impl Inputs for NoFiles {
+struct AnyFile<'a>(&'a str);
+
+impl Inputs for AnyFile<'_> {
     fn read(&mut self, _: &str) -> std::io::Result<String> {
-        Err(std::io::ErrorKind::NotFound.into())
+        Ok(self.0.to_owned())
     }
 
     fn warn(&mut self, _: Invalid) {}
@@ -54,17 +58,17 @@ pub fn options() -> Options {
 
 /// What a run on two workers leaves behind.
 #[derive(Default)]
-pub struct Traces {
+pub struct Recording {
     /// Those that the first worker received.
     pub batches: Vec<Vec<u8>>,
     /// Each worker's part of each cut.
     pub cuts: Vec<Checkpoint>,
 }
 
-pub fn traces() -> Traces {
+pub fn recording() -> Recording {
     let options = Options { cut_at: [1, 400, 900].map(Time::from_ns).into(), ..options() };
     let mut workers = [0, 1].map(|me| Worker::start(&*MODEL, &plan(1, 2), me, options.clone()));
-    let mut traces = Traces::default();
+    let mut recording = Recording::default();
     loop {
         let mut mail = Vec::new();
         let reports =
@@ -72,11 +76,11 @@ pub fn traces() -> Traces {
         let round = Round::close(reports, None);
         for (to, batch) in mail {
             workers[to].handle_batch(&batch).unwrap();
-            traces.batches.extend((to == 0).then_some(batch));
+            recording.batches.extend((to == 0).then_some(batch));
         }
         for outcome in workers.iter_mut().filter_map(|worker| worker.handle_round(&round)) {
-            let Outcome::Cut(cut) = outcome else { return traces };
-            traces.cuts.push(cut);
+            let Outcome::Cut(cut) = outcome else { return recording };
+            recording.cuts.push(cut);
         }
     }
 }

@@ -5,7 +5,7 @@
 use warpsim_engine::gvt::Round;
 use warpsim_engine::worker::Worker;
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{MODEL, options, plan, report, traces};
+use warpsim_fuzz::specimen::{MODEL, options, plan, recording, report};
 use warpsim_model::Key;
 
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
@@ -26,6 +26,6 @@ fn run(input: &[u8]) {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let batches = traces().batches;
+    let batches = recording().batches;
     (1..=batches.len().min(8)).map(|count| postcard::to_stdvec(&batches[..count]).unwrap()).collect()
 }

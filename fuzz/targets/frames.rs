@@ -4,7 +4,7 @@
 
 use warpsim_engine::gvt::{Gateway, Grid};
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{close_rounds, plan, traces};
+use warpsim_fuzz::specimen::{close_rounds, plan, recording};
 
 const HOSTS: u8 = 4;
 
@@ -38,5 +38,5 @@ fn seeds() -> Vec<Vec<u8>> {
         }
         postcard::to_stdvec(&frames).unwrap()
     };
-    traces().batches.iter().take(4).map(seed).collect()
+    recording().batches.iter().take(4).map(seed).collect()
 }

@@ -4,6 +4,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
@@ -72,6 +73,8 @@ fn seeds() -> [Vec<u8>; 2] {
     client.write_tls(&mut hello).unwrap();
     let frame = |bytes: &[u8]| [&(bytes.len() as u64).to_le_bytes(), bytes].concat();
     let greeting = postcard::to_stdvec(&(vec![("job", "a")], false, HostId(0), Lane::Post)).unwrap();
-    let hail = [1, 1, 0, 1];
+    let (incarnation, number, age, message) = (1u64, 1u64, Duration::ZERO, [0u8, 1]);
+    let hail = postcard::to_stdvec(&(incarnation, number, age, message)).unwrap();
+    postcard::from_bytes::<Letter>(&hail).expect("the seed has kept up with the format");
     [hello, [vec![1], frame(&greeting), frame(&hail)].concat()]
 }

@@ -4,9 +4,9 @@
 
 use warpsim_engine::gvt::{Gateway, Grid};
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{close_rounds, plan_of, traces};
+use warpsim_fuzz::specimen::{close_rounds, plan_of, recording};
 
-libfuzzer_sys::fuzz_target!(init: sow(traces().batches), |input: &[u8]| run(input));
+libfuzzer_sys::fuzz_target!(init: sow(recording().batches), |input: &[u8]| run(input));
 
 fn run(batch: &[u8]) {
     let [mut sender, mut receiver, mut direct] =

@@ -91,8 +91,9 @@ fn seeds() -> Vec<Vec<u8>> {
     else {
         panic!("the seeds come in three parts")
     };
-    let topologies = topologies.split("\n--\n").cycle();
+    let each = |part: &'static str| part.split("\n--\n");
+    let pairs = each(topologies).flat_map(|topology| each(extras).map(move |extra| (topology, extra)));
     let seed = |(topology, extra)| format!("{base}\n{extra}\n{topology}").replace("^L", "\x0c").into_bytes();
     let phold = format!("{}--set=phold.lps=9\n", include_str!("../../scenarios/phold-remote.toml"));
-    topologies.zip(extras.split("\n--\n").cycle()).take(72).map(seed).chain([phold.into_bytes()]).collect()
+    pairs.map(seed).chain([phold.into_bytes()]).collect()
 }

@@ -4,7 +4,7 @@
 
 use warpsim_engine::worker::{Checkpoint, Worker};
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{MODEL, options, plan, report, traces};
+use warpsim_fuzz::specimen::{MODEL, options, plan, recording, report};
 
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 
@@ -22,5 +22,5 @@ fn seeds() -> Vec<Vec<u8>> {
         let shards = parts.iter().flat_map(|part| part.shards.clone()).collect();
         postcard::to_stdvec(&Checkpoint { time: parts[0].time, shards }).unwrap()
     };
-    traces().cuts.chunks(2).map(whole).collect()
+    recording().cuts.chunks(2).map(whole).collect()
 }

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Runtime};
 use warpsim_engine::worker::Shard;
-use warpsim_fuzz::specimen::traces;
+use warpsim_fuzz::specimen::recording;
 use warpsim_fuzz::{scratch, sow};
 use warpsim_model::Time;
 use warpsim_recovery::{CheckpointId, Commit, Label, Retention, Round};
@@ -50,7 +50,7 @@ async fn run(input: &[u8]) {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let shards = traces().cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
+    let shards = recording().cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
     let parcel = Parcel::pack(LABEL, shards).file().to_vec();
     let commit = Commit { checkpoint: CHECKPOINT, totals: Default::default(), run: Round(7) };
     let record = [&parcel[..HEADER], &postcard::to_stdvec(&commit).unwrap()].concat();

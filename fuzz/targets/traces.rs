@@ -6,8 +6,8 @@
 
 use warpsim_engine::sequential;
 use warpsim_fuzz::sow;
-use warpsim_model::{FromScenario, Inputs, Invalid, Model};
-use warpsim_network::Network;
+use warpsim_fuzz::specimen::build;
+use warpsim_model::{FromScenario, Model};
 
 const NETWORK: &str = r#"
     topology = { kind = "mesh", dimensions = [2], endpoints_per_router = 2 }
@@ -42,21 +42,11 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     (0..).zip(FORMATS).map(|(format, (_, seed))| [&[format], seed.as_bytes()].concat())
 }
 
-struct File(String);
-
-impl Inputs for File {
-    fn read(&mut self, _: &str) -> std::io::Result<String> {
-        Ok(self.0.clone())
-    }
-
-    fn warn(&mut self, _: Invalid) {}
-}
-
 fn run(input: &[u8]) {
     let Some((&format, text)) = input.split_first() else { return };
     let (traffic, _) = FORMATS[usize::from(format) % FORMATS.len()];
-    let scenario = toml::from_str(&format!("{NETWORK}traffic = [{{ {traffic} }}]")).unwrap();
-    let Ok(network) = Network::build(scenario, &mut File(String::from_utf8_lossy(text).into())) else {
+    let scenario = format!("{NETWORK}traffic = [{{ {traffic} }}]");
+    let Ok(network) = build(&scenario, &String::from_utf8_lossy(text)) else {
         return;
     };
     let size = network.describe().into_iter().find(|line| line.ends_with(" packets")).unwrap();
