@@ -60,9 +60,9 @@ sender knows of. Spans, not dates, so a wrong clock does no harm.
 
 Test: `the_age_of_a_run_outlives_every_host_that_began_it`.
 
-## The rest of the fifth finding
+## One empty disk of five took commits back
 
-Holding commits back for three copies cured it only for three hosts. With five, two could be away while three committed; after a power cut,
+Holding commits back for three copies cured [the case of two empty disks](#two-empty-disks-took-commits-back) only for three hosts. With five, two could be away while three committed; after a power cut,
 those two and a third with an empty disk were a majority that knew nothing, and announced lower commits. One lost disk was enough, which
 breaks promise 5. Hosts that have all just started now need a larger quorum, such that three of them are in any majority, so it takes three
 lost disks, as it does to lose a checkpoint. The price is that a run of up to five hosts prints no `commit` line until all have been seen once.
