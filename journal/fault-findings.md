@@ -191,6 +191,14 @@ announced commits below the last. An unreadable record had been treated as no re
 announced. The first fix replayed in silence; now it prints `recomputing` and `resumed`, as for a lost checkpoint. Seed 246 had passed in earlier campaigns, since the fault damages the last few records and there had always been more.
 The regression test is `commits_do_not_go_back_when_every_record_of_them_is_damaged`.
 
+Checked independently, that fix had three holes, since the protocol's simulation never damaged a record. It does now (`damaged_records.rs`), and each hole has a test there.
+
+- A wiped host catches up by copying the last record, and a damaged one can't be copied. It then counted towards a quorum that resumed below the last commit
+  (simulation seed 2439). A host now remembers the time for as long as it counts as caught up.
+- With `--until` at or before the last intact record, the run printed that older commit; between the two, it failed with "too few hosts". It now says which
+  `--until` would do. Replaying to the damaged record unasked would match what an intact one gives, but the workers would need a second time to stop at, for a rare case.
+- The commit at the damaged record's time was announced twice. A plan now has one `recorded` time, and only later commits are news, as with a lost checkpoint.
+
 ## A pre-empted run did lost work again
 
 Found by seed 3044. A signal came while work was being moved, and the new epoch began a little behind the progress shown before it. The run then took three more

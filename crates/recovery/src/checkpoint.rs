@@ -71,6 +71,13 @@ pub struct Stock {
     pub has_joined: bool,
 }
 
+impl Stock {
+    /// Whether its host has had a part in the run, if only as a keeper of copies.
+    pub(crate) fn took_part(&self) -> bool {
+        self.has_joined || !self.parcels.is_empty() || self.recorded > Time::ZERO
+    }
+}
+
 /// Which checkpoints are still wanted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {

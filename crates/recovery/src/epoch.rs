@@ -141,9 +141,8 @@ impl Running {
             return Step::None;
         }
 
-        let is_news = self.plan.latest.is_none_or(|latest| commit.time() > latest.time());
-        let mut announce = self.plan.may_announce(config) && is_news && commit.time() >= self.plan.floor;
         let is_last = Some(commit.time()) == config.until;
+        let mut announce = self.plan.may_announce(config) && (commit.time() > self.plan.recorded || is_last);
         if announce && config.registry != Registry::None {
             let registered = self.registered.as_ref().is_some_and(|entry| entry.commit == Some(commit));
             let may_retry = !self.skip_etcd || is_last && self.etcd_failures < LAST_COMMIT_TRIES;

@@ -1,9 +1,11 @@
 //! The hosts that a leader hears from, itself among them, and which of them must sit out.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::message::{Status, Work};
+use crate::message::{Report, Status, Work};
+use crate::roll_call::RollCall;
 use crate::{Config, HostId, Plan, Trouble};
 
 /// Each offence doubles the time on the bench, up to so many times.
@@ -66,6 +68,26 @@ impl Followers {
 
     pub fn take_the_silent(&mut self, now: Duration, silence: Duration) -> Vec<(HostId, Follower)> {
         self.by_host.extract_if(.., |_, follower| now - follower.heard >= silence).collect()
+    }
+
+    /// The answers to a roll call so far, and the hosts whose answers may yet come.
+    pub fn answers_to(
+        &self,
+        call: &RollCall,
+        now: Duration,
+        config: &Config,
+    ) -> (BTreeMap<HostId, &Arc<Report>>, Vec<HostId>) {
+        let is_overdue = now - call.began.max(self.last_arrival) > config.timing.patience;
+        let (mut reports, mut awaited) = (BTreeMap::new(), Vec::new());
+        for (host, follower) in self.eligible(now) {
+            match &follower.status {
+                Status::Present(round, report) if *round == call.round => _ = reports.insert(host, report),
+                // It still sends heartbeats, but its disk may hang for ever.
+                _ if host != config.me && is_overdue => {}
+                _ => awaited.push(host),
+            }
+        }
+        (reports, awaited)
     }
 
     /// The work of all who have any.

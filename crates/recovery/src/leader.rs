@@ -8,7 +8,7 @@ use warpsim_engine::Profile;
 use crate::epoch::{Running, Step};
 use crate::followers::Followers;
 use crate::inquest::{Finding, Inquest};
-use crate::message::{Duty, Orders, Outbox, Settled, Status};
+use crate::message::{Duty, Orders, Outbox, Settled};
 use crate::relief::{Legacy, Relief};
 use crate::roll_call::{Attendance, Decision, RollCall};
 use crate::{Action, Announcement, Config, Ending, Entry, HostId, Input, Move, Plan, Round, Seat, Trouble};
@@ -145,38 +145,38 @@ impl Leader {
     fn try_to_plan(&mut self, now: Duration, config: &Config, out: &mut Outbox) -> Option<Ending> {
         let Phase::Calling(call) = &mut self.phase else { return None };
         let is_spared = |host| host != config.me && self.relief.spares(host);
-        let (mut reports, mut is_anyone_late) = (Vec::new(), false);
-        for (host, follower) in self.followers.eligible(now) {
-            match &follower.status {
-                Status::Present(round, report) if *round == call.round => reports.push((host, report)),
-                // It still sends heartbeats, but its disk may hang for ever.
-                _ if host != config.me
-                    && now - call.began.max(self.followers.last_arrival) > config.timing.patience => {}
-                _ if is_spared(host) => is_anyone_late = true,
-                _ => return None,
-            }
-        }
+        let (reports, awaited) = self.followers.answers_to(call, now, config);
         let (quiet, registered) = (now - self.followers.last_arrival, self.registered.as_ref());
-        let fit = reports.iter().filter(|(host, _)| !is_spared(*host)).count();
-        if fit < self.bequeathed && quiet < config.timing.lull {
+        let fit = reports.keys().filter(|&&host| !is_spared(host)).count();
+        if !awaited.iter().all(|&host| is_spared(host)) || fit < self.bequeathed && quiet < config.timing.lull
+        {
             return None;
         }
-        let here = Attendance { reports: reports.into_iter().collect(), quiet, registered };
+        let here = Attendance { reports, quiet, registered };
         let mut plan = match call.decide(now, &here, config, out) {
             Decision::Wait => return None,
             Decision::GiveUp(why) => return Some(Ending::Failed(why)),
             Decision::Go(plan) => *plan,
         };
-        if is_anyone_late && (plan.lost().is_some() || !plan.may_announce(config)) {
+        // Slow hosts are waited for only if they are needed.
+        if !awaited.is_empty() && (plan.lost().is_some() || !plan.may_announce(config)) {
             return None;
         }
-        plan.profile = self.profile.clone();
         plan.spare(self.relief.resting().filter(|&host| is_spared(host)).collect(), config);
-        if let Some(last) = plan.latest.filter(|last| config.until.is_some_and(|until| last.time() >= until))
-        {
-            let too_few = || Ending::Failed("too few hosts are left to confirm the last commit".into());
-            return Some(if plan.quorate { Ending::Reached(last) } else { too_few() });
+        if let Some(ending) = config.until.and_then(|until| plan.ending_at(until)) {
+            return Some(ending);
         }
+        (plan.profile, plan.caution) = (self.profile.clone(), self.inquest.caution(plan.start()));
+        let seats = here.reports.iter().filter_map(|(&host, report)| {
+            Some(Seat { host, incarnation: self.followers[host].incarnation, ports: report.ports? })
+        });
+        let epoch = Running::new(plan, here.sitting_council(), seats.collect(), now, config);
+        self.open(epoch, now, config, out);
+        None
+    }
+
+    fn open(&mut self, mut epoch: Running, now: Duration, config: &Config, out: &mut Outbox) {
+        let plan = &epoch.plan;
         if !plan.may_announce(config) {
             let need = if plan.quorate { "copies on three machines" } else { "a quorum" };
             out.notice(format!(
@@ -185,20 +185,11 @@ impl Leader {
                 config.hosts()
             ));
         }
-        plan.caution = self.inquest.caution(plan.start());
-        let seats = here.reports.iter().filter_map(|(&host, report)| {
-            Some(Seat { host, incarnation: self.followers[host].incarnation, ports: report.ports? })
-        });
-        let mut epoch = Running::new(plan, here.sitting_council(), seats.collect(), now, config);
+        let is_absent = |host| plan.rank_of(host).is_none() && !plan.relieved.contains(&host);
+        self.followers.bench_the_absent(now, is_absent, config);
         epoch.claim(config, out);
-        self.followers.bench_the_absent(
-            now,
-            |host| epoch.plan.rank_of(host).is_none() && !is_spared(host),
-            config,
-        );
         self.bequeathed = 0;
         self.enter(Phase::Running(Box::new(epoch)));
-        None
     }
 
     fn supervise(&mut self, now: Duration, config: &Config, out: &mut Outbox) -> Option<Ending> {

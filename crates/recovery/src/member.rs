@@ -18,6 +18,8 @@ pub(crate) struct Member {
     state: State,
     /// Every commit that this host has recorded, or begun to.
     book: BTreeMap<CheckpointId, Commit>,
+    /// The last commit's time, as its plans have had it. There is no record to copy if all are damaged.
+    recorded: Time,
     caught_up: bool,
     last_epoch: Option<Past>,
     council: Option<Council>,
@@ -132,6 +134,7 @@ impl Member {
         let mut wanted: BTreeSet<_> = stock.parcels.iter().map(|label| label.checkpoint).collect();
         wanted.extend(self.book.keys().next_back());
         stock.commits = wanted.iter().filter_map(|id| self.book.get(id)).copied().collect();
+        stock.recorded = stock.recorded.max(self.recorded);
         let report = Report {
             stock,
             workers: config.workers,
@@ -149,6 +152,7 @@ impl Member {
             return self.stand_down(out);
         }
         self.last_epoch = Some(Past::of(&plan));
+        self.recorded = self.recorded.max(plan.recorded);
         self.caught_up |= plan.quorate;
         self.setbacks += 1;
         // Work starts first, so that the records count as this plan's.

@@ -8,7 +8,7 @@ use warpsim_engine::Profile;
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_model::{Segment, Time};
 
-use crate::{Commit, Config, Epoch, HostId, Label, Stock};
+use crate::{Commit, Config, Ending, Epoch, HostId, Label, Stock};
 
 /// On how many machines a parcel is kept.
 pub(crate) const COPIES: usize = 3;
@@ -40,10 +40,10 @@ pub struct Plan {
     pub is_cold: bool,
     /// The checkpoint to load; with none, work begins at zero.
     pub origin: Option<Origin>,
-    /// The latest commit that any member knows of.
+    /// The latest commit that any member can read.
     pub latest: Option<Commit>,
-    /// No commit before this time may be announced. It is past `latest` if the last records are damaged.
-    pub floor: Time,
+    /// The time of the last commit, which is past `latest` if its records are damaged. Only later ones are news.
+    pub recorded: Time,
     /// Set when a handler has run away.
     pub caution: Option<Caution>,
     /// How many times the run has had to go back.
@@ -155,8 +155,22 @@ impl Plan {
 
     /// The time of the last commit, if its checkpoint or its record is lost. The workers must cut one there.
     pub fn lost(&self) -> Option<Time> {
-        let last = self.latest.map_or(self.floor, |latest| latest.time().max(self.floor));
-        (last > self.start()).then_some(last)
+        (self.recorded > self.start()).then_some(self.recorded)
+    }
+
+    /// How the run ends with no more work, if it is already past the time to stop at.
+    pub(crate) fn ending_at(&self, until: Time) -> Option<Ending> {
+        let recorded = self.recorded;
+        match self.latest.filter(|latest| latest.time() == recorded) {
+            Some(_) if recorded < until => None,
+            Some(last) if self.quorate => Some(Ending::Reached(last)),
+            Some(_) => Some(Ending::Failed("too few hosts are left to confirm the last commit".into())),
+            None if recorded <= until => None,
+            None => Some(Ending::Failed(format!(
+                "the run can't stop at {until}: it has a later commit, whose record is damaged; \
+                 to compute that again, give --until {recorded} or later"
+            ))),
+        }
     }
 
     /// Whether its commits may be announced: it is a quorum, and its parcels get as many copies as
@@ -216,7 +230,7 @@ impl Plan {
             is_cold: false,
             origin: None,
             latest: None,
-            floor: Time::ZERO,
+            recorded: Time::ZERO,
             caution: None,
             recoveries: 0,
             moves: 0,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::message::{Outbox, Report};
+use crate::message::{Outbox, Past, Report};
 use crate::{Action, Commit, Config, Council, Entry, Epoch, HostId, Origin, Plan, Round, Share, Stock};
 
 pub(crate) struct RollCall {
@@ -61,28 +61,8 @@ impl RollCall {
         out: &mut Outbox,
     ) -> Decision {
         let (present, hosts, timing) = (here.reports.len(), config.hosts(), &config.timing);
-        let caught_up = here.reports.values().filter(|report| report.caught_up).count();
-        let last = here.reports.values().filter_map(|report| report.last_epoch).max_by_key(|past| past.epoch);
-        let is_cold = here.reports.values().all(|report| report.last_epoch.is_none_or(|past| past.is_cold));
         let waited = here.quiet.min(now - self.began);
-
-        // An announced commit was recorded by a majority, so any other majority knows of it, unless
-        // a disk was lost or replaced. So a host that has restarted counts only when all have, and
-        // then it takes more than a majority.
-        let (quorate, ready) = if present == hosts {
-            (true, true)
-        } else if caught_up >= config.majority() {
-            (true, here.quiet >= timing.lull || last.is_some_and(|last| present + 1 >= last.members))
-        } else if present >= config.majority() {
-            (is_cold && present >= config.cold_quorum(), waited >= timing.grace)
-        } else if last.is_some() {
-            (false, waited >= timing.patience)
-        } else {
-            // Those who were in this run may have missed its end, and then nobody will come.
-            let took_part = here.reports.values().any(|report| report.stock != Stock::default());
-            (false, took_part && waited >= timing.solitude)
-        };
-        if !ready {
+        if !here.is_enough(waited, config) {
             if waited >= timing.give_up {
                 return Decision::GiveUp(format!(
                     "only {present} of the {hosts} hosts could be reached in {} s; if the others have finished, \
@@ -106,44 +86,87 @@ impl RollCall {
             let Survey::Done(stock) = &self.survey else { return Decision::Wait };
             stocks.push((None, stock));
         }
-        let commits = stocks.iter().flat_map(|(_, stock)| stock.commits.iter().copied());
-        let latest = commits.chain(here.registered.and_then(|entry| entry.commit)).max_by_key(Commit::time);
-        let floor = stocks.iter().map(|(_, stock)| stock.recorded).max().unwrap_or_default();
-        let origin = Origin::latest_whole(&stocks);
-        let epoch = last.map(|last| last.epoch).max(here.registered.map(|entry| entry.epoch));
-        let share = |(&host, report): (&HostId, &&Arc<Report>)| Share {
-            host,
-            machine: config.machines[host.index()],
-            workers: report.workers,
-        };
-        let plan = Plan {
-            round: self.round,
-            epoch: Epoch(epoch.unwrap_or_default().0 + 1),
-            run: latest.map(|commit| commit.run).or(last.map(|last| last.run)).unwrap_or(self.round),
-            leader: config.me,
-            members: here.reports.iter().map(share).collect(),
-            quorate,
-            is_informed: quorate || caught_up + config.majority() > hosts,
-            is_cold: is_cold && !quorate,
-            recoveries: last
-                .map_or(latest.is_some().into(), |last| last.recoveries + u32::from(!self.is_move)),
-            moves: last.map_or(0, |last| last.moves + u32::from(self.is_move)),
-            relieved: Vec::new(),
-            profile: None,
-            origin,
-            latest,
-            floor,
-            caution: None,
-        };
+        let plan = self.plan(here, &stocks, config);
         // An absent host may be about to return with the missing parcel.
         if plan.lost().is_some() && present < hosts && now - self.began < timing.silence {
             return Decision::Wait;
         }
         Decision::Go(Box::new(plan))
     }
+
+    fn plan(&self, here: &Attendance, stocks: &[(Option<HostId>, &Stock)], config: &Config) -> Plan {
+        let (last, quorate) = (here.last_epoch(), here.is_quorum(config));
+        let commits = stocks.iter().flat_map(|(_, stock)| stock.commits.iter().copied());
+        let latest = commits.chain(here.registered.and_then(|entry| entry.commit)).max_by_key(Commit::time);
+        let recorded = stocks.iter().map(|(_, stock)| stock.recorded).chain(latest.map(|last| last.time()));
+        let epoch = last.map(|last| last.epoch).max(here.registered.map(|entry| entry.epoch));
+        let share = |(&host, report): (&HostId, &&Arc<Report>)| Share {
+            host,
+            machine: config.machines[host.index()],
+            workers: report.workers,
+        };
+        Plan {
+            round: self.round,
+            epoch: Epoch(epoch.unwrap_or_default().0 + 1),
+            run: latest.map(|commit| commit.run).or(last.map(|last| last.run)).unwrap_or(self.round),
+            leader: config.me,
+            members: here.reports.iter().map(share).collect(),
+            quorate,
+            is_informed: quorate || here.caught_up() + config.majority() > config.hosts(),
+            is_cold: here.is_cold() && !quorate,
+            origin: Origin::latest_whole(stocks),
+            latest,
+            recorded: recorded.max().unwrap_or_default(),
+            caution: None,
+            recoveries: last
+                .map_or(latest.is_some().into(), |last| last.recoveries + u32::from(!self.is_move)),
+            moves: last.map_or(0, |last| last.moves + u32::from(self.is_move)),
+            relieved: Vec::new(),
+            profile: None,
+        }
+    }
 }
 
 impl Attendance<'_> {
+    /// An announced commit was recorded by a majority, so any other majority knows of it, unless
+    /// a disk was lost or replaced. So a host that has restarted counts only when all have, and
+    /// then it takes more than a majority.
+    fn is_quorum(&self, config: &Config) -> bool {
+        let present = self.reports.len();
+        present == config.hosts()
+            || self.caught_up() >= config.majority()
+            || self.is_cold() && present >= config.cold_quorum()
+    }
+
+    /// Whether to go on with these hosts, having `waited` in vain for more.
+    fn is_enough(&self, waited: Duration, config: &Config) -> bool {
+        let (present, last, timing) = (self.reports.len(), self.last_epoch(), &config.timing);
+        if present == config.hosts() {
+            true
+        } else if self.caught_up() >= config.majority() {
+            self.quiet >= timing.lull || last.is_some_and(|last| present + 1 >= last.members)
+        } else if present >= config.majority() {
+            waited >= timing.grace
+        } else if last.is_some() {
+            waited >= timing.patience
+        } else {
+            // Those who were in this run may have missed its end, and then nobody will come.
+            self.reports.values().any(|report| report.stock.took_part()) && waited >= timing.solitude
+        }
+    }
+
+    fn caught_up(&self) -> usize {
+        self.reports.values().filter(|report| report.caught_up).count()
+    }
+
+    fn last_epoch(&self) -> Option<Past> {
+        self.reports.values().filter_map(|report| report.last_epoch).max_by_key(|past| past.epoch)
+    }
+
+    fn is_cold(&self) -> bool {
+        self.reports.values().all(|report| report.last_epoch.is_none_or(|past| past.is_cold))
+    }
+
     /// A council that still has a majority of its members here.
     pub fn sitting_council(&self) -> Option<Council> {
         let councils = || self.reports.values().filter_map(|report| report.council.as_ref());

@@ -3,9 +3,10 @@
 //! ```text
 //! parcels/<time>-<round>-<rank>-<of>-<first LP>-<end LP>    one host's shards of one checkpoint
 //! commits/<time>-<round>                                    says that the checkpoint was whole
+//! joined                                                    says that this disk's host has worked with others
 //! ```
 //!
-//! Every file is immutable and checksummed, and has its name only once it is synced. There is no
+//! Every parcel and record is immutable and checksummed, and has its name only once it is synced. There is no
 //! index to go stale: a listing says all there is to know.
 
 mod folder;

@@ -258,7 +258,17 @@ mod tests {
     async fn a_host_that_has_joined_has_something_to_show_before_its_first_checkpoint() {
         let folder = tempfile::tempdir().unwrap();
         Store::folder(folder.path()).unwrap().note_joining().await.unwrap();
-        assert_ne!(Store::folder(folder.path()).unwrap().stock(drop).await.unwrap(), Stock::default());
+        assert!(Store::folder(folder.path()).unwrap().stock(drop).await.unwrap().has_joined);
+    }
+
+    #[tokio::test]
+    async fn a_damaged_record_is_reported_and_still_gives_its_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, mut reported) = (Store::folder(folder.path()).unwrap(), 0);
+        store.record(&commit(1)).await.unwrap();
+        store.write(&name::of_commit(commit(2).checkpoint), Bytes::new()).await.unwrap();
+        let stock = store.stock(|_| reported += 1).await.unwrap();
+        assert_eq!((stock.commits, stock.recorded, reported), (vec![commit(1)], Time(2), 1));
     }
 
     #[tokio::test]

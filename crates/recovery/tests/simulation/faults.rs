@@ -73,6 +73,13 @@ impl World {
         }
     }
 
+    /// On every disk, since one intact copy would make up for the rest.
+    pub fn damage_last_records(&mut self, count: usize) {
+        for machine in &mut self.machines {
+            machine.disk.commits.values_mut().rev().take(count).for_each(|record| *record = None);
+        }
+    }
+
     /// Replaces all partitions with one between these hosts and the rest.
     pub fn isolate(&mut self, side: &[HostId]) {
         let rest = self.hosts().filter(|host| !side.contains(host));

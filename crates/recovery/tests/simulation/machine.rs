@@ -54,7 +54,9 @@ pub enum Chore {
 pub struct Disk {
     /// Each parcel, and whether it is intact.
     pub parcels: BTreeMap<Label, bool>,
-    pub commits: BTreeMap<CheckpointId, Commit>,
+    /// Each record, unless it is damaged.
+    pub commits: BTreeMap<CheckpointId, Option<Commit>>,
+    pub has_joined: bool,
     pub published: Option<Vec<u8>>,
 }
 
@@ -62,13 +64,17 @@ impl Disk {
     pub fn perform(&mut self, chore: Chore) -> Option<Input> {
         match chore {
             Chore::List(round) => {
-                let parcels = self.parcels.keys().copied().collect();
-                let commits = self.commits.values().copied().collect();
-                return Some(Input::Stock(round, Stock { parcels, commits, ..Stock::default() }));
+                let stock = Stock {
+                    parcels: self.parcels.keys().copied().collect(),
+                    commits: self.commits.values().flatten().copied().collect(),
+                    recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),
+                    has_joined: self.has_joined,
+                };
+                return Some(Input::Stock(round, stock));
             }
             Chore::Write(label) => _ = self.parcels.insert(label, true),
             Chore::Record(commit) => {
-                self.commits.insert(commit.checkpoint, commit);
+                self.commits.insert(commit.checkpoint, Some(commit));
                 return Some(Input::Recorded(commit.checkpoint));
             }
             Chore::Prune(retention) => self.parcels.retain(|label, _| retention.keeps(label.checkpoint)),

@@ -3,6 +3,7 @@
 //! Safety is checked all the time. Liveness is checked once the faults stop. To run more seeds, or
 //! to replay one with a trace: `WARPSIM_SEEDS=0..1000000`, or `WARPSIM_SEEDS=17..18`.
 
+mod damaged_records;
 mod faults;
 mod machine;
 mod measurements;
@@ -139,6 +140,25 @@ fn a_host_that_restarts_after_the_others_have_finished_finishes_alone() {
     world.boot(HostId(3));
     assert!(!commits_within(&mut world, 60 * SECOND));
     assert!(world.machines[3].disk.published.is_some());
+}
+
+#[test]
+fn a_lone_survivor_that_restarts_before_its_first_checkpoint_finishes_too() {
+    let mut world = World::checkpointing_every(60 * SECOND, 2);
+    world.run_for(3 * SECOND);
+    world.hosts().for_each(|host| world.crash(host));
+    assert!(world.machines[1].disk.parcels.is_empty());
+    world.boot(HostId(1));
+    world.run_for(60 * SECOND);
+    assert!(world.machines[1].disk.published.is_some());
+}
+
+#[test]
+#[should_panic(expected = "only 1 of the 2 hosts could be reached")]
+fn a_host_that_has_never_reached_the_others_gives_up() {
+    let mut world = World::new(1, 2);
+    world.crash(HostId(0));
+    world.run_for(130 * SECOND);
 }
 
 #[test]

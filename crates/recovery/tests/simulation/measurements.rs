@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use warpsim_engine::partition::Partition;
 use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
 use warpsim_recovery::{HostId, Input, Plan};
@@ -33,8 +32,7 @@ impl World {
             self.tell(host, Input::Starved(plan.round, is_slow.then_some(lost)));
         }
         if let Some(hot) = self.hot_spot.as_ref().filter(|_| is_due) {
-            let partition =
-                Partition::by_load(&self.layout, &plan.shape(), &plan.profile.clone().unwrap_or_default());
+            let partition = plan.partition(&self.layout);
             let lps = partition.host_lps(plan.crews().position(|share| share.host == host).unwrap());
             let jitter = self.now.subsec_millis();
             let loads = Vec::from_iter(lps.map(|lp| if hot.contains(&lp) { 100_000 + jitter } else { 1 }));

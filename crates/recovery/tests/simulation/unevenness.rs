@@ -1,7 +1,5 @@
 //! Load that is uneven, and when work is moved to even it out.
 
-use warpsim_engine::partition::Partition;
-
 use crate::world::World;
 use crate::{SECOND, under_way};
 
@@ -18,7 +16,7 @@ fn a_hot_spot_is_spread_over_the_hosts_in_one_move_which_outlives_a_recovery() {
     world.run_for(5 * SECOND);
     let plan = world.promises.plans.last().unwrap();
     assert_eq!((plan.moves, plan.recoveries), (1, 1));
-    let ends = Partition::by_load(&world.layout, &plan.shape(), plan.profile.as_ref().unwrap()).worker_ends();
+    let ends = plan.partition(&world.layout).worker_ends();
     assert!(ends[2] <= 100, "{ends:?}");
 }
 

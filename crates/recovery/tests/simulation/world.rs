@@ -35,6 +35,8 @@ pub struct World {
     pub loss: f64,
     /// The chance, at each step, that conditions change.
     pub fickleness: f64,
+    /// The chance, at each step, that records are damaged.
+    pub rot: f64,
     pub layout: Arc<[Segment]>,
     /// The LPs that have nearly all the load.
     pub hot_spot: Option<Range<u32>>,
@@ -63,6 +65,7 @@ impl World {
             cuts: BTreeSet::new(),
             loss: 0.0,
             fickleness: 0.0,
+            rot: 0.0,
             layout: [Segment { lps: SEGMENT_LPS, weight: 1, lookahead: Time(1) }; SEGMENTS].into(),
             hot_spot: None,
             checkpoint_every: Duration::from_millis(700),
@@ -143,6 +146,10 @@ impl World {
             due.into_iter().for_each(|(_, to, input)| self.tell(to, input));
             if self.fickleness > 0.0 && self.random.chance(self.fickleness) {
                 self.change_conditions();
+            }
+            if self.rot > 0.0 && self.random.chance(self.rot) {
+                let count = 1 << self.random.below(6);
+                self.damage_last_records(count);
             }
             for host in self.hosts() {
                 if self.is_awake(host) {
@@ -287,6 +294,7 @@ impl World {
                 self.assign(to, Chore::Write(label));
             }
         }
+        self.machines[host.index()].disk.has_joined = true;
         let is_broken = self.machines[host.index()].cannot_start_workers;
         let process = self.process(host).expect("it is awake");
         process.has_worked = true;

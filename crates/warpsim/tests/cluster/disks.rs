@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::files::{flip_a_bit, parcels_in, records_in, whole};
+use crate::files::{files_in, flip_a_bit, parcels_in, records_in, whole};
 use crate::site::{Site, has_root};
 use crate::wiring::{Wiring, shell};
 
@@ -66,6 +66,20 @@ fn a_commit_is_on_three_disks_though_a_host_is_relieved() {
     let mut site = Site::under_way(Wiring::loopback(5));
     site.starve(1);
     check_copies(site);
+}
+
+#[test]
+fn a_lone_survivor_whose_disk_has_no_checkpoint_yet_finishes_after_a_restart() {
+    let mut site = Site::new(Wiring::loopback(2));
+    site.checkpoint_every = "1h";
+    (0..2).for_each(|host| site.start(host));
+    site.await_line("started", |line| line["hosts"].as_array().unwrap().len() == 2);
+    site.wait_until("its disk says that it has joined", |site| {
+        files_in(&site.disk(1)).into_iter().find(|file| file.ends_with("joined"))
+    });
+    site.cut_power();
+    site.start(1);
+    site.finish();
 }
 
 #[test]
