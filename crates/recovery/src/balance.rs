@@ -15,7 +15,7 @@ use crate::Plan;
 /// The share of the busiest worker's load that a move must take off it. Spread more widely, the same
 /// events need more messages.
 const MARGIN: f64 = 0.15;
-/// About what a round within a host costs.
+/// About what a round of GVT within a host costs.
 const ROUND: Duration = Duration::from_micros(20);
 /// Older measurements fade with this time constant.
 const MEMORY: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ const GRAIN: usize = 2048;
 pub(crate) struct Balance {
     reviewed: Option<Duration>,
     proposal: Option<Proposal>,
-    /// The rounds that the epoch's own partition needs for a picosecond.
+    /// The rounds of GVT that the epoch's own partition needs for a picosecond.
     rounds: Option<f64>,
     /// The wall time that proposals would have saved.
     regret: Duration,

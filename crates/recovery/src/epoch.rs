@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::Totals;
+use warpsim_engine::{Profile, Totals};
 use warpsim_model::Time;
 
 use crate::departure::Departure;
 use crate::message::{Duty, Outbox, Settled, Status, Work};
 use crate::plan::COPIES;
+use crate::relief::Relief;
 use crate::{
-    Action, CheckpointId, Commit, Config, Council, Entry, HostId, Pids, Plan, Registry, Retention, Seat,
-    Verdict,
+    Action, Announcement, CheckpointId, Commit, Config, Council, Entry, HostId, Move, Pids, Plan, Registry,
+    Retention, Seat, Verdict,
 };
 
 /// Three members outlive any one failure, and a council that meets a second is replaced.
@@ -110,14 +111,38 @@ impl Running {
         is_due
     }
 
+    /// Plans to leave if some hosts are slow, or if the load is uneven. That load is then returned, to divide by.
+    pub fn consider_moving(
+        &mut self,
+        now: Duration,
+        works: &[&Work],
+        relief: &mut Relief,
+        config: &Config,
+        out: &mut Outbox,
+    ) -> Option<Profile> {
+        if !self.is_routine() {
+            return None;
+        }
+        let crews = self.of_crews(works);
+        let slow = relief.review(now, &self.plan, &crews);
+        if !slow.is_empty() {
+            out.announce(Announcement::Moving(Move::Relieve(slow)));
+            self.departure.leave_slow_hosts(now);
+            return None;
+        }
+        let profile = self.departure.leave_if_uneven(now, &crews, &self.plan, config)?;
+        out.announce(Announcement::Moving(Move::Uneven));
+        Some(profile)
+    }
+
     /// Whether work may be moved: the epoch is under way, and has nothing to replay or to finish.
-    pub fn is_routine(&self) -> bool {
+    fn is_routine(&self) -> bool {
         let is_replaying = self.plan.lost().is_some_and(|lost| Some(lost) > self.settled_time());
         self.roster.is_some() && self.plan.caution.is_none() && !is_replaying && !self.departure.is_planned()
     }
 
     /// Those of the members' `works` that come from a crew.
-    pub fn of_crews<'w>(&self, works: &[&'w Work]) -> Vec<&'w Work> {
+    fn of_crews<'w>(&self, works: &[&'w Work]) -> Vec<&'w Work> {
         let shares = self.plan.members.iter().zip(works);
         shares.filter(|(share, _)| share.workers > 0).map(|(_, &work)| work).collect()
     }

@@ -200,16 +200,8 @@ impl Leader {
             Err((host, trouble)) => return self.recover(now, &plan, host, trouble, config, out),
         };
 
-        if epoch.is_routine() {
-            let crews = epoch.of_crews(&works);
-            let slow = self.relief.review(now, &plan, &crews);
-            if !slow.is_empty() {
-                out.announce(Announcement::Moving(Move::Relieve(slow)));
-                epoch.departure.leave_slow_hosts(now);
-            } else if let Some(profile) = epoch.departure.leave_if_uneven(now, &crews, &plan, config) {
-                out.announce(Announcement::Moving(Move::Uneven));
-                self.profile = Some(Arc::new(profile));
-            }
+        if let Some(profile) = epoch.consider_moving(now, &works, &mut self.relief, config, out) {
+            self.profile = Some(Arc::new(profile));
         }
 
         // Newcomers wait for a checkpoint, so that a host that comes and goes can't stop all progress.
