@@ -199,6 +199,8 @@ Checked independently, that fix had three holes, since the protocol's simulation
   `--until` would do. Replaying to the damaged record unasked would match what an intact one gives, but the workers would need a second time to stop at, for a rare case.
 - The commit at the damaged record's time was announced twice. A plan now has one `recorded` time, and only later commits are news, as with a lost checkpoint.
 
+The regression test also passed with the floor taken out: one worker was past the damaged records before its first checkpoint. It is now held back until it has one.
+
 ## A pre-empted run did lost work again
 
 Found by seed 3044. A signal came while work was being moved, and the new epoch began a little behind the progress shown before it. The run then took three more

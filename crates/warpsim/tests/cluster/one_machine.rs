@@ -83,8 +83,14 @@ fn commits_do_not_go_back_when_every_record_of_them_is_damaged() {
     site.run(&["--workers", "3", "--until", "600us"]);
     site.unleash();
     assert_eq!(site.await_exit(0), Some(0));
-    records_in(&site.disk(0)).iter().for_each(flip_a_bit);
+    let damaged = records_in(&site.disk(0));
+    damaged.iter().for_each(flip_a_bit);
+    // Or it would be past them before it had a checkpoint to keep quiet about.
+    site.leash();
     site.run(&["--workers", "1"]);
+    site.wait_until("an earlier checkpoint is recorded", |site| {
+        (records_in(&site.disk(0)).len() > damaged.len()).then_some(())
+    });
     site.finish();
     assert!(site.lines().iter().any(|(_, line)| line["type"] == "resumed" && line["time_ps"] == 600_000_000));
     assert!(site.stderr().contains("is damaged"));

@@ -63,7 +63,7 @@ impl Site {
             root,
         };
         site.list_hosts(site.wiring.hosts());
-        fs::write(site.path("leash"), LEASH).unwrap();
+        site.leash();
         site
     }
 
@@ -292,6 +292,11 @@ impl Site {
         let host_of = |folder: &Path| folder.parent()?.file_name()?.to_str()?.parse().ok();
         let members = self.alive().into_iter().filter(|(_, folder)| folder.ends_with("etcd"));
         members.map(|(pid, folder)| (host_of(&folder).unwrap(), pid)).collect()
+    }
+
+    /// Holds runs back at [`LEASH`], as it does to begin with.
+    pub fn leash(&self) {
+        fs::write(self.path("leash"), LEASH).unwrap();
     }
 
     /// Lets the run go on to its end.
