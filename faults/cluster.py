@@ -84,7 +84,8 @@ class Cluster:
         log = self.scratch / f"logs/{name}.jsonl"
         self.read_streams()
         copies = 1 if self.plan.store else min(COPIES, self.hosts)
-        self.record.add("launched", stream=name, cold=self.cold and not excuses, copies=copies, hosts=self.hosts)
+        shape = {"seat": seat, "copies": copies, "hosts": self.hosts, "store": self.plan.store}
+        self.record.add("launched", stream=name, cold=self.cold and not excuses, **shape)
         process = self.spawn(self.command(seat), log)
         self.running[process.pid] = Stream(name, None if excuses else seat, process, log, self.out(seat), excuses or [])
 

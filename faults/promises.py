@@ -7,6 +7,7 @@ from .record import VERDICTS, Record
 
 COPIES = 3
 SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*parcels/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
+COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\d+$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
 COMMITS_AFTER_A_WARNING = 3  # One that was being announced, one that was being written, and the one asked for.
@@ -71,6 +72,24 @@ def commits_are_synced_before_they_are_announced(record, reference):
             copies = min(len({disk for disk, held in shards[entry["time_ps"]] if lp in held}) for lp in lps)
             if copies < needed[entry["stream"]]:
                 yield f"{entry['time_ps']} ps was announced with {copies} of {needed[entry['stream']]} copies synced"
+
+
+@check
+def a_commits_record_is_synced_before_it_is_announced(record, _):
+    """By a majority of all hosts; and to the store, or by three hosts at least if there is none."""
+    if not record.of("watching-disks"):
+        return
+    launches, holders = {}, defaultdict(set)
+    for entry in record.entries:
+        if entry["kind"] == "launched":
+            launches[entry["stream"]] = entry
+        elif entry["kind"] == "synced" and (file := COMMIT_RECORD.search(entry["path"])):
+            holders[int(file["time"])].add(file["disk"])
+        elif entry["kind"] == "commit":
+            launch, disks = launches[entry["stream"]], holders[entry["time_ps"]]
+            needed = max(launch["copies"], launch["hosts"] // 2 + 1)
+            if len(disks - {"store"}) < needed or (launch["store"] and "store" not in disks):
+                yield f"{entry['time_ps']} ps was announced by {launch['hosts']} hosts with records on {sorted(disks)}"
 
 
 @check

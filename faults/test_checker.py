@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import multiprocessing
+import re
 import subprocess
 import tempfile
 import unittest
@@ -18,6 +19,8 @@ from .record import Record
 CRASHED = fixed(101, "local", 3, "keep-alives", "blackout under-way")
 BUGGY = fixed(102, "single", 1, "duplicate-ack")
 SYNCS_NOTHING = fixed(103, "single", 1, "keep-alives")
+SHARDS_UNSYNCED = "commits_are_synced_before_they_are_announced"
+RECORD_UNSYNCED = "a_commits_record_is_synced_before_it_is_announced"
 
 
 def run(tools):
@@ -43,6 +46,9 @@ class Checker(unittest.TestCase):
     def caught(self):
         return {check for check, _ in breaches(self.record, self.reference)}
 
+    def launch(self, stream, **details):
+        self.record.add(**self.record.of("launched")[0] | {"stream": stream} | details)
+
     def test_honest_runs_pass(self):
         for plan in CRASHED, BUGGY:
             self.given(plan)
@@ -55,13 +61,13 @@ class Checker(unittest.TestCase):
 
     def test_a_commit_retracted_by_a_restart_is_caught(self):
         record = self.given(CRASHED)
-        record.add("launched", stream="again", copies=3, cold=True)
+        self.launch("again")
         record.add("commit", stream="again", time_ps=1, **self.prefix(1))
         self.assertIn("commits_never_go_back", self.caught())
 
     def test_resuming_too_early_is_caught(self):
         record = self.given(CRASHED)
-        record.add("launched", stream="again", copies=3, cold=True)
+        self.launch("again")
         record.add("resumed", stream="again", time_ps=record.of("commit")[-1]["time_ps"] - 1)
         self.assertEqual(self.caught(), {"work_resumes_from_the_last_commit"})
 
@@ -79,12 +85,18 @@ class Checker(unittest.TestCase):
 
     def test_a_program_that_never_syncs_is_caught(self):
         self.given(SYNCS_NOTHING)
-        self.assertEqual(self.caught(), {"commits_are_synced_before_they_are_announced"})
+        self.assertEqual(self.caught(), {SHARDS_UNSYNCED, RECORD_UNSYNCED})
 
     def test_a_commit_announced_before_its_third_copy_is_caught(self):
-        record = self.given(CRASHED)
-        record.entries.sort(key=lambda entry: entry["kind"] == "synced" and "hosts/2/" in entry["path"])
-        self.assertEqual(self.caught(), {"commits_are_synced_before_they_are_announced"})
+        for folder, check in ("parcels", SHARDS_UNSYNCED), ("commits", RECORD_UNSYNCED):
+            late = re.compile(f"hosts/2/.*{folder}/")
+            self.given(CRASHED).entries.sort(key=lambda entry: bool(late.search(entry.get("path", ""))))
+            self.assertEqual(self.caught(), {check})
+
+    def test_a_record_on_no_majority_or_not_in_the_store_is_caught(self):
+        for shape in {"hosts": 6}, {"store": True}:
+            self.given(CRASHED).of("launched")[0].update(shape)
+            self.assertEqual(self.caught(), {RECORD_UNSYNCED})
 
     def test_a_host_that_only_names_those_with_a_small_result_is_caught(self):
         record = self.given(CRASHED)
@@ -105,16 +117,18 @@ class Checker(unittest.TestCase):
         self.assertEqual(self.caught(), {"secrets_stay_private"})
 
     def preempted(self, *lines, warned=True, ends_every_host=False):
-        """A further launch that needs no syncs, prints these lines after a signal, and exits with status 1."""
+        """A further launch that needs no shards, prints these lines after a signal, and exits with status 1."""
         record = self.given(CRASHED)
         at = record.of("commit")[-1]["time_ps"]
-        record.add("launched", stream="again", copies=0, cold=False)
+        self.launch("again", copies=0, cold=False)
         record.add("started", stream="again", hosts=[], workers=[])
         record.add("progress", stream="again", time_ps=at + 10)
         if warned:
             record.add("warned", stream="again", signal=10, directly=True, ends_every_host=ends_every_host)
         for kind, later in lines:
             time_ps = None if later is None else at + later
+            for host in range(CRASHED.hosts if kind == "commit" else 0):
+                record.add("synced", path=f"hosts/{host}/commits/{time_ps}-1")
             record.add(kind, stream="again", time_ps=time_ps, **(self.prefix(time_ps) if kind == "commit" else {}))
         record.entries.append(record.of("exited")[-1] | {"stream": "again", "status": 1, "said": ""})
         return self.caught()
@@ -132,7 +146,7 @@ class Checker(unittest.TestCase):
     def test_with_every_host_ended_a_run_may_stop_at_no_commit_but_must_exit_with_1_and_resume(self):
         self.assertEqual(self.preempted(("preempted", None), ends_every_host=True), set())
         self.record.of("exited")[-1]["status"] = 2
-        self.record.add("launched", stream="requeued", copies=3, cold=True)
+        self.launch("requeued")
         self.record.add("resumed", stream="requeued", time_ps=0)
         self.assertEqual(self.caught(), {"recovery_needs_no_person", "work_resumes_from_the_last_commit"})
         stale = self.preempted(("commit", 5), ("preempted", 5), ends_every_host=True)
