@@ -2,13 +2,16 @@
 
 import re
 from collections import defaultdict
+from itertools import takewhile
 
+from .processes import LAUNCHER
 from .record import VERDICTS, Record
 
 COPIES = 3
 SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*parcels/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
 COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\d+$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
+WAIT_FOR_A_MAJORITY_S = 120
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
 COMMITS_AFTER_A_WARNING = 3  # One that was being announced, one that was being written, and the one asked for.
 CHECKS = []
@@ -162,18 +165,39 @@ def the_run_ends_with_the_sequential_verdict(record, reference):
 def recovery_needs_no_person(record, _):
     """A process may give up only over a fault that no program can mend, and must then say why.
 
-    Coming after the end is such a fault only for a host with no checkpoint on its disk.
+    Coming after the end is such a fault only for a host whose disk has seen nothing of the run.
     """
     run_is_over = False
     stopped_as_asked = {end["stream"] for end in record.of("exited") if stopped_on_a_warning(record, end)}
     for end in record.of("exited"):
-        too_late = [TOO_LATE] if run_is_over and end["status"] == 1 and not end["has_checkpoint"] else []
+        too_late = [TOO_LATE] if run_is_over and waited_as_a_stranger(record, end) else []
         if end["status"] in VERDICTS:
             run_is_over = True
         elif end["killed"] or end["stream"] in stopped_as_asked:
             continue
         elif end["status"] not in (1, 2) or not any(re.search(why, end["said"]) for why in end["excuses"] + too_late):
             yield f"{end['stream']} gave up with {end['status']}: {end['said'][-300:]!r}"
+
+
+def waited_as_a_stranger(record, end):
+    """It has no checkpoint, has not worked with this disk, and gave up with status 1 after the whole wait."""
+    launch = next(entry for entry in record.of("launched") if entry["stream"] == end["stream"])
+    knows_the_run = end["has_checkpoint"] or launch["seat"] in veterans(record, before=end)
+    return end["status"] == 1 and not knows_the_run and end["at"] - launch["at"] >= WAIT_FOR_A_MAJORITY_S
+
+
+def veterans(record, before):
+    """The hosts that have said that they work in the run, or of which a launcher has, and still have their disks."""
+    seats, found = {}, set()
+    for entry in takewhile(lambda entry: entry is not before, record.entries):
+        if entry["kind"] == "launched":
+            seats[entry["stream"]] = entry["seat"]
+        elif entry["kind"] == "started":
+            working = {worker["host"] for worker in entry["workers"]}
+            found |= working if seats[entry["stream"]] == LAUNCHER else working & {seats[entry["stream"]]}
+        elif entry["kind"] == "disk-replaced":
+            found.discard(entry["host"])
+    return found
 
 
 def stopped_on_a_warning(record, end):

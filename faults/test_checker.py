@@ -21,6 +21,7 @@ BUGGY = fixed(102, "single", 1, "duplicate-ack")
 SYNCS_NOTHING = fixed(103, "single", 1, "keep-alives")
 SHARDS_UNSYNCED = "commits_are_synced_before_they_are_announced"
 RECORD_UNSYNCED = "a_commits_record_is_synced_before_it_is_announced"
+GAVE_UP = {"recovery_needs_no_person"}
 
 
 def run(tools):
@@ -104,12 +105,22 @@ class Checker(unittest.TestCase):
         record.of("exited")[-1]["files"] = {}
         self.assertEqual(self.caught(), {"the_run_ends_with_the_sequential_verdict"})
 
-    def test_a_late_host_may_give_up_only_if_it_has_no_checkpoint(self):
-        for has_checkpoint, caught in (False, set()), (True, {"recovery_needs_no_person"}):
-            record = self.given(CRASHED)
-            gave_up = {"status": 1, "said": "only 1 of the 3 hosts could be reached", "has_checkpoint": has_checkpoint}
-            record.entries.append(record.of("exited")[-1] | gave_up)
-            self.assertEqual(self.caught(), caught)
+    def gives_up(self, has_checkpoint=False, waited_s=120):
+        """Host 0, started by hand, finds no majority."""
+        self.launch("alone", seat=0, at=0)
+        said = "only 1 of the 3 hosts could be reached"
+        end = {"stream": "alone", "at": waited_s, "status": 1, "said": said, "has_checkpoint": has_checkpoint}
+        self.record.entries.append(self.records[CRASHED].of("exited")[-1] | end)
+        return self.caught()
+
+    def test_a_late_host_may_give_up_only_after_the_wait_and_with_a_new_disk(self):
+        for details, caught in ({}, set()), ({"has_checkpoint": True}, GAVE_UP), ({"waited_s": 119}, GAVE_UP):
+            self.given(CRASHED).add("disk-replaced", host=0)
+            self.assertEqual(self.gives_up(**details), caught)
+
+    def test_a_host_that_has_worked_may_not_give_up_even_without_a_checkpoint(self):
+        self.given(CRASHED).add("disk-replaced", host=1)
+        self.assertEqual(self.gives_up(), GAVE_UP)
 
     def test_a_secret_on_a_command_line_is_caught(self):
         record = self.given(CRASHED)

@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import ExitStack
 
-from .. import disks
 from .power import blackout
 from .strike import fault
 
@@ -35,9 +34,9 @@ async def restart_without_witnesses(strike, empty_disks):
                 witnesses_away.enter_context(strike.unplugged(host))
             await blackout(strike)
             strike.hide(*emptied)
-            for disk in map(cluster.disk, emptied):
-                disks.empty(disk)
-                cluster.disks.sync_all(disk)
+            for host in emptied:
+                strike.empty_disk(host)
+                cluster.disks.sync_all(cluster.disk(host))
             cluster.record.add("amnesia", absent=[first, second], emptied=emptied, witnesses=witnesses)
         seconds = strike.random.choice(WITNESSES_RETURN_AFTER_S)
         await (asyncio.sleep(seconds) if seconds else strike.survivors_finish())

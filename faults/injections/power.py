@@ -2,7 +2,6 @@
 
 import asyncio
 
-from .. import disks
 from ..processes import LAUNCHER
 from .strike import NETWORKED, fault
 
@@ -42,8 +41,8 @@ async def blackout_and_resize(strike):
 @fault(NETWORKED, limited="loss")
 async def destroy_machine(strike):
     """It never returns, so the others must finish without it."""
-    with strike.unplugged(strike.host) as disk:
-        disks.empty(disk)
+    with strike.unplugged(strike.host):
+        strike.empty_disk(strike.host)
         strike.cluster.finished.discard(strike.host)
         await strike.survivors_finish()
         strike.cluster.finished.add(strike.host)

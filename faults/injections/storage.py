@@ -13,7 +13,7 @@ from .strike import SEVERAL, Strike, fault
 @fault(SEVERAL, limited="loss")
 async def empty_disk(strike):
     with strike.unplugged(strike.host) as disk:
-        disks.empty(disk)
+        strike.empty_disk(strike.host)
         strike.cluster.disks.sync_all(disk)
         await strike.last()
 
@@ -36,7 +36,7 @@ async def old_disk(strike):
     strike.cluster.processes.signal(machine, signal.SIGCONT)
     await asyncio.sleep(strike.random.uniform(0.3, 1))
     with strike.unplugged(strike.host) as disk:
-        disks.empty(disk)
+        strike.empty_disk(strike.host)
         strike.cluster.disks.make_room()
         copy(backup, disk)
         strike.cluster.disks.sync_all(disk)

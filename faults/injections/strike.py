@@ -6,6 +6,7 @@ from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from random import Random
 
+from .. import disks
 from ..cluster import Cluster
 from ..network import between
 from ..processes import LAUNCHER
@@ -57,6 +58,10 @@ class Strike:
 
     def machine(self):
         return list(filter(self.cluster.is_on(self.host), self.cluster.processes.alive()))
+
+    def empty_disk(self, host):
+        disks.empty(self.cluster.disk(host))
+        self.cluster.record.add("disk-replaced", host=host)
 
     async def last(self):
         await asyncio.sleep(self.seconds)
