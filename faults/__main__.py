@@ -36,6 +36,9 @@ def parse():
     aimed.add_argument("seeds", type=seeds, nargs="+")
     aimed.add_argument("--fault", choices=["amnesia", "double-amnesia"], default="amnesia", help="one lost disk or two")
 
+    owing = commands.add_parser("commits", parents=[shared], help="runs that owe commits: on a leash, or with --until")
+    owing.add_argument("seeds", type=seeds, nargs="+")
+
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
@@ -63,6 +66,8 @@ def main():
     if options.command == "amnesia":
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)
+    if options.command == "commits":
+        return campaign.run(tools, [plan.owing_commits(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)
 
 

@@ -23,6 +23,7 @@ class Stream:
     process: subprocess.Popen
     log: Path
     out: Path
+    until_ps: int | None
     excuses: list = field(default_factory=list)
     killed: bool = False
     read_up_to: int = 0
@@ -43,6 +44,8 @@ class Cluster:
         self.excuses = []  # Patterns for what a process may say as it gives up.
         self.cold = True  # Nothing is running that a new process could join.
         self.seen_in = {}
+        self.leash = scratch / "leash"
+        self.until_ps = plan.until and int(plan.until * moments.last_time_ps)
         self._prepare_folders()
 
     @property
@@ -68,6 +71,8 @@ class Cluster:
         }[mode]
         start = [program or self.program, "host" if mode == "by-hand" else "run", *self.plan.arguments]
         store = ["--store", self.root / "store"] if self.plan.store else []
+        start += ["--leash", self.leash] if self.plan.leash else []
+        start += [f"--until={self.until_ps}ps"] if self.until_ps else []
         place = network.enter(seat) if mode == "by-hand" else []
         return [*place, *start, *shape, *store, "--workers", self.workers, "--out", out or self.out(seat), "--json"]
 
@@ -87,7 +92,8 @@ class Cluster:
         shape = {"seat": seat, "copies": copies, "hosts": self.hosts, "store": self.plan.store}
         self.record.add("launched", stream=name, cold=self.cold and not excuses, **shape)
         process = self.spawn(self.command(seat), log)
-        self.running[process.pid] = Stream(name, None if excuses else seat, process, log, self.out(seat), excuses or [])
+        stream = Stream(name, None if excuses else seat, process, log, self.out(seat), self.until_ps, excuses or [])
+        self.running[process.pid] = stream
 
     def start_what_is_missing(self):
         present = {stream.seat for stream in self.running.values()} | self.finished
@@ -127,10 +133,12 @@ class Cluster:
             status = stream.process.returncode = ended[pid]
             said = stream.log.with_suffix(".err").read_text(errors="replace")
             details = {"killed": stream.killed, "said": said[-2000:], "excuses": stream.excuses + self.excuses}
-            details["has_checkpoint"] = has_checkpoint(stream.out)
+            details |= {"has_checkpoint": has_checkpoint(stream.out), "until_ps": stream.until_ps}
             self.record.add("exited", stream=stream.name, status=status, files=published_in(stream.out), **details)
             came_too_late = self.finished and re.search(TOO_LATE, said)
-            if (status in VERDICTS or came_too_late) and stream.seat is not None:
+            if status == 0 and stream.until_ps:
+                self.until_ps, self.cold = None, True
+            elif (status in VERDICTS or came_too_late) and stream.seat is not None:
                 self.finished.add(stream.seat)
             elif not stream.killed:
                 # A pre-empted run leaves nothing to join, unless its hosts outlive their launcher.
@@ -143,6 +151,8 @@ class Cluster:
         (self.scratch / "hosts").write_text("".join(network.address(host) + "\n" for host in range(self.hosts)))
         for folder in [*map(self.out, self.seats), self.root / "store"]:
             folder.mkdir(parents=True)
+        if self.plan.leash:
+            self.leash.write_text(f"{int(self.plan.leash * self.moments.last_time_ps)}ps")
         if self.plan.fills_disks:
             for disk in map(self.disk, range(self.hosts)):
                 network.shell(f"mkdir -p {disk}; mount -t tmpfs -o size=400m none {disk}")

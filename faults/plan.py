@@ -3,7 +3,7 @@
 The seed fixes the plan. It cannot fix the timing of real processes, so a replay is a likeness.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 
@@ -35,6 +35,10 @@ LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way
 FIRST_LATER_SEED = 2001
 STARVING = ["starve-host", "starve-host", "starve-leader", "starve-leader", "stutter"]
 PREEMPTING = ["preempt", "preempt", "preempt-every-process", "preempt-hosts", "preempt-and-cut-short"]
+PASSING = [
+    *["blackout"] * 3, "power-loss", "empty-disk", "old-disk", "slow-disk", "pause-machine", "kill-worker",
+    "kill-supervisor", "kill-launcher", "kill-etcd-member", "stop-etcd-majority", "cut-off", "cut-in-halves",
+]
 
 
 @dataclass(frozen=True)
@@ -47,6 +51,8 @@ class Plan:
     steps: tuple  # Pairs of a fault and a moment.
     store: bool = False
     checkpoint_every: str = "200ms"
+    leash: float | None = None  # The share of its virtual time at which the run is held, until it has shown commits.
+    until: float | None = None  # The share at which `--until` stops it, before it is launched to its end.
 
     @property
     def scenario(self):
@@ -80,6 +86,7 @@ class Plan:
     def __str__(self):
         faults = ", ".join(f"{fault} {moment}" for fault, moment in self.steps)
         options = " store" * self.store + f" every {self.checkpoint_every}" * (self.checkpoint_every != "200ms")
+        options += " leashed" * bool(self.leash) + " until" * bool(self.until)
         return f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"
 
 
@@ -148,6 +155,19 @@ def amnesia(seed, fault):
     return Plan(seed, "by-hand", 5, 5, load, ((fault, "under-way"),), store=seed % 6 == 0)
 
 
+def owing_commits(seed):
+    """A run that can't end without a `commit` line, however slow the machine. Some have no fault, and all faults pass."""
+    random, spent, leashed = Random(f"commits/{seed}"), set(), seed % 2
+    mode = random.choice(MODES if leashed else LAUNCHED)
+    hosts = 1 if mode == "single" else random.choice([2, 3, 4, 5, 6])
+    moments = ["at-work", "mid-checkpoint", "mid-recovery"] if leashed else ["mid-checkpoint"]
+    steps = [(draw_fault(PASSING, mode, spent, random), random.choice(moments)) for _ in range(random.randint(0, 2))]
+    store = mode != "single" and random.random() < 0.2
+    # With rare checkpoints, the faults meet the one that `--until` takes.
+    demand = {"leash": 0.1} if leashed else {"until": random.uniform(0.1, 0.9), "checkpoint_every": "5s"}
+    return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), tuple(steps), store, **demand)
+
+
 SHORT_SET = [
     fixed(1, "single", 1, "uneven", "power-loss mid-checkpoint", "kill-worker mid-recovery", "blackout publishing"),
     fixed(2, "single", 1, "duplicate-ack", "flip-bit under-way", "power-loss last-stretch"),
@@ -162,4 +182,6 @@ SHORT_SET = [
     fixed(11, "by-hand", 5, "phold-storm", "another-scenario start-up", "delay-packets under-way"),
     fixed(12, "by-hand", 3, "duplicate-ack", "empty-disk mid-checkpoint", "cut-off last-stretch"),
     fixed(13, "by-hand", 4, "traces", "starve-leader at-work", "kill-worker mid-move"),
+    replace(fixed(14, "local", 3, "uneven", "kill-supervisor under-way"), leash=0.1),
+    replace(fixed(15, "local", 4, "keep-alives"), until=0.5),
 ]

@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from itertools import takewhile
+from itertools import filterfalse, takewhile
 
 from .processes import LAUNCHER
 from .record import VERDICTS, Record
@@ -14,6 +14,7 @@ TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
 WAIT_FOR_A_MAJORITY_S = 120
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
 COMMITS_AFTER_A_WARNING = 3  # One that was being announced, one that was being written, and the one asked for.
+FRESH_COMMITS = 3  # Two may have been on their way before the last fault was mended.
 CHECKS = []
 
 
@@ -58,6 +59,39 @@ def commits_never_go_back(record, _):
     for entry, announced in with_announced(record):
         if entry["kind"] == "commit" and entry["time_ps"] < announced:
             yield f"{entry['stream']} announced {entry['time_ps']} ps after {announced} ps"
+
+
+@check
+def a_quorum_announces_commits(record, _):
+    """A run on a leash advances only as far as each commit needs, so on no machine is it too quick to have any.
+
+    It may creep to its end, though, while a fault lasts. Then it must have announced some on the way.
+    """
+    if not record.of("commits-owed"):
+        return
+    if record.of("hang") and len(fresh := fresh_commits(record)) < FRESH_COMMITS:
+        yield f"only {len(fresh)} commits were announced after the last fault was mended"
+    elif len({commit["time_ps"] for commit in record.of("commit")}) < FRESH_COMMITS:
+        yield f"a run on a leash ended with fewer than {FRESH_COMMITS} commits"
+
+
+def fresh_commits(record):
+    """The times that were first announced after commits became owed."""
+    old = takewhile(lambda entry: entry["kind"] != "commits-owed", record.entries)
+    return {new["time_ps"] for new in record.of("commit")} - {line["time_ps"] for line in Record(old).of("commit")}
+
+
+@check
+def until_stops_at_its_commit(record, _):
+    for end in filter(stopped_at_until, record.of("exited")):
+        commits = [commit["time_ps"] for commit in record.of("commit") if commit["stream"] == end["stream"]]
+        if commits[-1:] != [end["until_ps"]] or end["files"]:
+            yield f"{end['stream']} stopped at {commits[-1:]}, not {end['until_ps']} ps, or left {list(end['files'])}"
+
+
+def stopped_at_until(end):
+    """Every plan's `--until` is earlier than its run's end."""
+    return end["status"] == 0 and end["until_ps"]
 
 
 @check
@@ -154,7 +188,7 @@ def the_run_ends_with_the_sequential_verdict(record, reference):
     status = reference.whole["status"]
     if not any(VERDICTS[status] in entry["files"] for entry in record.of("published")):
         yield f"no {VERDICTS[status]} was published"
-    for end in record.of("exited"):
+    for end in filterfalse(stopped_at_until, record.of("exited")):
         if end["status"] in VERDICTS and end["status"] != status:
             yield f"{end['stream']} exited with {end['status']}, not {status}"
         elif end["status"] == status and VERDICTS[status] not in end["files"]:
@@ -169,7 +203,7 @@ def recovery_needs_no_person(record, _):
     """
     run_is_over = False
     stopped_as_asked = {end["stream"] for end in record.of("exited") if stopped_on_a_warning(record, end)}
-    for end in record.of("exited"):
+    for end in filterfalse(stopped_at_until, record.of("exited")):
         too_late = [TOO_LATE] if run_is_over and waited_as_a_stranger(record, end) else []
         if end["status"] in VERDICTS:
             run_is_over = True

@@ -72,6 +72,22 @@ class Checker(unittest.TestCase):
         record.add("resumed", stream="again", time_ps=record.of("commit")[-1]["time_ps"] - 1)
         self.assertEqual(self.caught(), {"work_resumes_from_the_last_commit"})
 
+    def test_a_run_that_owes_commits_and_announces_none_is_caught(self):
+        record = self.given(CRASHED)
+        record.add("commits-owed")
+        record.add("hang", limit_s=180, streams=[])
+        self.assertEqual(self.caught(), {"a_quorum_announces_commits", "nothing_hangs"})
+        record.entries = [entry for entry in record.entries if entry["kind"] not in ("commit", "hang")]
+        self.assertIn("a_quorum_announces_commits", self.caught())
+
+    def test_until_must_stop_at_its_commit_and_leave_no_result(self):
+        wrong = {"until_stops_at_its_commit"}
+        for later, files, caught in (0, {}, set()), (1, {}, wrong), (0, {"result.json": "any"}, wrong):
+            commit = self.given(CRASHED).of("commit")[-1]
+            stop = {"stream": commit["stream"], "status": 0, "until_ps": commit["time_ps"] + later, "files": files}
+            self.record.entries.append(self.record.of("exited")[-1] | stop)
+            self.assertEqual(self.caught(), caught)
+
     def test_a_wrong_digest_is_caught(self):
         self.given(CRASHED).of("commit")[0]["digest"] = "0" * 32
         self.assertEqual(self.caught(), {"commits_equal_the_sequential_prefix"})

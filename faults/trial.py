@@ -13,6 +13,7 @@ from . import network
 from .cluster import Cluster
 from .injections import FAULTS, Strike
 from .moments import Moments
+from .promises import FRESH_COMMITS, fresh_commits
 from .record import Record, fingerprints
 
 # A run takes a few seconds. These leave room for a machine that is loaded many times over.
@@ -68,6 +69,16 @@ class Trial:
             self.last_strike = time.monotonic()
             self.striking.append(asyncio.create_task(FAULTS[fault](strike)))
             await asyncio.sleep(0)
+        if self.plan.leash:
+            await self._await_fresh_commits()
+
+    async def _await_fresh_commits(self):
+        """Once all is mended, the run stays on its leash until it announces more. If it never does, it hangs."""
+        await asyncio.gather(*self.striking)
+        self.record.add("commits-owed")
+        while len(fresh_commits(self.record)) < FRESH_COMMITS:
+            await asyncio.sleep(TICK_S)
+        self.cluster.leash.unlink()
 
     async def _watch(self):
         cluster, relaunch_at = self.cluster, 0
