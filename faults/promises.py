@@ -11,6 +11,7 @@ COPIES = 3
 SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*parcels/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
 COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\d+$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
+STRANDED = rf"{TOO_LATE}|most hosts can't be started"  # A launcher may be the first to give up.
 WAIT_FOR_A_MAJORITY_S = 120
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
 COMMITS_AFTER_A_WARNING = 3  # One that was being announced, one that was being written, and the one asked for.
@@ -199,18 +200,31 @@ def the_run_ends_with_the_sequential_verdict(record, reference):
 def recovery_needs_no_person(record, _):
     """A process may give up only over a fault that no program can mend, and must then say why.
 
-    Coming after the end is such a fault only for a host whose disk has seen nothing of the run.
+    Finding no majority is such a fault only for a host whose disk has seen nothing of the run: either
+    it comes after the end, or it is stranded. The run must still reach its verdict: see `destroy_machine`.
     """
     run_is_over = False
     stopped_as_asked = {end["stream"] for end in record.of("exited") if stopped_on_a_warning(record, end)}
     for end in filterfalse(stopped_at_until, record.of("exited")):
-        too_late = [TOO_LATE] if run_is_over and waited_as_a_stranger(record, end) else []
+        alone = [TOO_LATE] * run_is_over + [STRANDED] * is_stranded(record, end)
+        too_late = alone if waited_as_a_stranger(record, end) else []
         if end["status"] in VERDICTS:
             run_is_over = True
         elif end["killed"] or end["stream"] in stopped_as_asked:
             continue
         elif end["status"] not in (1, 2) or not any(re.search(why, end["said"]) for why in end["excuses"] + too_late):
             yield f"{end['stream']} gave up with {end['status']}: {end['said'][-300:]!r}"
+
+
+def gave_up_stranded(record, end):
+    return re.search(STRANDED, end["said"]) and is_stranded(record, end)
+
+
+def is_stranded(record, end):
+    """Half of the machines or more are gone for good, and none of the rest has worked in the run."""
+    before = Record(takewhile(lambda entry: entry is not end, record.entries))
+    gone = len(before.of("destroyed")) - len(before.of("replaced"))
+    return 2 * gone >= before.of("launched")[-1]["hosts"] and not veterans(record, before=end)
 
 
 def waited_as_a_stranger(record, end):

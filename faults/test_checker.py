@@ -48,7 +48,7 @@ class Checker(unittest.TestCase):
         return {check for check, _ in breaches(self.record, self.reference)}
 
     def launch(self, stream, **details):
-        self.record.add(**self.record.of("launched")[0] | {"stream": stream} | details)
+        self.record.add(**self.records[CRASHED].of("launched")[0] | {"stream": stream} | details)
 
     def test_honest_runs_pass(self):
         for plan in CRASHED, BUGGY:
@@ -137,6 +137,22 @@ class Checker(unittest.TestCase):
     def test_a_host_that_has_worked_may_not_give_up_even_without_a_checkpoint(self):
         self.given(CRASHED).add("disk-replaced", host=1)
         self.assertEqual(self.gives_up(), GAVE_UP)
+
+    def stranded(self, *history, **details):
+        """Before any end, and with all else as in `gives_up`."""
+        self.given(CRASHED).entries.clear()
+        self.record.add("launched", stream="first", seat=0, hosts=3, cold=True)
+        for kind, host in history:
+            self.record.add(kind, stream="first", host=host, hosts=[], workers=[{"host": host}])
+        return self.gives_up(**details)
+
+    def test_a_survivor_may_give_up_only_if_it_knows_nothing_and_has_no_majority_and_a_verdict_is_still_owed(self):
+        gone, no_verdict = (("destroyed", 1), ("destroyed", 2)), {"the_run_ends_with_the_sequential_verdict"}
+        self.assertEqual(self.stranded(*gone), no_verdict)
+        for history in (), gone[:1], (*gone, ("replaced", 2)), (("started", 0), *gone):
+            self.assertEqual(self.stranded(*history), GAVE_UP | no_verdict)
+        for details in {"has_checkpoint": True}, {"waited_s": 119}:
+            self.assertEqual(self.stranded(*gone, **details), GAVE_UP | no_verdict)
 
     def test_a_secret_on_a_command_line_is_caught(self):
         record = self.given(CRASHED)

@@ -3,6 +3,7 @@
 import asyncio
 
 from ..processes import LAUNCHER
+from ..promises import gave_up_stranded
 from .strike import NETWORKED, fault
 
 
@@ -40,9 +41,17 @@ async def blackout_and_resize(strike):
 
 @fault(NETWORKED, limited="loss")
 async def destroy_machine(strike):
-    """It never returns, so the others must finish without it."""
+    """It never returns, so the others must finish without it.
+
+    Only if they are stranded, and give up, does a new machine take its place. Then all must finish.
+    """
+    cluster = strike.cluster
     with strike.unplugged(strike.host):
         strike.empty_disk(strike.host)
-        strike.cluster.finished.discard(strike.host)
-        await strike.survivors_finish()
-        strike.cluster.finished.add(strike.host)
+        cluster.record.add("destroyed", host=strike.host)
+        cluster.finished.discard(strike.host)
+        while not cluster.finished:
+            if any(gave_up_stranded(cluster.record, end) for end in cluster.record.of("exited")):
+                return cluster.record.add("replaced", host=strike.host)
+            await asyncio.sleep(0.05)
+        cluster.finished.add(strike.host)
