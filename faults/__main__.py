@@ -39,6 +39,9 @@ def parse():
     owing = commands.add_parser("commits", parents=[shared], help="runs that owe commits: on a leash, or with --until")
     owing.add_argument("seeds", type=seeds, nargs="+")
 
+    lone = commands.add_parser("alone", parents=[shared], help="lose one host of two before any checkpoint")
+    lone.add_argument("seeds", type=seeds, nargs="+")
+
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
@@ -66,8 +69,8 @@ def main():
     if options.command == "amnesia":
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)
-    if options.command == "commits":
-        return campaign.run(tools, [plan.owing_commits(seed) for span in options.seeds for seed in span], options.jobs)
+    if draw := {"commits": plan.owing_commits, "alone": plan.alone}.get(options.command):
+        return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)
 
 

@@ -155,8 +155,15 @@ def amnesia(seed, fault):
     return Plan(seed, "by-hand", 5, 5, load, ((fault, "under-way"),), store=seed % 6 == 0)
 
 
+def alone(seed):
+    """Every third survivor has never met its peer, and so may give up."""
+    fault = ["destroy-machine", "alone-once-started", "alone-with-a-slow-disk"][seed % 3]
+    mode = "launch" if seed % 6 == 0 else "by-hand"
+    return Plan(seed, mode, 2, 2, DRAWN_LOADS[seed % len(DRAWN_LOADS)], ((fault, "together"),), checkpoint_every="5s")
+
+
 def owing_commits(seed):
-    """A run that can't end without a `commit` line, however slow the machine. Some have no fault, and all faults pass."""
+    """A run that owes `commit` lines, however slow the machine. Some have no fault, and all faults pass."""
     random, spent, leashed = Random(f"commits/{seed}"), set(), seed % 2
     mode = random.choice(MODES if leashed else LAUNCHED)
     hosts = 1 if mode == "single" else random.choice([2, 3, 4, 5, 6])
