@@ -156,8 +156,9 @@ def amnesia(seed, fault):
 
 
 def alone(seed):
-    """Every third survivor has never met its peer, and so may give up."""
-    fault = ["destroy-machine", "alone-once-started", "alone-with-a-slow-disk"][seed % 3]
+    """Every third survivor has not worked, and so may give up."""
+    early = "alone-as-they-meet" if seed % 12 in (6, 9) else "destroy-machine"
+    fault = [early, "alone-once-started", "alone-with-a-slow-disk"][seed % 3]
     mode = "launch" if seed % 6 == 0 else "by-hand"
     return Plan(seed, mode, 2, 2, DRAWN_LOADS[seed % len(DRAWN_LOADS)], ((fault, "together"),), checkpoint_every="5s")
 

@@ -22,6 +22,16 @@ async def alone_with_a_slow_disk(strike):
     await leave_alone(strike, lambda line: line["kind"] == "progress" and line["events"] > 0)
 
 
+@fault(modes=())
+async def alone_as_they_meet(strike):
+    """The peer is destroyed when it has come up, and most likely before work has begun."""
+    while not any(process.role == "host" and process.host == LOST for process in strike.cluster.processes.alive()):
+        await asyncio.sleep(0.002)
+    await asyncio.sleep(strike.random.uniform(0.02, 0.06))
+    strike.host = LOST
+    await destroy_machine(strike)
+
+
 async def leave_alone(strike, has_worked):
     cluster = strike.cluster
     while not any(has_worked(line) for line in cluster.record.entries if f"host{SURVIVOR}" in line.get("stream", "")):
