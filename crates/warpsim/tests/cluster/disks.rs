@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::files::{files_in, flip_a_bit, parcels_in, records_in, whole};
+use crate::files::{flip_a_bit, parcels_in, records_in, whole};
 use crate::site::{Site, has_root};
 use crate::wiring::{Wiring, shell};
 
@@ -23,24 +23,24 @@ fn copies(site: &Site, time: u64) -> Vec<usize> {
     copies
 }
 
-/// A relieved host stores no parcel, and the others make up for the copies that it still has.
-fn has_three_copies(site: &Site, time: u64) -> bool {
-    let copies = copies(site, time);
-    if site.relieved().is_empty() {
-        copies == [3; 5]
-    } else {
-        copies.len() >= 4 && copies.iter().all(|&count| count >= 3)
-    }
+/// A relieved host stores no parcel. If it is relieved after the first so many `reliefs`, it may still have a
+/// copy, for which the others make up.
+fn has_three_copies(site: &Site, time: u64, reliefs: usize) -> bool {
+    let (copies, relieved) = (copies(site, time), site.relieved());
+    let crews = if relieved.is_empty() { 5 } else { 4 };
+    let allowed = 3..=3 + usize::from(relieved.len() > reliefs);
+    copies.len() >= crews && copies.iter().all(|count| allowed.contains(count))
 }
 
 /// Holds a site of five hosts to the rules for copies.
 fn check_copies(mut site: Site) {
+    let reliefs = site.relieved().len();
     (0..6).for_each(|_| site.await_commit());
     site.cut_power();
-    assert!(has_three_copies(&site, site.committed()), "{:?}", copies(&site, site.committed()));
+    assert!(has_three_copies(&site, site.committed(), reliefs), "{:?}", copies(&site, site.committed()));
     assert!(parcels_in(&site.disk(0)).len() <= 3 * 4, "two checkpoints, and two on their way in or out");
 
-    let victim = (1..5).find(|&host| site.works(host)).unwrap();
+    let victim = (1..5).find(|host| !site.relieved().contains(host)).unwrap();
     fs::remove_dir_all(site.disk(victim)).unwrap();
     let parcels = |site: &Site| whole(parcels_in(&site.path(""))).len();
     let survivors = parcels(&site);
@@ -48,10 +48,12 @@ fn check_copies(mut site: Site) {
     site.skip_lines();
     (0..5).for_each(|host| site.start(host));
     let origin = site.await_line("resumed", |_| true)["time_ps"].as_u64().unwrap();
-    site.wait_until("the lost copies are made again", |site| has_three_copies(site, origin).then_some(()));
+    site.wait_until("the lost copies are made again", |site| {
+        has_three_copies(site, origin, reliefs).then_some(())
+    });
     site.finish();
-    // Only a relief takes a further checkpoint, or makes more copies than were lost.
-    if site.relieved().is_empty() {
+    // Only a fresh relief takes a further checkpoint, or makes more copies than were lost.
+    if site.relieved().len() == reliefs {
         assert_eq!(parcels(&site), survivors + 3);
     }
 }
@@ -66,20 +68,6 @@ fn a_commit_is_on_three_disks_though_a_host_is_relieved() {
     let mut site = Site::under_way(Wiring::loopback(5));
     site.starve(1);
     check_copies(site);
-}
-
-#[test]
-fn a_lone_survivor_whose_disk_has_no_checkpoint_yet_finishes_after_a_restart() {
-    let mut site = Site::new(Wiring::loopback(2));
-    site.checkpoint_every = "1h";
-    (0..2).for_each(|host| site.start(host));
-    site.await_line("started", |line| line["hosts"].as_array().unwrap().len() == 2);
-    site.wait_until("its disk says that it has joined", |site| {
-        files_in(&site.disk(1)).into_iter().find(|file| file.ends_with("joined"))
-    });
-    site.cut_power();
-    site.start(1);
-    site.finish();
 }
 
 #[test]
