@@ -195,11 +195,24 @@ Checked independently, that fix had three holes, since the protocol's simulation
 
 - A wiped host catches up by copying the last record, and a damaged one can't be copied. It then counted towards a quorum that resumed below the last commit
   (simulation seed 2439). A host now remembers the time for as long as it counts as caught up.
-- With `--until` at or before the last intact record, the run printed that older commit; between the two, it failed with "too few hosts". It now says which
-  `--until` would do. Replaying to the damaged record unasked would match what an intact one gives, but the workers would need a second time to stop at, for a rare case.
+- With `--until` at or before the last intact record, the run printed that older commit; between the two, it failed with "too few hosts". It now replays
+  to the damaged record and stops there, as it would at an intact one.
 - The commit at the damaged record's time was announced twice. A plan now has one `recorded` time, and only later commits are news, as with a lost checkpoint.
 
 The regression test also passed with the floor taken out: one worker was past the damaged records before its first checkpoint. It is now held back until it has one.
+
+A second review found that a host, which refuses a plan older than its own records, looked only at those that it could read. That was never seen in a run.
+
+## The commit at `--until` was announced with one record
+
+Found by `scripts/faults commits 6 44`, once the harness counted the copies of records and aimed faults at the last checkpoint. A roll call that found a record at or
+past `--until` on any disk printed it and ended the run. The guess was that a record implies a finished commit; but a crash may have come between the first record and the
+rest, or the run may since have been given more hosts or a store.
+
+We could have counted the copies at the roll call and repaired what was missing, which is a second way to commit. We took the short cut out instead: such a run loads the checkpoint, cuts
+it again at once, and commits it like any other. That costs one checkpoint, and removed two special endings. The simulation had never mixed `--until` with faults; now it does, in every seed.
+
+Tests: `no_faults_keep_a_run_from_stopping_at_a_durable_commit`, `a_run_that_is_already_past_its_until_copies_that_commit_to_three_disks_before_it_prints_it`.
 
 ## A pre-empted run did lost work again
 

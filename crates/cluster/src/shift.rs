@@ -165,6 +165,7 @@ impl Work {
         let (plan, settings) = (&self.plan, &self.context.settings);
         let crews = Vec::from_iter(plan.crews());
         let mut options = settings.options.clone();
+        options.until = plan.stop(options.until);
         options.cut_at.extend(plan.lost());
         if let Some(caution) = plan.caution {
             options.optimism = Optimism::None;
@@ -202,10 +203,10 @@ async fn store_cuts(
     mut cuts: mpsc::UnboundedReceiver<Checkpoint>,
 ) -> Result<(), Trouble> {
     parcels::repair(&context, &plan).await;
-    let mut latest = plan.start();
+    let (mut latest, stop) = (plan.start(), plan.stop(context.settings.options.until));
     while let Some(Checkpoint { time, shards }) = cuts.recv().await {
         // A cut that gains nothing is dropped, unless the run is to stop at it.
-        if std::mem::replace(&mut latest, time) < time || context.settings.options.until == Some(time) {
+        if std::mem::replace(&mut latest, time) < time || stop == Some(time) {
             let checkpoint = CheckpointId { time, round: plan.round };
             let (rank, of) = (rank as u32, plan.crews().count() as u32);
             let label = Label { checkpoint, rank, of, first_lp: lps.start, end_lp: lps.end };

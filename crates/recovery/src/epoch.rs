@@ -166,7 +166,7 @@ impl Running {
             return Step::None;
         }
 
-        let is_last = Some(commit.time()) == config.until;
+        let is_last = Some(commit.time()) == self.plan.stop(config.until);
         let mut announce = self.plan.may_announce(config) && (commit.time() > self.plan.recorded || is_last);
         if announce && config.registry != Registry::None {
             let registered = self.registered.as_ref().is_some_and(|entry| entry.commit == Some(commit));
@@ -195,8 +195,9 @@ impl Running {
 
     /// Begins to record the next checkpoint, if every crew has stored its parcel.
     fn propose(&mut self, works: &[&Work], config: &Config) -> Step {
-        let crews = self.of_crews(works);
-        let Some(&time) = crews[0].stored.keys().find(|&&time| Some(time) > self.settled_time()) else {
+        let (crews, stop) = (self.of_crews(works), self.plan.stop(config.until));
+        let is_wanted = |time| Some(time) > self.settled_time() || Some(time) == stop;
+        let Some(time) = crews[0].stored.keys().copied().find(|&time| is_wanted(time)) else {
             return Step::None;
         };
         if !works.iter().all(|work| self.has_spoken(work)) {
@@ -214,8 +215,7 @@ impl Running {
                 totals.digest, lost.totals.digest
             ));
         }
-        // Once recorded, it would pass for the commit that the user asked for.
-        if Some(time) == config.until && !self.plan.may_announce(config) {
+        if Some(time) == stop && !self.plan.may_announce(config) {
             return Step::Stranded;
         }
         let checkpoint = CheckpointId { time, round: self.plan.round };

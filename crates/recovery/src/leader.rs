@@ -163,9 +163,6 @@ impl Leader {
             return None;
         }
         plan.spare(self.relief.resting().filter(|&host| is_spared(host)).collect(), config);
-        if let Some(ending) = config.until.and_then(|until| plan.ending_at(until)) {
-            return Some(ending);
-        }
         (plan.profile, plan.caution) = (self.profile.clone(), self.inquest.caution(plan.start()));
         let seats = here.reports.iter().filter_map(|(&host, report)| {
             Some(Seat { host, incarnation: self.followers[host].incarnation, ports: report.ports? })
@@ -228,7 +225,7 @@ impl Leader {
             Step::Settled(settled) => {
                 let commit = settled.commit;
                 self.note_commit(now, settled);
-                if Some(commit.time()) == config.until {
+                if Some(commit.time()) == plan.stop(config.until) {
                     return Some(Ending::Reached(commit));
                 }
                 if admitting || plan.caution.is_some_and(|caution| commit.time() >= caution.until) {

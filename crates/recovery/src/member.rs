@@ -18,7 +18,7 @@ pub(crate) struct Member {
     state: State,
     /// Every commit that this host has recorded, or begun to.
     book: BTreeMap<CheckpointId, Commit>,
-    /// The last commit's time, as its plans have had it. There is no record to copy if all are damaged.
+    /// The last commit's time, as its disk and its plans have had it. There is no record to copy if all are damaged.
     recorded: Time,
     caught_up: bool,
     last_epoch: Option<Past>,
@@ -134,7 +134,8 @@ impl Member {
         let mut wanted: BTreeSet<_> = stock.parcels.iter().map(|label| label.checkpoint).collect();
         wanted.extend(self.book.keys().next_back());
         stock.commits = wanted.iter().filter_map(|id| self.book.get(id)).copied().collect();
-        stock.recorded = stock.recorded.max(self.recorded);
+        self.recorded = self.recorded.max(stock.recorded);
+        stock.recorded = self.recorded;
         let report = Report {
             stock,
             workers: config.workers,
@@ -148,11 +149,12 @@ impl Member {
 
     fn begin(&mut self, plan: Arc<Plan>, config: &Config, out: &mut Outbox) {
         // It may have served another leader since the report that this plan rests on.
-        if self.book.keys().next_back().map(|id| id.time) > plan.latest.map(|commit| commit.time()) {
+        let latest = self.book.keys().next_back().map(|id| id.time);
+        if latest > plan.latest.map(|commit| commit.time()) || self.recorded > plan.recorded {
             return self.stand_down(out);
         }
         self.last_epoch = Some(Past::of(&plan));
-        self.recorded = self.recorded.max(plan.recorded);
+        self.recorded = plan.recorded;
         self.caught_up |= plan.quorate;
         self.setbacks += 1;
         // Work starts first, so that the records count as this plan's.

@@ -8,7 +8,7 @@ use warpsim_engine::Profile;
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_model::{Segment, Time};
 
-use crate::{Commit, Config, Ending, Epoch, HostId, Label, Stock};
+use crate::{Commit, Config, Epoch, HostId, Label, Stock};
 
 /// On how many machines a parcel is kept.
 pub(crate) const COPIES: usize = 3;
@@ -158,19 +158,10 @@ impl Plan {
         (self.recorded > self.start()).then_some(self.recorded)
     }
 
-    /// How the run ends with no more work, if it is already past the time to stop at.
-    pub(crate) fn ending_at(&self, until: Time) -> Option<Ending> {
-        let recorded = self.recorded;
-        match self.latest.filter(|latest| latest.time() == recorded) {
-            Some(_) if recorded < until => None,
-            Some(last) if self.quorate => Some(Ending::Reached(last)),
-            Some(_) => Some(Ending::Failed("too few hosts are left to confirm the last commit".into())),
-            None if recorded <= until => None,
-            None => Some(Ending::Failed(format!(
-                "the run can't stop at {until}: it has a later commit, whose record is damaged; \
-                 to compute that again, give --until {recorded} or later"
-            ))),
-        }
+    /// The time to stop at. A run that is already past `until` takes its last commit afresh, since nobody
+    /// can tell whether that one ever had all its copies.
+    pub fn stop(&self, until: Option<Time>) -> Option<Time> {
+        until.map(|until| until.max(self.recorded))
     }
 
     /// Whether its commits may be announced: it is a quorum, and its parcels get as many copies as

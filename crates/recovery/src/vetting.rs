@@ -65,7 +65,7 @@ mod tests {
     use crate::{Action, Input, Letter, Node, Registry, Stock, Timing};
 
     /// Whether host 1 of 3 starts work, when its leader sends it a plan with these members.
-    fn starts_with(members: &[u32]) -> bool {
+    fn starts_with(members: &[u32], stock: Stock) -> bool {
         let plan = Plan::first_among(members.iter().map(|&host| (host, host)));
         let Plan { leader, round, .. } = plan;
         let mut node = Node::new(Config {
@@ -87,7 +87,7 @@ mod tests {
         let inputs = [
             letter(1, Message::Hail { has_majority: true }),
             letter(2, orders(Duty::AnswerRollCall)),
-            Input::Stock(round, Stock::default()),
+            Input::Stock(round, stock),
             letter(3, orders(Duty::Work { plan: Some(plan.into()), roster: None, record: None })),
         ];
         inputs.into_iter().for_each(|input| node.handle(Duration::ZERO, input));
@@ -96,9 +96,14 @@ mod tests {
 
     #[test]
     fn a_plan_without_this_host_or_with_one_that_does_not_exist_is_dropped() {
-        assert!(starts_with(&[0, 1, 2]));
+        assert!(starts_with(&[0, 1, 2], Stock::default()));
         for members in [&[][..], &[0, 2], &[0, 1, 3], &[0, 1, 1]] {
-            assert!(!starts_with(members), "{members:?}");
+            assert!(!starts_with(members, Stock::default()), "{members:?}");
         }
+    }
+
+    #[test]
+    fn so_is_one_that_is_older_than_a_damaged_record_on_this_host() {
+        assert!(!starts_with(&[0, 1, 2], Stock { recorded: Time(1), ..Stock::default() }));
     }
 }

@@ -44,34 +44,15 @@ fn a_wiped_host_that_has_caught_up_remembers_the_time_of_a_damaged_record() {
     assert!(commits_within(&mut world, 15 * SECOND));
 }
 
-/// Restarts a lone host whose last few records are `damaged`, to stop this long before the last one.
-fn stop_short_by(span: Time, damaged: usize) -> World {
-    let mut world = under_way(1);
-    world.crash(HostId(0));
-    world.damage_last_records(damaged);
-    let last = world.machines[0].disk.commits.keys().next_back().unwrap().time;
-    world.until = Some(last - span);
-    // The time to stop at is announced even if it has been before.
-    world.promises.amnesia = true;
-    world.boot(HostId(0));
-    world.run_for(10 * SECOND);
-    world
-}
-
 #[test]
-fn a_run_can_stop_at_the_time_of_a_damaged_record() {
-    let machine = &stop_short_by(Time::ZERO, usize::MAX).machines[0];
-    assert!(machine.process.is_none() && machine.disk.published.is_none());
-}
-
-#[test]
-#[should_panic(expected = "whose record is damaged")]
-fn a_run_that_is_to_stop_before_a_damaged_record_says_why_it_cannot() {
-    stop_short_by(Time(1), usize::MAX);
-}
-
-#[test]
-#[should_panic(expected = "whose record is damaged")]
-fn nor_does_it_stop_at_an_earlier_commit_whose_record_is_intact() {
-    stop_short_by(Time(100), 1);
+fn a_run_that_is_to_stop_at_or_before_a_damaged_record_stops_at_its_time() {
+    for (short_by, damaged) in [(0, usize::MAX), (1, usize::MAX), (100, 1)] {
+        let mut world = under_way(1);
+        world.crash(HostId(0));
+        world.damage_last_records(damaged);
+        world.until = Some(world.promises.announced - Time(short_by));
+        world.boot(HostId(0));
+        world.run_for(10 * SECOND);
+        assert!(world.promises.has_stopped);
+    }
 }

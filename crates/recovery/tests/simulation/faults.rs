@@ -50,10 +50,14 @@ impl World {
     /// Ends all faults, and checks that the run ends in time. Like a launcher, it starts all hosts
     /// again if some have missed the ending.
     pub fn finish(&mut self, limit: Duration) {
+        self.heal_until(limit, |world| world.machines.iter().all(|machine| machine.disk.published.is_some()));
+    }
+
+    pub fn heal_until(&mut self, limit: Duration, is_over: fn(&Self) -> bool) {
         self.cuts.clear();
         self.loss = 0.0;
         let deadline = self.now + limit;
-        while self.machines.iter().any(|machine| machine.disk.published.is_none()) {
+        while !is_over(self) {
             assert!(self.now < deadline, "seed {}: the run did not end", self.promises.seed);
             self.hosts().for_each(|host| self.boot(host));
             self.run_for(Duration::from_secs(5));

@@ -107,7 +107,6 @@ impl Machine {
 /// How far the workers of one round have come.
 pub struct Progress {
     pub time: Time,
-    pub last_cut: Time,
     pub cut_wanted: bool,
     pub halted: bool,
 }

@@ -29,6 +29,18 @@ fn no_faults_retract_a_commit_or_keep_the_run_from_ending() {
     });
 }
 
+#[test]
+fn no_faults_keep_a_run_from_stopping_at_a_durable_commit() {
+    for_each_seed(|world| {
+        (world.until, world.runaway) = (Some(Time(world.random.below(200))), None);
+        world.hosts().for_each(|host| world.crash(host));
+        world.hosts().for_each(|host| world.boot(host));
+        world.suffer(10 * SECOND);
+        world.promises.has_stopped = false;
+        world.heal_until(200 * SECOND, |world| world.promises.has_stopped);
+    });
+}
+
 fn for_each_seed(trial: fn(&mut World)) {
     let seeds = std::env::var("WARPSIM_SEEDS").unwrap_or("0..3000".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use warpsim_engine::Totals;
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, CheckpointId, HostId, Plan, Round};
+use warpsim_recovery::{Announcement, CheckpointId, Commit, HostId, Plan, Round};
 
 #[derive(Default)]
 pub struct Promises {
@@ -16,6 +16,10 @@ pub struct Promises {
     pub plans: Vec<Arc<Plan>>,
     /// Who has synced each parcel.
     pub synced: BTreeMap<(CheckpointId, u32), BTreeSet<HostId>>,
+    /// Who has synced each commit's record.
+    pub recorded: BTreeMap<CheckpointId, BTreeSet<HostId>>,
+    /// Whether the run has announced the time that it was to stop at.
+    pub has_stopped: bool,
     /// Set when every host that could have known of a commit has lost its memory or is away.
     pub amnesia: bool,
     by_host: BTreeMap<HostId, Time>,
@@ -43,6 +47,25 @@ impl Promises {
         rounds.filter_map(|round| self.by_epoch.get(&round).copied()).max().unwrap_or(Time::ZERO)
     }
 
+    fn check_copies(&self, commit: Commit) {
+        let (seed, time) = (self.seed, commit.time());
+        let plan = self.plans.iter().find(|plan| plan.round == commit.checkpoint.round).unwrap();
+        for rank in 0..plan.crews().count() as u32 {
+            let copies = self.synced.get(&(commit.checkpoint, rank)).map_or(0, BTreeSet::len);
+            assert!(copies >= self.hosts.min(3), "seed {seed}: {time} has {copies} copies");
+        }
+    }
+
+    /// The commit that a run stops at is as durable as any, but may be announced again and again.
+    pub fn check_stop(&mut self, commit: Commit, until: Option<Time>) {
+        let (seed, time) = (self.seed, commit.time());
+        assert_eq!(Some(time), until.map(|until| until.max(self.announced)), "seed {seed}");
+        self.check_copies(commit);
+        let records = self.recorded.get(&commit.checkpoint).map_or(0, BTreeSet::len);
+        assert!(records >= self.hosts.min(3), "seed {seed}: {time} has {records} records");
+        (self.announced, self.has_stopped) = (time, true);
+    }
+
     pub fn check(&mut self, host: HostId, plan: &Plan, announcement: &Announcement) {
         let seed = self.seed;
         let floor = if self.amnesia { Time::ZERO } else { self.floors[&plan.round] };
@@ -53,10 +76,7 @@ impl Promises {
                 assert!(time > floor, "seed {seed}: {host} announced {time} after {floor} was");
                 let before = self.by_host.insert(host, time);
                 assert!(self.amnesia || before < Some(time), "seed {seed}: {host} went back to {time}");
-                for rank in 0..plan.crews().count() as u32 {
-                    let copies = self.synced.get(&(commit.checkpoint, rank)).map_or(0, BTreeSet::len);
-                    assert!(copies >= self.hosts.min(3), "seed {seed}: {time} has {copies} copies");
-                }
+                self.check_copies(commit);
                 self.announced = self.announced.max(time);
                 let latest = self.by_epoch.entry(plan.round).or_default();
                 *latest = time.max(*latest);

@@ -188,8 +188,13 @@ impl World {
             return;
         };
         if let Some(chore) = process.chores.pop_front_if(|_| disk_is_quick && !*disk_hangs) {
-            if let Chore::Write(label) = chore {
-                self.promises.synced.entry((label.checkpoint, label.rank)).or_default().insert(host);
+            let Promises { synced, recorded, .. } = &mut self.promises;
+            match &chore {
+                Chore::Write(label) => {
+                    _ = synced.entry((label.checkpoint, label.rank)).or_default().insert(host)
+                }
+                Chore::Record(commit) => _ = recorded.entry(commit.checkpoint).or_default().insert(host),
+                _ => {}
             }
             process.inbox.extend(disk.perform(chore));
         }
@@ -237,6 +242,9 @@ impl World {
                 self.in_flight.push((self.now + self.collecting_time, host, Input::Published(bytes)))
             }
             Action::Announce(Announcement::Notice(_) | Announcement::Moving(_)) => {}
+            // That one is checked with the ending, which reaches hosts that are not at work too.
+            Action::Announce(Announcement::Commit(commit))
+                if self.until.is_some_and(|until| commit.time() >= until) => {}
             Action::Announce(announcement) => {
                 self.promises.check(host, &plan.expect("it works"), &announcement)
             }
@@ -245,7 +253,8 @@ impl World {
                 assert_eq!(bytes == b"diagnostic", is_bug, "seed {}", self.promises.seed);
                 self.machines[host.index()].disk.published = Some(bytes);
             }
-            Action::End(Ending::Reached(commit)) => assert_eq!(Some(commit.time()), self.until),
+            Action::End(Ending::Reached(commit)) => self.promises.check_stop(commit, self.until),
+            Action::End(Ending::Failed(why)) if self.until.is_some() && why.contains("too few hosts") => {}
             Action::End(ending) => panic!("seed {}: {ending:?}", self.promises.seed),
             Action::Exit => self.machines[host.index()].process = None,
         }
@@ -283,7 +292,7 @@ impl World {
                 self.disks_lost >= 3 && is_cold_start && plan.members.len() < self.machines.len();
             self.promises.plans.push(plan.clone());
             let time = plan.start();
-            self.progress.insert(round, Progress { time, last_cut: time, cut_wanted: false, halted: false });
+            self.progress.insert(round, Progress { time, cut_wanted: false, halted: false });
         }
         let mut parcels = plan.origin.iter().flat_map(|origin| &origin.parcels);
         let loaded = parcels.all(|(label, holders)| {
@@ -362,14 +371,16 @@ impl World {
             });
             return self.tell(plan.leader, input);
         }
-        progress.time += Time(1);
+        let until = plan.stop(self.until);
+        if until != Some(progress.time) {
+            progress.time += Time(1);
+        }
         let time = progress.time;
-        progress.halted = [stop, self.until].contains(&Some(time));
+        progress.halted = [stop, until].contains(&Some(time));
         let forced = progress.halted || plan.lost() == Some(time);
-        if !(forced || std::mem::take(&mut progress.cut_wanted)) || time <= progress.last_cut {
+        if !(forced || std::mem::take(&mut progress.cut_wanted)) {
             return;
         }
-        progress.last_cut = time;
         let (checkpoint, of) = (CheckpointId { time, round }, plan.crews().count() as u32);
         for (rank, host) in (0..).zip(plan.crews().map(|share| share.host)) {
             let label = Label { checkpoint, rank, of, first_lp: rank, end_lp: rank + 1 };

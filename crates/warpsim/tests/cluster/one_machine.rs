@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 
 use rustix::process::Signal;
 
-use crate::files::{files_in, flip_a_bit, parcels_in, records_in};
+use crate::files::{files_in, flip_a_bit, parcels_in, records_in, whole};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
@@ -75,6 +75,22 @@ fn until_commits_at_that_time_and_the_run_goes_on_from_it() {
     assert!(!site.disk(0).join("result.json").exists());
     site.survive(1, |site| site.run(&["--workers", "2"]));
     site.finish();
+}
+
+#[test]
+fn a_run_that_is_already_past_its_until_copies_that_commit_to_three_disks_before_it_prints_it() {
+    let mut site = Site::new(Wiring::loopback(1));
+    for flags in ["--until 20us", "--until 10us --hosts 3"] {
+        site.run(&Vec::from_iter(flags.split(' ').chain(["--workers", "3"])));
+        assert_eq!(site.await_exit(0), Some(0));
+        let (_, last) = site.lines().pop().unwrap();
+        assert!(last["type"] == "commit" && last["time_ps"] == 20_000_000, "{last}");
+    }
+    for disk in (0..3).map(|host| site.disk(0).join(format!("hosts/{host}"))) {
+        for files in [records_in(&disk), parcels_in(&disk)] {
+            assert!(whole(files).iter().any(|name| name.starts_with("00000000000020000000-")), "{disk:?}");
+        }
+    }
 }
 
 #[test]
