@@ -214,6 +214,10 @@ it again at once, and commits it like any other. That costs one checkpoint, and 
 
 Tests: `no_faults_keep_a_run_from_stopping_at_a_durable_commit`, `a_run_that_is_already_past_its_until_copies_that_commit_to_three_disks_before_it_prints_it`.
 
+Checked independently, the simulation let a run with `--until` fail for "too few hosts" even after all faults had passed. Without that allowance, seed 2770 failed: all six
+hosts were up, but the one that the quorum needed had been told to sit out for longer than the rest would wait. Before it gives up, a leader now lets each such host try once more.
+Once, so that a host that spoils every epoch can't keep the run from failing.
+
 ## A pre-empted run did lost work again
 
 Found by seed 3044. A signal came while work was being moved, and the new epoch began a little behind the progress shown before it. The run then took three more

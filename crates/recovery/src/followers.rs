@@ -25,6 +25,7 @@ pub(crate) struct Follower {
     heard: Duration,
     /// It is left out of plans until then.
     benched_until: Duration,
+    was_pardoned: bool,
 }
 
 impl Followers {
@@ -56,7 +57,14 @@ impl Followers {
             (known.heard, known.status) = (now, status);
             return false;
         }
-        let follower = Follower { incarnation, heard: now, status, offences: 0, benched_until: now };
+        let follower = Follower {
+            incarnation,
+            heard: now,
+            status,
+            offences: 0,
+            benched_until: now,
+            was_pardoned: false,
+        };
         self.by_host.insert(host, follower);
         self.last_arrival = now;
         true
@@ -123,6 +131,17 @@ impl Followers {
                 follower.bench(now, config);
             }
         }
+    }
+
+    /// Gives those on the bench one last chance each, and returns whether there were any.
+    pub fn pardon(&mut self, now: Duration) -> bool {
+        let mut any = false;
+        for follower in self.by_host.values_mut() {
+            if follower.benched_until > now && !follower.was_pardoned {
+                (follower.benched_until, follower.was_pardoned, any) = (now, true, true);
+            }
+        }
+        any
     }
 
     /// A host that answers the leader may still spoil every epoch: it can't reach some peer, say. From

@@ -218,6 +218,7 @@ impl Leader {
             Step::Changed => self.has_news = true,
             Step::Stranded if admitting => self.call_roll(now, out),
             Step::Stranded if now - epoch.began < config.timing.solitude => {}
+            Step::Stranded if self.followers.pardon(now) => self.call_roll(now, out),
             Step::Stranded => {
                 return Some(Ending::Failed("too few hosts are left to commit the time to stop at".into()));
             }

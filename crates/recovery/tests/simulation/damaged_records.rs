@@ -53,6 +53,7 @@ fn a_run_that_is_to_stop_at_or_before_a_damaged_record_stops_at_its_time() {
         world.until = Some(world.promises.announced - Time(short_by));
         world.boot(HostId(0));
         world.run_for(10 * SECOND);
-        assert!(world.promises.has_stopped);
+        let machine = &world.machines[0];
+        assert!(world.promises.has_stopped && machine.process.is_none() && machine.disk.published.is_none());
     }
 }

@@ -41,6 +41,23 @@ fn no_faults_keep_a_run_from_stopping_at_a_durable_commit() {
     });
 }
 
+#[test]
+fn nor_from_stopping_at_its_last_commit_when_it_is_already_past_the_time_to_stop_at() {
+    for_each_seed(|world| {
+        world.runaway = None;
+        for until in [100, world.random.below(101)] {
+            (world.until, world.promises.has_stopped) = (Some(Time(until)), false);
+            world.hosts().for_each(|host| world.crash(host));
+            world.hosts().for_each(|host| world.boot(host));
+            if world.promises.announced > Time::ZERO {
+                world.suffer(world.now + 10 * SECOND);
+                world.promises.has_stopped = false;
+            }
+            world.heal_until(200 * SECOND, |world| world.promises.has_stopped);
+        }
+    });
+}
+
 fn for_each_seed(trial: fn(&mut World)) {
     let seeds = std::env::var("WARPSIM_SEEDS").unwrap_or("0..3000".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");

@@ -18,7 +18,7 @@ pub struct Promises {
     pub synced: BTreeMap<(CheckpointId, u32), BTreeSet<HostId>>,
     /// Who has synced each commit's record.
     pub recorded: BTreeMap<CheckpointId, BTreeSet<HostId>>,
-    /// Whether the run has announced the time that it was to stop at.
+    /// Whether the run has ended at the time that it was to stop at.
     pub has_stopped: bool,
     /// Set when every host that could have known of a commit has lost its memory or is away.
     pub amnesia: bool,
@@ -60,10 +60,11 @@ impl Promises {
     pub fn check_stop(&mut self, commit: Commit, until: Option<Time>) {
         let (seed, time) = (self.seed, commit.time());
         assert_eq!(Some(time), until.map(|until| until.max(self.announced)), "seed {seed}");
+        assert_eq!(commit.totals, totals(time, 0, 1), "seed {seed}: wrong totals");
         self.check_copies(commit);
         let records = self.recorded.get(&commit.checkpoint).map_or(0, BTreeSet::len);
         assert!(records >= self.hosts.min(3), "seed {seed}: {time} has {records} records");
-        (self.announced, self.has_stopped) = (time, true);
+        self.announced = time;
     }
 
     pub fn check(&mut self, host: HostId, plan: &Plan, announcement: &Announcement) {

@@ -242,9 +242,11 @@ impl World {
                 self.in_flight.push((self.now + self.collecting_time, host, Input::Published(bytes)))
             }
             Action::Announce(Announcement::Notice(_) | Announcement::Moving(_)) => {}
-            // That one is checked with the ending, which reaches hosts that are not at work too.
             Action::Announce(Announcement::Commit(commit))
-                if self.until.is_some_and(|until| commit.time() >= until) => {}
+                if self.until.is_some_and(|until| commit.time() >= until) =>
+            {
+                self.promises.check_stop(commit, self.until)
+            }
             Action::Announce(announcement) => {
                 self.promises.check(host, &plan.expect("it works"), &announcement)
             }
@@ -253,8 +255,10 @@ impl World {
                 assert_eq!(bytes == b"diagnostic", is_bug, "seed {}", self.promises.seed);
                 self.machines[host.index()].disk.published = Some(bytes);
             }
-            Action::End(Ending::Reached(commit)) => self.promises.check_stop(commit, self.until),
-            Action::End(Ending::Failed(why)) if self.until.is_some() && why.contains("too few hosts") => {}
+            Action::End(Ending::Reached(commit)) => {
+                self.promises.check_stop(commit, self.until);
+                self.promises.has_stopped = true;
+            }
             Action::End(ending) => panic!("seed {}: {ending:?}", self.promises.seed),
             Action::Exit => self.machines[host.index()].process = None,
         }
