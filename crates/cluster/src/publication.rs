@@ -43,6 +43,11 @@ impl Publication {
         VERDICTS.iter().any(|name| out.join(name).exists())
     }
 
+    /// Whether this folder has any table.
+    pub fn has_tables(out: &Path) -> bool {
+        fs::read_dir(out.join(TABLES)).is_ok_and(|mut tables| tables.next().is_some())
+    }
+
     /// Reads what is published. It fails if nothing is, since the files may then be incomplete.
     pub fn read(out: &Path) -> io::Result<Self> {
         if !Self::is_in(out) {
@@ -64,7 +69,7 @@ impl Publication {
     /// Publishes the files in another folder, unless they are there.
     pub fn install(&self, out: &Path) -> io::Result<()> {
         warpsim_store::make_folder(out)?;
-        if !self.tables.is_empty() && !out.join(TABLES).exists() {
+        if !self.tables.is_empty() && !Self::has_tables(out) {
             let draft = draft_of(out, TABLES);
             fs::create_dir(&draft)?;
             self.tables.iter().try_for_each(|(name, contents)| write_atomically(&draft, name, contents))?;
@@ -99,5 +104,19 @@ impl Publication {
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("it is plain data")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_folder_does_not_pass_for_the_tables() {
+        let out = tempfile::tempdir().unwrap();
+        fs::create_dir(out.path().join(TABLES)).unwrap();
+        let tables = vec![("links.parquet".to_owned(), ByteBuf::new())];
+        Publication { tables, files: Vec::new() }.install(out.path()).unwrap();
+        assert!(out.path().join("tables/links.parquet").exists());
     }
 }

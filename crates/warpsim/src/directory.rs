@@ -20,7 +20,7 @@ pub(crate) const SWEEP: &str = "sweep.json";
 pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
     // Another host may be claiming it now, so these are looked at before the job is read.
     let is_used = Publication::is_in(out) || out.join(JOB).exists();
-    let has_tables = fs::read_dir(out.join(TABLES)).is_ok_and(|mut tables| tables.next().is_some());
+    let has_tables = Publication::has_tables(out);
     let has_our_checkpoints =
         || Folder::all(out).iter().any(|(_, host)| host.join(job.fingerprint()).exists());
     let what = match job_in(out) {
