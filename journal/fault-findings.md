@@ -229,3 +229,13 @@ epoch now ends the wait. The regression test is `work_that_a_new_epoch_threw_awa
 Found by seed 3066. Of two hosts, one was destroyed, and the other restarted before it had a checkpoint. It waited 120 s for a majority and exited, as the documents
 said it would, so the run could never end. A host that can't reach the others should not compute alone if it may merely be misconfigured, and a checkpoint was its only
 evidence to the contrary. It now also leaves a mark on its disk when it first works with others. With an empty disk it still can't tell, and still gives up.
+
+## A host that was due the files left without them
+
+Found by seeds 383 and 423, which had passed in every earlier campaign. A latecomer heard of the end, and was cut off before its informant learnt that it was fetching. The
+informant waited 1.2 s and left. The latecomer then did as a host of a large run does: it named those that had the files, and exited with 0 and no result.
+
+An informant now waits about 10 s for a host that it has told. That alone would only make the failure rarer, so a host that is due the files and can't get them also goes on, as
+if it had never heard. It ignores that informant from then on: one that has no files itself would tell it again, and each would keep the other up for ever.
+
+Tests: `a_latecomer_that_cannot_fetch_the_files_lets_its_informant_go_and_finishes_alone`, `a_host_that_has_the_files_waits_for_a_latecomer_that_is_cut_off_for_a_moment`.

@@ -210,7 +210,10 @@ impl Supervisor {
 
     fn take(&mut self, event: Event) -> Result<Input, Error> {
         match event {
-            Event::Input(input) => return Ok(input),
+            Event::Input(input) => {
+                self.is_publishing &= !matches!(input, Input::EmptyHanded);
+                return Ok(input);
+            }
             Event::Fatal(error) => return Err(error),
             Event::Show(item) => self.show(item),
             Event::Undeliverable(peer, error) => {

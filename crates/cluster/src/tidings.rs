@@ -69,7 +69,7 @@ impl Tidings {
         context.tell(Input::Published(self.to_bytes()));
     }
 
-    /// Publishes here too, if this host is to have the files and can get them.
+    /// Publishes here too, if this host is to have the files.
     pub(crate) async fn collect(mut self, context: Arc<Context>, informant: HostId) {
         let (me, out) = (context.me, context.settings.out.clone());
         let is_here = || {
@@ -77,10 +77,11 @@ impl Tidings {
             offload(move || Publication::is_in(&out))
         };
         self.keepers.retain(|&keeper| keeper != me);
-        if me.index() < self.quota()
-            && !is_here().await
-            && let Ok(Some(files)) = timeout(FETCH_TIME, self.fetch(&context, informant)).await
-        {
+        if me.index() < self.quota() && !is_here().await {
+            let Ok(Some(files)) = timeout(FETCH_TIME, self.fetch(&context, informant)).await else {
+                context.notice("the run is over, but its files could not be fetched, so this host goes on");
+                return context.tell(Input::EmptyHanded);
+            };
             let folder = out.clone();
             if let Err(error) = offload(move || files.install(&folder)).await {
                 let why = format!("writing the result in {}: {error}", out.display());

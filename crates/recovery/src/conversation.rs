@@ -45,6 +45,8 @@ pub enum Input {
     /// This host has published the run's files, or is done with [`Action::Collect`]. These bytes are
     /// for every host.
     Published(Vec<u8>),
+    /// [`Action::Collect`] has failed: this host is to have the run's files, and nobody would send them.
+    EmptyHanded,
 }
 
 /// Something to do. Actions on the disk must take effect in the order given.

@@ -1,6 +1,6 @@
 //! One host's state machine: a member, which follows a leader here or elsewhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::election::{Canvass, strength};
@@ -21,6 +21,9 @@ pub struct Node {
     next_heartbeat: Duration,
     /// The incarnation and the number of each host's last letter.
     last_letters: BTreeMap<HostId, (u64, u64)>,
+    /// The incarnations that have told of the ending. Each is heeded once, or one without the files would
+    /// keep this host, and be kept by it, for ever.
+    informants: BTreeSet<u64>,
     out: Outbox,
 }
 
@@ -46,8 +49,8 @@ impl Node {
         let mut out = Outbox::new(config.incarnation);
         let now = Duration::ZERO;
         let role = Role::Leading(Box::new(Leader::new(now, &mut out)), Canvass::new(None));
-        let (member, last_letters) = Default::default();
-        Self { config, member, role, now, clock: now, next_heartbeat: now, last_letters, out }
+        let (member, last_letters, informants) = Default::default();
+        Self { config, member, role, now, clock: now, next_heartbeat: now, last_letters, informants, out }
     }
 
     /// A host that has started on a finished run. It stays a moment, for others who don't know.
@@ -82,6 +85,7 @@ impl Node {
             (Input::Gone(host), Role::Following { leader, .. }) if host == *leader => self.lead(Some(host)),
             (Input::Gone(host), Role::Ended(parting)) => parting.forget(host),
             (Input::Published(bytes), _) => self.end(Ending::Published(bytes)),
+            (Input::EmptyHanded, &mut Role::Collecting { informant, .. }) => self.lead(Some(informant)),
             (
                 input @ (Input::Surveyed(..) | Input::Storing(_) | Input::Registered(..)),
                 Role::Leading(leader, _),
@@ -110,7 +114,10 @@ impl Node {
         match (message, &mut self.role) {
             (_, Role::Gone | Role::Collecting { .. }) => {}
             (message, Role::Ended(parting)) => parting.read(*now, from, message, &config.timing, out),
-            (Message::Over(Ending::Published(bytes)), _) => self.collect(from, bytes),
+            (Message::Over(Ending::Published(bytes)), _) => match self.informants.insert(incarnation) {
+                true => self.collect(from, bytes),
+                false => out.send(from, Message::Farewell),
+            },
             // Another group's failure need not be this one's.
             (Message::Over(Ending::Failed(_)), Role::Leading(..)) => {}
             (Message::Over(ending), _) => {

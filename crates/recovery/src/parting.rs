@@ -24,7 +24,7 @@ impl Parting {
     pub fn tell(&mut self, now: Duration, host: HostId, timing: &Timing, out: &mut Outbox) {
         // Only the first time, or a host that is deaf but not mute would keep this one for ever.
         if self.owed.insert(host) {
-            self.latest = self.latest.max(now + timing.silence);
+            self.latest = self.latest.max(now + timing.patience);
         }
         out.send(host, Message::Over(self.ending.clone()));
     }

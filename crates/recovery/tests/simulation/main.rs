@@ -256,13 +256,39 @@ fn a_commit_of_three_hosts_outlives_any_two_of_their_disks() {
     }
 }
 
-#[test]
-fn a_host_that_has_the_files_stays_up_while_a_latecomer_fetches_them() {
+/// Host 0 has missed the end, and starts again just as host 1 does.
+fn with_latecomer() -> World {
     let mut world = under_way(4);
     world.crash(HostId(0));
     world.run_for(30 * SECOND);
-    world.collecting_time = 20 * SECOND;
     [0, 1].into_iter().for_each(|host| world.boot(HostId(host)));
+    world
+}
+
+#[test]
+fn a_latecomer_that_cannot_fetch_the_files_lets_its_informant_go_and_finishes_alone() {
+    let mut world = with_latecomer();
+    world.collecting_fails = true;
+    world.run_for(5 * SECOND);
+    assert!(world.machines[1].process.is_none() && world.machines[0].disk.published.is_none());
+    world.run_for(60 * SECOND);
+    assert!(world.machines[0].disk.published.is_some());
+}
+
+#[test]
+fn a_host_that_has_the_files_waits_for_a_latecomer_that_is_cut_off_for_a_moment() {
+    let mut world = with_latecomer();
+    world.cuts.insert((HostId(1), HostId(0)));
+    world.run_for(4 * SECOND);
+    world.cuts.clear();
+    world.run_for(SECOND);
+    assert!(world.machines[0].disk.published.is_some());
+}
+
+#[test]
+fn a_host_that_has_the_files_stays_up_while_a_latecomer_fetches_them() {
+    let mut world = with_latecomer();
+    world.collecting_time = 20 * SECOND;
     world.run_for(19 * SECOND);
     assert!(world.machines[1].process.is_some() && world.machines[0].disk.published.is_none());
     world.run_for(3 * SECOND);

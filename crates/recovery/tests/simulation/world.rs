@@ -43,6 +43,8 @@ pub struct World {
     pub checkpoint_every: Duration,
     /// How long a host takes to fetch the published files.
     pub collecting_time: Duration,
+    /// Whether it never gets them.
+    pub collecting_fails: bool,
     /// Whether no parcel is ever stored, though disks answer roll calls.
     pub parcels_stall: bool,
     pub until: Option<Time>,
@@ -70,6 +72,7 @@ impl World {
             hot_spot: None,
             checkpoint_every: Duration::from_millis(700),
             collecting_time: Duration::ZERO,
+            collecting_fails: false,
             parcels_stall: false,
             until: None,
             disks_lost: 0,
@@ -239,7 +242,9 @@ impl World {
             Action::Register(council, entry) => self.register(host, council, entry),
             Action::Convict(diagnostic) => self.tell(host, Input::Published(diagnostic)),
             Action::Collect(_, bytes) => {
-                self.in_flight.push((self.now + self.collecting_time, host, Input::Published(bytes)))
+                let is_lost = self.collecting_fails || self.random.chance(self.loss);
+                let input = if is_lost { Input::EmptyHanded } else { Input::Published(bytes) };
+                self.in_flight.push((self.now + self.collecting_time, host, input))
             }
             Action::Announce(Announcement::Notice(_) | Announcement::Moving(_)) => {}
             Action::Announce(Announcement::Commit(commit))
