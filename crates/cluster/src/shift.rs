@@ -84,17 +84,29 @@ impl Work {
             offload(move || Crew::start(assignment, send_frame, move |item| drop(tell.send(item)))).await;
         let crew = crew.map_err(|error| Trouble::Fault(format!("it can't start workers: {error}")))?;
         inlet.send_replace(Some(crew.inlet()));
-        context.tell(Input::Started(plan.round, Pids { host: std::process::id(), workers: crew.pids() }));
-        if context.network.is_some() {
-            // If this fails, the host is only less likely to go on alone after a restart.
-            let disk = context.disk.clone();
-            self.errands.spawn(async move { disk.note_joining().await.or(Ok(())) });
-        }
+        let reported = self.report_start(crew.pids());
         let (cuts, to_store) = mpsc::unbounded_channel();
         self.errands.spawn(store_cuts(context.clone(), plan.clone(), self.rank, lps, to_store));
 
         self.crew = Some(crew);
-        self.attend(news, cuts).await
+        self.attend(news, cuts, reported, silence).await
+    }
+
+    /// A host that is seen to work must remember it after a power cut, to go on alone if need be. So this
+    /// report waits for the disk, and the workers don't. Returns whether it has been made.
+    fn report_start(&mut self, workers: Vec<u32>) -> watch::Receiver<bool> {
+        let (context, round) = (self.context.clone(), self.plan.round);
+        let (report, reported) = watch::channel(false);
+        self.errands.spawn(async move {
+            if context.network.is_some() {
+                // A disk that can't be written to is dealt with at the first checkpoint.
+                _ = context.disk.note_joining().await;
+            }
+            context.tell(Input::Started(round, Pids { host: std::process::id(), workers }));
+            report.send_replace(true);
+            Ok(())
+        });
+        reported
     }
 
     /// Passes on what the workers say, and what the protocol asks of them, until something fails.
@@ -102,6 +114,8 @@ impl Work {
         &mut self,
         mut news: mpsc::UnboundedReceiver<News>,
         cuts: mpsc::UnboundedSender<Checkpoint>,
+        reported: watch::Receiver<bool>,
+        silence: Duration,
     ) -> Result<Infallible, Trouble> {
         let Self { context, plan, errands, cut_wanted, crew, .. } = self;
         let crew = crew.as_mut().expect("the workers have been started");
@@ -118,6 +132,7 @@ impl Work {
                 }
                 Some(errand) = errands.join_next() => errand.map_err(|panic| Trouble::Fault(panic.to_string()))??,
                 Some(item) = news.recv() => match item {
+                    News::Progress(_) if !*reported.borrow() => {}
                     News::Progress(progress) => context.raise(Event::Show(Item::Progress(progress))),
                     News::Loads(loads) => context.tell(Input::Loads(plan.round, loads.into())),
                     News::Starved(state) => {
@@ -127,7 +142,13 @@ impl Work {
                     News::Halted(found) => diagnostic = Some(found),
                     News::Done(ending) => {
                         let harvest = Harvest::new(context, ending, diagnostic.take());
-                        errands.spawn(harvest.deliver(context.clone(), plan.clone()));
+                        let delivery = harvest.deliver(context.clone(), plan.clone());
+                        let mut reported = reported.clone();
+                        errands.spawn(async move {
+                            // A short run is to have its `started` line too, unless the disk hangs.
+                            _ = tokio::time::timeout(silence, reported.wait_for(|&is_made| is_made)).await;
+                            delivery.await
+                        });
                     }
                     News::Failed { worker: Some(worker), .. } => {
                         return Err(diagnose(context, tokio::task::block_in_place(|| crew.post_mortem(worker))));

@@ -26,7 +26,7 @@ pub enum Input {
     Stock(Round, Stock),
     /// Answers [`Action::Survey`].
     Surveyed(Round, Stock),
-    /// Answers [`Action::Start`]: the workers are running.
+    /// Answers [`Action::Start`]: the workers are running, and the disk says so ([`Stock::has_joined`]).
     Started(Round, Pids),
     /// What each of this host's workers has had to do lately.
     Loads(Round, Arc<[Load]>),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ pub struct Store {
     objects: Arc<dyn ObjectStore>,
     /// How users know it.
     place: Arc<str>,
+    has_synced_mark: Arc<AtomicBool>,
 }
 
 /// What a store could not do.
@@ -43,12 +45,16 @@ pub enum Error {
 }
 
 impl Store {
+    fn new(objects: impl ObjectStore, place: String) -> Self {
+        Self { objects: Arc::new(objects), place: place.into(), has_synced_mark: Arc::default() }
+    }
+
     /// A folder, which is made if need be.
     pub fn folder(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
         make_folder(folder).map_err(|error| explain(place.clone(), error.into()))?;
         match LocalFileSystem::new_with_prefix(folder) {
-            Ok(files) => Ok(Self { objects: Arc::new(files.with_fsync(true)), place: place.into() }),
+            Ok(files) => Ok(Self::new(files.with_fsync(true), place)),
             Err(error) => Err(explain(place, error.into())),
         }
     }
@@ -62,8 +68,8 @@ impl Store {
                 let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
                 let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;
-                let objects = Arc::new(PrefixStore::new(bucket, format!("{path}/{job}")));
-                Ok(Self { objects, place: format!("{}/{job}", url.trim_end_matches('/')).into() })
+                let objects = PrefixStore::new(bucket, format!("{path}/{job}"));
+                Ok(Self::new(objects, format!("{}/{job}", url.trim_end_matches('/'))))
             }
             _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
         }
@@ -101,9 +107,14 @@ impl Store {
         self.write(&name::of_commit(commit.checkpoint), seal::seal(commit)).await
     }
 
-    /// Notes that this disk's host has worked in the run.
+    /// Notes that this disk's host has worked in the run, and returns once that is synced.
     pub async fn note_joining(&self) -> Result<(), Error> {
-        if self.has_joined().await { Ok(()) } else { self.write(&name::JOINED.into(), Bytes::new()).await }
+        // A write that was cut short may have left a mark that can be seen, and is not synced.
+        if !(self.has_synced_mark.load(Relaxed) && self.has_joined().await) {
+            self.write(&name::JOINED.into(), Bytes::new()).await?;
+            self.has_synced_mark.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     async fn has_joined(&self) -> bool {

@@ -155,7 +155,13 @@ impl Launcher<'_> {
                 None | Some(Dispatch::Ready | Dispatch::Noticed(_)) => {}
                 Some(Dispatch::Remark(text)) => self.display.warn(&format!("{host}: {text}")),
                 Some(Dispatch::Bulletin(bulletin)) => self.relay(bulletin)?,
-                Some(Dispatch::Ended(Ok(Ending::Failed(why)))) => slot.retire(Error::Other(why)),
+                Some(Dispatch::Ended(Ok(Ending::Failed(why)))) => {
+                    slot.retire(Error::Other(why.clone()));
+                    // It has waited for the hosts that are down, and nobody is left who knows better.
+                    if !self.slots.iter().any(Slot::is_up) {
+                        return Err(Error::Other(why).into());
+                    }
+                }
                 // Without the files, hosts are started again until one that has them sends them.
                 Some(Dispatch::Ended(Ok(Ending::Published(_)))) if !Publication::is_in(self.out) => {}
                 Some(Dispatch::Ended(Ok(ending))) => {
@@ -210,5 +216,49 @@ impl Launcher<'_> {
         self.slots.iter_mut().for_each(Slot::dismiss);
         let deadline = Instant::now() + PARTING_TIME;
         self.slots.iter_mut().for_each(|slot| slot.end_by(deadline));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    /// Whether the launcher of two hosts stops when the first gives up. The second has run before.
+    fn stops_when_a_host_gives_up(other_is_up: bool) -> bool {
+        let (post, inbox) = mpsc::channel();
+        let mut launcher = Launcher {
+            fleet: Fleet::local(2).unwrap(),
+            out: Path::new("unused"),
+            display: &mut Display::new(true, None),
+            slots: Vec::from([0, 1].map(|host| Slot::new(HostId(host), post.clone()))),
+            inbox,
+            recorder: None,
+            quorum_heard: None,
+            committed: None,
+            preemption: Preemption::new(Notices::default()),
+        };
+        for slot in &mut launcher.slots {
+            slot.start(Command::new("cat"), "".into()).unwrap();
+            slot.hear(Heard::Line(Dispatch::Ready));
+        }
+        if !other_is_up {
+            launcher.slots[1].end_by(Instant::now());
+        }
+        let last_word = Dispatch::Ended(Ok(Ending::Failed("nobody came".into())));
+        post.send((HostId(0), Heard::Line(last_word))).unwrap();
+        let mut heard = Ok(None);
+        while heard.is_ok() && launcher.slots[0].hopeless().is_none() {
+            heard = launcher.listen();
+        }
+        launcher.slots.iter_mut().for_each(|slot| slot.end_by(Instant::now()));
+        heard.is_err()
+    }
+
+    #[test]
+    fn a_launcher_gives_up_with_the_last_host_that_is_up_and_no_sooner() {
+        assert!(stops_when_a_host_gives_up(false));
+        assert!(!stops_when_a_host_gives_up(true));
     }
 }

@@ -49,6 +49,8 @@ struct Process {
     has_stirred: Arc<AtomicBool>,
     /// For how long it has been quiet, once it has spoken.
     quiet: Option<Duration>,
+    /// Whether the command has got through to the host.
+    is_ready: bool,
     has_hung_up: bool,
     has_ended: bool,
     notice: Option<Notice>,
@@ -91,6 +93,7 @@ impl Slot {
             input,
             has_stirred,
             quiet: None,
+            is_ready: false,
             has_hung_up: false,
             has_ended: false,
             notice: None,
@@ -111,7 +114,12 @@ impl Slot {
             return None;
         };
         match dispatch {
-            Dispatch::Ready if !self.has_ever_run => (self.has_ever_run, self.failures) = (true, 0),
+            Dispatch::Ready => {
+                if !self.has_ever_run {
+                    (self.has_ever_run, self.failures) = (true, 0);
+                }
+                self.process.as_mut()?.is_ready = true;
+            }
             Dispatch::Noticed(notice) => self.process.as_mut()?.notice = Some(notice),
             Dispatch::Ended(_) => self.process.as_mut()?.has_ended = true,
             _ => {}
@@ -166,6 +174,11 @@ impl Slot {
 
     pub fn is_running(&self) -> bool {
         self.process.is_some()
+    }
+
+    /// Whether the host itself takes part, which takes more than a command that is running.
+    pub fn is_up(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.is_ready && !process.has_ended)
     }
 
     /// The signal that its process has told of.

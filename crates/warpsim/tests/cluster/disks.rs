@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::files::{flip_a_bit, parcels_in, records_in, whole};
+use crate::files::{files_in, flip_a_bit, parcels_in, records_in, whole};
 use crate::site::{Site, has_root};
 use crate::wiring::{Wiring, shell};
 
@@ -68,6 +68,20 @@ fn a_commit_is_on_three_disks_though_a_host_is_relieved() {
     let mut site = Site::under_way(Wiring::loopback(5));
     site.starve(1);
     check_copies(site);
+}
+
+#[test]
+fn no_started_line_lists_a_host_before_its_slow_disk_says_that_it_has_joined() {
+    let mut site = Site::new(Wiring::loopback(2));
+    let (library, mut slow_host) = (site.path("slow-sync.so"), site.host_command(1));
+    let source = "int usleep(unsigned); int fsync(int file) { return usleep(500000); }";
+    shell(&format!("echo '{source}' | cc -shared -fPIC -xc - -o {library:?}"));
+    slow_host.env("LD_PRELOAD", library);
+    site.start(0);
+    site.spawn(slow_host, site.disk(1));
+    site.await_line("started", |_| true);
+    site.cut_power();
+    assert!(files_in(&site.disk(1)).iter().any(|file| file.ends_with("joined")));
 }
 
 #[test]

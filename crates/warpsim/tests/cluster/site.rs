@@ -98,11 +98,15 @@ impl Site {
     }
 
     pub fn start(&mut self, host: usize) {
+        self.spawn(self.host_command(host), self.disk(host));
+    }
+
+    pub fn host_command(&self, host: usize) -> Command {
         let mut command = self.wiring.command(host, WARPSIM);
         command
             .args(["host", SCENARIO, "--index", &host.to_string(), "--workers", "8", "--hosts"])
             .arg(self.path("hosts"));
-        self.spawn(command, self.disk(host));
+        command
     }
 
     /// Starts `warpsim run` in the folder of machine 0.
