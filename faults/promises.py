@@ -11,7 +11,6 @@ COPIES = 3
 SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*parcels/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
 COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\d+$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
-STRANDED = rf"{TOO_LATE}|most hosts can't be started"  # A launcher may be the first to give up.
 WAIT_FOR_A_MAJORITY_S = 120
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
 COMMITS_AFTER_A_WARNING = 3  # One that was being announced, one that was being written, and the one asked for.
@@ -206,8 +205,8 @@ def recovery_needs_no_person(record, _):
     run_is_over = False
     stopped_as_asked = {end["stream"] for end in record.of("exited") if stopped_on_a_warning(record, end)}
     for end in filterfalse(stopped_at_until, record.of("exited")):
-        alone = [TOO_LATE] * run_is_over + [STRANDED] * is_stranded(record, end)
-        too_late = alone if waited_as_a_stranger(record, end) else []
+        is_alone = run_is_over or is_stranded(record, end)
+        too_late = [TOO_LATE] if is_alone and waited_as_a_stranger(record, end) else []
         if end["status"] in VERDICTS:
             run_is_over = True
         elif end["killed"] or end["stream"] in stopped_as_asked:
@@ -217,7 +216,7 @@ def recovery_needs_no_person(record, _):
 
 
 def gave_up_stranded(record, end):
-    return re.search(STRANDED, end["said"]) and is_stranded(record, end)
+    return re.search(TOO_LATE, end["said"]) and is_stranded(record, end)
 
 
 def is_stranded(record, end):
@@ -243,6 +242,8 @@ def veterans(record, before):
         elif entry["kind"] == "started":
             working = {worker["host"] for worker in entry["workers"]}
             found |= working if seats[entry["stream"]] == LAUNCHER else working & {seats[entry["stream"]]}
+        elif entry["kind"] == "progress" and entry.get("events") and seats[entry["stream"]] != LAUNCHER:
+            found.add(seats[entry["stream"]])
         elif entry["kind"] == "disk-replaced":
             found.discard(entry["host"])
     return found

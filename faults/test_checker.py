@@ -143,13 +143,13 @@ class Checker(unittest.TestCase):
         self.given(CRASHED).entries.clear()
         self.record.add("launched", stream="first", seat=0, hosts=3, cold=True)
         for kind, host in history:
-            self.record.add(kind, stream="first", host=host, hosts=[], workers=[{"host": host}])
+            self.record.add(kind, stream="first", host=host, hosts=[], workers=[{"host": host}], events=1)
         return self.gives_up(**details)
 
     def test_a_survivor_may_give_up_only_if_it_knows_nothing_and_has_no_majority_and_a_verdict_is_still_owed(self):
         gone, no_verdict = (("destroyed", 1), ("destroyed", 2)), {"the_run_ends_with_the_sequential_verdict"}
         self.assertEqual(self.stranded(*gone), no_verdict)
-        for history in (), gone[:1], (*gone, ("replaced", 2)), (("started", 0), *gone):
+        for history in (), gone[:1], (*gone, ("replaced", 2)), (("started", 0), *gone), (("progress", 0), *gone):
             self.assertEqual(self.stranded(*history), GAVE_UP | no_verdict)
         for details in {"has_checkpoint": True}, {"waited_s": 119}:
             self.assertEqual(self.stranded(*gone, **details), GAVE_UP | no_verdict)

@@ -239,3 +239,26 @@ An informant now waits about 10 s for a host that it has told. That alone would 
 if it had never heard. It ignores that informant from then on: one that has no files itself would tell it again, and each would keep the other up for ever.
 
 Tests: `a_latecomer_that_cannot_fetch_the_files_lets_its_informant_go_and_finishes_alone`, `a_host_that_has_the_files_waits_for_a_latecomer_that_is_cut_off_for_a_moment`.
+
+## The mark came after the `started` line
+
+Found by `scripts/faults alone`. That mark was synced behind the work, so a power cut just after `started` left a host that had been seen to work and gave up all
+the same. Syncing before the workers start would put a disk on the path of every run. Instead the workers start at once, and only the host's report of them waits, and
+with it `started` and `progress`. A short run's ending waits too, for a few seconds at most, or it could overtake its `started` line. A mark that can be seen need not be
+synced, so each process writes it once. The simulation can't show this, since the mark is made outside the protocol.
+
+Test: `no_started_line_lists_a_host_before_its_slow_disk_says_that_it_has_joined`.
+
+## A launcher outlasted its last host
+
+Found by `scripts/faults alone 6`. Of two hosts one came up and was destroyed, and the other rightly gave up after 120 s. But a launcher stopped only when *most* hosts
+were past helping, and one that has ever run may always come back, so it tried for ever. It now stops, with the host's reason, when one gives up and no other is up.
+Counting hosts that are down as hopeless would also have ended runs that a survivor can finish. While every host that has not given up is down, it still waits for them.
+
+Test: `a_launcher_gives_up_with_the_last_host_that_is_up_and_no_sooner`.
+
+## The check of a stranded survivor, checked independently
+
+`c84e2dd` stopped demanding that a survivor finish alone if it has never worked. The old check was wrong: such a host can't tell its case from a first start, and
+docs/cluster.md has it give up. The new one keeps the limits and still demands the verdict, but excused two things too many, and no longer does: a host that had printed
+`progress` with events but no `started` line, and a launcher that said "most hosts can't be started" of a host that ran.
