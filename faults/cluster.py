@@ -113,10 +113,11 @@ class Cluster:
             with stream.log.open("rb") as log:
                 log.seek(stream.read_up_to)
                 for line in log:
-                    if line.endswith(b"\n"):
-                        stream.read_up_to += len(line)
-                        self.record.add_line(stream.name, line.decode(errors="replace"))
-                        self.moments.printed(self.record.entries[-1])
+                    if not line.endswith(b"\n"):
+                        break  # It is being written. Reading on would take its rest for a line.
+                    stream.read_up_to += len(line)
+                    self.record.add_line(stream.name, line.decode(errors="replace"))
+                    self.moments.printed(self.record.entries[-1])
 
     def look_at_folders(self):
         for seat in self.seats:
