@@ -17,9 +17,17 @@ async def alone_once_started(strike):
 
 @fault(modes=())
 async def alone_with_a_slow_disk(strike):
-    """Likewise, once it has run events, which a slow disk does not hold up."""
+    """Likewise, once it has shown events, which a slow disk does not hold up.
+
+    Its lines do wait for the disk, so the work may be over before it shows any. Then they lose power as they publish.
+    """
+
+    def has_worked(line):
+        shows_events = line["kind"] == "progress" and line["events"] > 0
+        return shows_events or (line["kind"] == "started" and strike.cluster.moments.ending.is_set())
+
     strike.cluster.gate.sync_delay_s[SURVIVOR] = SLOW_SYNC_S
-    await leave_alone(strike, lambda line: line["kind"] == "progress" and line["events"] > 0)
+    await leave_alone(strike, has_worked)
 
 
 @fault(modes=())
