@@ -112,7 +112,8 @@ class Checker(unittest.TestCase):
 
     def test_a_record_on_no_majority_or_not_in_the_store_is_caught(self):
         for shape in {"hosts": 6}, {"store": True}:
-            self.given(CRASHED).of("launched")[0].update(shape)
+            for launch in self.given(CRASHED).of("launched"):
+                launch.update(shape)
             self.assertEqual(self.caught(), {RECORD_UNSYNCED})
 
     def test_a_host_that_only_names_those_with_a_small_result_is_caught(self):
