@@ -262,3 +262,10 @@ Test: `a_launcher_gives_up_with_the_last_host_that_is_up_and_no_sooner`.
 `c84e2dd` stopped demanding that a survivor finish alone if it has never worked. The old check was wrong: such a host can't tell its case from a first start, and
 docs/cluster.md has it give up. The new one keeps the limits and still demands the verdict, but excused two things too many, and no longer does: a host that had printed
 `progress` with events but no `started` line, and a launcher that said "most hosts can't be started" of a host that ran.
+
+## A pre-empted run named a stale commit
+
+Found by seed 3034, and in 7 of 96 repeats of it. Work was moved after the signal's checkpoint had been recorded and before it was announced. The new epoch resumed from it, and
+the run stopped at once, naming the commit before. No work was lost. The cause was the fix for seed 3044, which forgot the run's progress at each `started`; it now takes the time of `resumed`.
+
+Test: `a_checkpoint_that_was_resumed_from_but_never_announced_is_followed_by_one_that_is`.

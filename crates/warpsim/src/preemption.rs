@@ -76,7 +76,8 @@ pub(crate) struct Preemption {
     pub notices: Notices,
     has_started: bool,
     noticed: Option<Instant>,
-    /// How far the run was last heard to have got before the notice. A checkpoint that was under way is older.
+    /// How far the run was last heard to have got before the notice, or where it has resumed since.
+    /// A checkpoint that was under way is older.
     reached: Time,
     /// The last commit since the notice.
     saved: Option<Time>,
@@ -102,9 +103,10 @@ impl Preemption {
 
     pub fn observe(&mut self, item: &Item) {
         match item {
+            Item::Announcement(Announcement::Started { .. }) => self.has_started = true,
             // What a new epoch has thrown away is not worth doing again before stopping.
-            Item::Announcement(Announcement::Started { .. }) => {
-                (self.has_started, self.reached) = (true, Time::ZERO)
+            Item::Announcement(Announcement::Resumed(time) | Announcement::Recomputing { to: time, .. }) => {
+                self.reached = *time
             }
             Item::Progress(progress) if self.noticed.is_none() => self.reached = progress.time,
             Item::Announcement(Announcement::Commit(commit)) if self.noticed.is_some() => {
@@ -158,13 +160,24 @@ mod tests {
         assert!(matches!(preemption.poll(), Some(Order::Stop)));
     }
 
-    #[test]
-    fn work_that_a_new_epoch_threw_away_is_not_done_again() {
+    /// The order once a new epoch has resumed, if the run had reached 200 ps and committed 100 ps.
+    fn order_on_resuming_from(time: Time) -> Option<Order> {
         let (reached, saved, noticed) = (Time(200), Some(Time(100)), Some(Instant::now()));
         let mut preemption = Preemption { reached, saved, noticed, ..Preemption::new(Notices::default()) };
         preemption.notices.serve(Notice::Warning);
         let (leader, roster) = (warpsim_recovery::HostId(0), Arc::default());
         preemption.observe(&Item::Announcement(Announcement::Started { leader, roster }));
-        assert!(matches!(preemption.poll(), Some(Order::Stop)));
+        preemption.observe(&Item::Announcement(Announcement::Resumed(time)));
+        preemption.poll()
+    }
+
+    #[test]
+    fn work_that_a_new_epoch_threw_away_is_not_done_again() {
+        assert!(matches!(order_on_resuming_from(Time(100)), Some(Order::Stop)));
+    }
+
+    #[test]
+    fn a_checkpoint_that_was_resumed_from_but_never_announced_is_followed_by_one_that_is() {
+        assert!(order_on_resuming_from(Time(150)).is_none());
     }
 }
