@@ -111,9 +111,11 @@ class Checker(unittest.TestCase):
             self.assertEqual(self.caught(), {check})
 
     def test_a_record_on_no_majority_or_not_in_the_store_is_caught(self):
+        """Only one launch is spoilt, so that a commit must be held against its own. The first may have none."""
         for shape in {"hosts": 6}, {"store": True}:
-            for launch in self.given(CRASHED).of("launched"):
-                launch.update(shape)
+            record = self.given(CRASHED)
+            stream = record.of("commit")[0]["stream"]
+            next(launch for launch in record.of("launched") if launch["stream"] == stream).update(shape)
             self.assertEqual(self.caught(), {RECORD_UNSYNCED})
 
     def test_a_host_that_only_names_those_with_a_small_result_is_caught(self):
