@@ -269,3 +269,11 @@ Found by seed 3034, and in 7 of 96 repeats of it. Work was moved after the signa
 the run stopped at once, naming the commit before. No work was lost. The cause was the fix for seed 3044, which forgot the run's progress at each `started`; it now takes the time of `resumed`.
 
 Test: `a_checkpoint_that_was_resumed_from_but_never_announced_is_followed_by_one_that_is`.
+
+## A host worked twice in one epoch
+
+Found by the simulation, in one seed of a million in each of two tests of `--until`, and never on real processes. A host drops letters that were overtaken, by their numbers, and kept one number
+for each sender. A late letter from the sender's former life reset it, so a late roll call got in, and the host stopped and began the same epoch again. The last cut went with its first attempt,
+and the simulated run hung. Real links would have closed and ended the epoch. There is now a number for each incarnation.
+
+Test: `so_is_an_overtaken_letter_even_after_one_from_its_senders_former_life`.

@@ -19,8 +19,8 @@ pub struct Node {
     now: Duration,
     clock: Duration,
     next_heartbeat: Duration,
-    /// The incarnation and the number of each host's last letter.
-    last_letters: BTreeMap<HostId, (u64, u64)>,
+    /// The number of the last letter from each incarnation of each host. A dead one's may still be on their way.
+    last_letters: BTreeMap<(HostId, u64), u64>,
     /// The incarnations that have told of the ending. Each is heeded once, or one without the files would
     /// keep this host, and be kept by it, for ever.
     informants: BTreeSet<u64>,
@@ -105,11 +105,11 @@ impl Node {
 
     fn read(&mut self, from: HostId, Letter { incarnation, number, age, message }: Letter) {
         self.out.age = self.out.age.max(age);
-        let last = self.last_letters.entry(from).or_default();
-        if (last.0 == incarnation && last.1 >= number) || !message.makes_sense(&self.config) {
+        let last = self.last_letters.entry((from, incarnation)).or_default();
+        if *last >= number || !message.makes_sense(&self.config) {
             return;
         }
-        *last = (incarnation, number);
+        *last = number;
         let Self { config, out, now, .. } = self;
         match (message, &mut self.role) {
             (_, Role::Gone | Role::Collecting { .. }) => {}

@@ -62,12 +62,19 @@ mod tests {
 
     use super::*;
     use crate::message::Orders;
-    use crate::{Action, Input, Letter, Node, Registry, Stock, Timing};
+    use crate::{Action, Input, Letter, Node, Registry, Round, Stock, Timing};
 
-    /// Whether host 1 of 3 starts work, when its leader sends it a plan with these members.
-    fn starts_with(members: &[u32], stock: Stock) -> bool {
+    fn letter(incarnation: u64, number: u64, message: Message) -> Input {
+        Input::Letter(HostId(0), Letter { incarnation, number, age: Duration::ZERO, message })
+    }
+
+    fn orders(duty: Duty) -> Message {
+        Message::Orders(Box::new(Orders { round: Round(1), duty, settled: None, council: None }))
+    }
+
+    /// Host 1 of 3, once its leader has sent it a plan with these members.
+    fn follower(members: &[u32], stock: Stock) -> Node {
         let plan = Plan::first_among(members.iter().map(|&host| (host, host)));
-        let Plan { leader, round, .. } = plan;
         let mut node = Node::new(Config {
             me: HostId(1),
             machines: (0..3).map(HostId).collect(),
@@ -80,17 +87,18 @@ mod tests {
             until: None,
             timing: Timing::for_hosts(3),
         });
-        let letter = |number, message| {
-            Input::Letter(leader, Letter { incarnation: 7, number, age: Default::default(), message })
-        };
-        let orders = |duty| Message::Orders(Box::new(Orders { round, duty, settled: None, council: None }));
         let inputs = [
-            letter(1, Message::Hail { has_majority: true }),
-            letter(2, orders(Duty::AnswerRollCall)),
-            Input::Stock(round, stock),
-            letter(3, orders(Duty::Work { plan: Some(plan.into()), roster: None, record: None })),
+            letter(7, 1, Message::Hail { has_majority: true }),
+            letter(7, 2, orders(Duty::AnswerRollCall)),
+            Input::Stock(plan.round, stock),
+            letter(7, 3, orders(Duty::Work { plan: Some(plan.into()), roster: None, record: None })),
         ];
         inputs.into_iter().for_each(|input| node.handle(Duration::ZERO, input));
+        node
+    }
+
+    fn starts_with(members: &[u32], stock: Stock) -> bool {
+        let mut node = follower(members, stock);
         std::iter::from_fn(|| node.poll_action()).any(|action| matches!(action, Action::Start(..)))
     }
 
@@ -105,5 +113,13 @@ mod tests {
     #[test]
     fn so_is_one_that_is_older_than_a_damaged_record_on_this_host() {
         assert!(!starts_with(&[0, 1, 2], Stock { recorded: Time(1), ..Stock::default() }));
+    }
+
+    #[test]
+    fn so_is_an_overtaken_letter_even_after_one_from_its_senders_former_life() {
+        let mut node = follower(&[0, 1, 2], Stock::default());
+        node.handle(Duration::ZERO, letter(6, 9, Message::Farewell));
+        node.handle(Duration::ZERO, letter(7, 2, orders(Duty::AnswerRollCall)));
+        assert!(!std::iter::from_fn(|| node.poll_action()).any(|action| matches!(action, Action::Stop)));
     }
 }
