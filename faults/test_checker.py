@@ -16,9 +16,10 @@ from .plan import fixed
 from .promises import breaches
 from .record import Record
 
-CRASHED = fixed(101, "local", 3, "keep-alives", "blackout under-way")
+# The tests need commits to spoil, and on a busy machine only a run on a leash is sure to have any.
+CRASHED = dataclasses.replace(fixed(101, "local", 3, "keep-alives", "blackout under-way"), leash=0.1)
 BUGGY = fixed(102, "single", 1, "duplicate-ack")
-SYNCS_NOTHING = fixed(103, "single", 1, "keep-alives")
+SYNCS_NOTHING = dataclasses.replace(fixed(103, "single", 1, "keep-alives"), leash=0.1)
 SHARDS_UNSYNCED = "commits_are_synced_before_they_are_announced"
 RECORD_UNSYNCED = "a_commits_record_is_synced_before_it_is_announced"
 GAVE_UP = {"recovery_needs_no_person"}
@@ -74,6 +75,7 @@ class Checker(unittest.TestCase):
 
     def test_a_run_that_owes_commits_and_announces_none_is_caught(self):
         record = self.given(CRASHED)
+        record.entries.remove(record.of("commits-owed")[0])
         record.add("commits-owed")
         record.add("hang", limit_s=180, streams=[])
         self.assertEqual(self.caught(), {"a_quorum_announces_commits", "nothing_hangs"})
