@@ -277,3 +277,11 @@ for each sender. A late letter from the sender's former life reset it, so a late
 and the simulated run hung. Real links would have closed and ended the epoch. There is now a number for each incarnation.
 
 Test: `so_is_an_overtaken_letter_even_after_one_from_its_senders_former_life`.
+
+## A store's folder of records was never synced into the store
+
+Found by seed 372, which had passed in every earlier campaign, and then in 8 of 8 aimed runs. The leader lost power between making `commits/` in the shared store and syncing its parent. The library
+that writes files syncs only the folders that it makes, so the next leader never did, and announced commits whose records a power cut at the store could have taken. The hosts had theirs.
+Opening a store now makes both of its folders, before the sync that it already did.
+
+Test: `no_folder_is_left_for_a_writer_to_make_who_may_die_before_it_is_synced`.

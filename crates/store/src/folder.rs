@@ -10,19 +10,30 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
     make_and_sync(folder, |step| File::open(step)?.sync_all())
 }
 
+/// Likewise, with these folders inside it. A folder that is only read may lack them.
+pub(crate) fn make_folder_with(folder: &Path, parts: &[&str]) -> io::Result<()> {
+    for part in parts {
+        fs::create_dir_all(folder.join(part)).or_else(excuse)?;
+    }
+    make_folder(folder)
+}
+
 fn make_and_sync(folder: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     // Even those that were there: another host may have made them a moment ago.
     for step in folder.canonicalize()?.ancestors() {
-        sync(step).or_else(|error| if is_not_ours(&error) { Ok(()) } else { Err(error) })?;
+        sync(step).or_else(excuse)?;
     }
     Ok(())
 }
 
-/// Whether the folder is one that no run could have changed, such as an automounter's.
-fn is_not_ours(error: &io::Error) -> bool {
+/// Passes over a folder that no run could have changed, such as an automounter's.
+fn excuse(error: io::Error) -> io::Result<()> {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
-    matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported)
+    match error.kind() {
+        InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported => Ok(()),
+        _ => Err(error),
+    }
 }
 
 #[cfg(test)]

@@ -14,7 +14,8 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use warpsim_recovery::{CheckpointId, Commit, Label, Retention, Stock};
 
-use crate::{Damaged, Parcel, make_folder, name, seal};
+use crate::folder::make_folder_with;
+use crate::{Damaged, Parcel, name, seal};
 
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
@@ -52,7 +53,9 @@ impl Store {
     /// A folder, which is made if need be.
     pub fn folder(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
-        make_folder(folder).map_err(|error| explain(place.clone(), error.into()))?;
+        // A writer syncs only the folders that it makes, and another may have died half way through that.
+        make_folder_with(folder, &[name::PARCELS, name::COMMITS])
+            .map_err(|error| explain(place.clone(), error.into()))?;
         match LocalFileSystem::new_with_prefix(folder) {
             Ok(files) => Ok(Self::new(files.with_fsync(true), place)),
             Err(error) => Err(explain(place, error.into())),
@@ -270,6 +273,13 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         Store::folder(folder.path()).unwrap().note_joining().await.unwrap();
         assert!(Store::folder(folder.path()).unwrap().stock(drop).await.unwrap().has_joined);
+    }
+
+    #[test]
+    fn no_folder_is_left_for_a_writer_to_make_who_may_die_before_it_is_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        Store::folder(folder.path()).unwrap();
+        assert!([name::PARCELS, name::COMMITS].iter().all(|part| folder.path().join(part).is_dir()));
     }
 
     #[tokio::test]
