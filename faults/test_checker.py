@@ -7,6 +7,7 @@ import re
 import subprocess
 import tempfile
 import unittest
+from itertools import product
 from pathlib import Path
 from random import Random
 
@@ -113,10 +114,10 @@ class Checker(unittest.TestCase):
             self.assertEqual(self.caught(), {check})
 
     def test_a_record_on_no_majority_or_not_in_the_store_is_caught(self):
-        """Only one launch is spoilt, so that a commit must be held against its own. The first may have none."""
-        for shape in {"hosts": 6}, {"store": True}:
+        """Only one launch is spoilt, before the blackout or after it, so that a commit must be held against its own."""
+        for shape, which in product([{"hosts": 6}, {"store": True}], [0, -1]):
             record = self.given(CRASHED)
-            stream = record.of("commit")[0]["stream"]
+            stream = record.of("commit")[which]["stream"]
             next(launch for launch in record.of("launched") if launch["stream"] == stream).update(shape)
             self.assertEqual(self.caught(), {RECORD_UNSYNCED})
 
