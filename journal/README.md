@@ -30,3 +30,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [How many machines: the runs on 400 and 800 cores](large-clusters.md)
 - [Slurm, signals and sweeps](slurm.md)
 - [The report: a million links on one page](report.md)
+- [Tidying after the speed work](tidying.md)

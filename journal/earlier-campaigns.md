@@ -98,3 +98,29 @@ pause, it took 27.1 s and 7 recoveries; with one VM destroyed, 24.6 s. Both resu
 
 Sequential runs to each commit would have taken too long. So the commits' events and digests were compared with those of one machine with 16 workers,
 which was taken from each commit's time to the next with `--until`.
+
+## After the last tidying
+
+The harness now counted the copies of records, demanded commit lines, and aimed at `--until` and at hosts left alone. Each fix was followed by the whole campaign again.
+Seeds 372, 383 and 423 had passed in every campaign before, so repeating the same seeds under another load found as much as new seeds did.
+
+| commit | runs | what failed |
+| --- | --- | --- |
+| 594473a | the new `commits` and `alone` plans | a commit at `--until` with one record; a host that forgot that it had worked; a launcher that never gave up |
+| 7b7388b | seeds 1–520 | 383 and 423: a host left without the files that it was due |
+| b79055f | 866 | 3034: `preempted` named a stale commit; and three runs through the harness's own errors |
+| 089306d | 962 | none, but the simulation found a host that worked twice in one epoch |
+| 16a1aee | 866 | 372: a store's folder was never synced |
+| b5021c1 | 866 | none |
+
+These tests were wrong, and were replaced. Each replacement was checked independently, and those found too loose were tightened and checked again, but for the
+tightenings in 9250e66 and 9de78a2, which only add assertions.
+
+| test | what was wrong | replaced in |
+| --- | --- | --- |
+| `recovery_needs_no_person` | It wanted a survivor that had never worked, and had no majority, to finish alone. That host can't tell its case from a first start. | c84e2dd, b79055f |
+| the reading of logs | It took the rest of a half-written line for a line. | 3eda578 |
+| `alone_with_a_slow_disk` | It waited for a line that a short run never prints. | c6f803d |
+| the checker's test of records | On a busy machine its run could have no commit to spoil. | a85cd95 to 25c46aa |
+| two cluster tests, of copies and of tables | They took for granted that no host is relieved. | eb1745e, 9250e66 |
+| the cluster test of damaged records | It passed without the fix that it was for. | 58e9a7c |

@@ -62,3 +62,10 @@ At `44b6446`, by the same command, `corvane` took 40.3 s on cold machines, and t
 with no worker above 40 MiB. The workers of the first were idle for nine tenths of the time: one 32-core machine is faster.
 
 **Not measured:** 800 one-core machines, whose target is 60 s, since so many could not be had; and `--optimism none` on these clusters.
+
+## The long job on one machine
+
+**`corvane-long`**, 219 billion events, took 33 minutes and 58,500 core-seconds at `44b6446`, against a target of an hour. That was in three legs (`--until 6600us`,
+`--until 13200us`, and the rest), each resuming from the last, so it is not one uninterrupted run. They ran at 149, 110 and 91 M events a second; we don't know whether the
+host or the resuming slowed them. The disk held 350 MiB, and 520 MiB at moments. Memory was **not quite flat**: it crept from 3.1 to 3.6 GiB in each leg, ever more slowly,
+and was once 3.9 GiB. The result is byte for byte that of 160 workers on 20 VMs.
