@@ -113,8 +113,8 @@ Seeds 372, 383 and 423 had passed in every campaign before, so repeating the sam
 | 16a1aee | 866 | 372: a store's folder was never synced |
 | b5021c1 | 866 | none |
 
-These tests were wrong, and were replaced. Each replacement was checked independently, and those found too loose were tightened and checked again, but for the
-tightenings in 9250e66 and 9de78a2, which only add assertions.
+These tests were wrong, and were replaced. Each replacement was checked independently, and those found too loose were tightened. The tightenings in
+9250e66 and 9de78a2 were not checked again.
 
 | test | what was wrong | replaced in |
 | --- | --- | --- |
