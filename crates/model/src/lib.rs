@@ -92,7 +92,7 @@ pub use output::{Cell, Column, ColumnKind, Output, Statistics, Summary, Table, T
 pub use packed::Packed;
 pub use prefetch::{prefetch, prefetch_one};
 pub use random::{Random, mix};
-pub use scenario::{FromScenario, Inputs, Invalid};
+pub use scenario::{FromScenario, Inputs, Invalid, Warning};
 pub use schema::schema_of;
 pub use schemars::Schema;
 pub use units::{Bandwidth, Bytes, Time};

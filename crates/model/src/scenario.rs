@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{Bytes, Model, Schema};
@@ -28,6 +29,16 @@ pub trait FromScenario: Model {
     /// Its size, a line for each fact, for `warpsim check`.
     fn describe(&self) -> Vec<String>;
 
+    /// The parts that the design is built from, for `warpsim check --json`.
+    fn inventory(&self) -> Option<serde_json::Value> {
+        None
+    }
+
+    /// Those of its result's warnings that are known without running it.
+    fn warnings(&self) -> Vec<Warning> {
+        Vec::new()
+    }
+
     /// About how much memory all the LPs and their events need, and the key that most decides it.
     fn footprint(&self) -> (Bytes, &'static str);
 }
@@ -44,6 +55,15 @@ pub trait Inputs {
     fn was_validated(&self) -> bool {
         false
     }
+}
+
+/// A reason why a result's numbers may not mean what they seem to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Warning {
+    /// A fixed name for scripts to test, such as `saturated`.
+    pub code: &'static str,
+    /// What was found and what to do about it, in whole sentences.
+    pub text: String,
 }
 
 /// Something wrong with a scenario's value.

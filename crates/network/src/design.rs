@@ -1,9 +1,11 @@
 //! From a scenario to a [`Network`], and how large that is.
 
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, schema_of};
+use serde_json::{Value, json};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, Warning, schema_of};
 
 use crate::endpoint::Transport;
 use crate::faults::Faults;
+use crate::inventory::Inventory;
 use crate::link::Links;
 use crate::placement::Placement;
 use crate::report::Recording;
@@ -20,7 +22,7 @@ const MESSAGE_BYTES: f64 = 64.0;
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 5;
+    const VERSION: u32 = 6;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -87,6 +89,14 @@ impl FromScenario for Network {
                 self.total(|volume| volume.packets)
             ),
         ]
+    }
+
+    fn inventory(&self) -> Option<Value> {
+        Some(json!(Inventory::new(self)))
+    }
+
+    fn warnings(&self) -> Vec<Warning> {
+        self.topology.unused_ports().into_iter().collect()
     }
 
     fn footprint(&self) -> (Bytes, &'static str) {

@@ -14,6 +14,7 @@ mod endpoint;
 mod event;
 mod faults;
 mod ids;
+mod inventory;
 mod keys;
 mod link;
 mod network;

@@ -167,6 +167,11 @@ impl Endpoint {
         self.incomplete().map(|(from, to, manifest)| Message::new(from, to, manifest, Time::MAX))
     }
 
+    /// Whether any of its patterns waits for a message.
+    pub fn is_waiting(&self, network: &Network) -> bool {
+        self.roles.iter().any(|(entry, role)| network.traffic[entry.index()].is_waiting(role))
+    }
+
     /// Tells the patterns how far they got here.
     pub fn finish_traffic(&self, network: &Network, totals: &mut PatternTotals) {
         for (entry, role) in &self.roles {

@@ -1,13 +1,14 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{Histogram, Output, Statistics, Summary, Time};
+use warpsim_model::{FromScenario, Histogram, Output, Statistics, Summary, Time};
 
 use super::series::Sample;
 use super::totals::Messages;
 use super::{Totals, tables};
 use crate::Network;
 use crate::link::utilisation;
+use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     tables::record_series(network, output);
@@ -28,7 +29,7 @@ struct Findings<'a> {
     /// The buffers of a deadlock, if there is one.
     cycle: Vec<String>,
     /// What each entry's pattern has to add.
-    patterns: Vec<Option<Summary>>,
+    patterns: Vec<Option<Conclusion>>,
 }
 
 impl<'a> Findings<'a> {
@@ -50,21 +51,39 @@ impl<'a> Findings<'a> {
         }
     }
 
+    /// How the run ended. Of several failures it names the one that causes the others.
+    fn outcome(&self) -> &'static str {
+        if !self.cycle.is_empty() {
+            "deadlocked"
+        } else if self.totals.waiting_endpoints > 0
+            || self.patterns.iter().flatten().any(|pattern| pattern.is_stuck)
+        {
+            "unfinished"
+        } else if self.messages.delivered < self.messages.sent {
+            "lossy"
+        } else {
+            "completed"
+        }
+    }
+
     fn json(&self, network: &Network) -> Value {
         let Self { totals, packets, messages, accepted_load, mean_hops, cycle, patterns } = self;
-        let entry = |(entry, pattern): (&Messages, &Option<Summary>)| {
+        let entry = |(entry, pattern): (&Messages, &Option<Conclusion>)| {
             let mut json = json!({
                 "messages": counts(entry),
                 "completion_time_ps": entry.last_delivery.0,
                 "message_latency_ps": distribution(&entry.latency),
             });
-            for (key, value) in pattern.iter().flat_map(|summary| &summary.json) {
+            for (key, value) in pattern.iter().flat_map(|pattern| &pattern.summary.json) {
                 json[key] = value.clone();
             }
             json
         };
         let shape = network.topology.shape();
         json!({
+            "outcome": self.outcome(),
+            "warnings": network.warnings(),
+            "inventory": network.inventory(),
             "endpoints": shape.endpoints,
             "routers": shape.routers,
             "completion_time_ps": totals.last_delivery.0,
@@ -110,7 +129,7 @@ impl<'a> Findings<'a> {
         if messages.delivered > 0 && messages.latency.count() == 0 {
             lines.push("No delivered message was created within `output.measure`: move that window.".into());
         }
-        lines.extend(patterns.iter().flatten().map(|summary| summary.text.clone()));
+        lines.extend(patterns.iter().flatten().map(|pattern| pattern.summary.text.clone()));
         if !cycle.is_empty() {
             lines.push(
                 "DEADLOCKED: each of these buffers waits for room in the next, and the last for the first"
@@ -135,9 +154,9 @@ fn spread(latency: &Histogram) -> String {
     if latency.count() == 0 {
         return "none measured".into();
     }
-    let [p50, p99, max] =
-        [latency.quantile(0.5), latency.quantile(0.99), latency.max()].map(|ps| roughly(ps as f64));
-    format!("mean {}, p50 {p50}, p99 {p99}, max {max}", roughly(latency.mean()))
+    let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| roughly(latency.quantile(share) as f64));
+    let max = roughly(latency.max() as f64);
+    format!("mean {}, p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}", roughly(latency.mean()))
 }
 
 /// To four significant digits.

@@ -136,6 +136,7 @@ pub fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output
             mean_latency.map(|_| endpoint.worst_latency.0).into(),
         ],
     );
+    output.statistics.waiting_endpoints += u64::from(endpoint.is_waiting(network));
     endpoint.finish_traffic(network, &mut output.statistics.patterns);
     endpoint.failed().for_each(|message| record_message(&message, network, output));
 }

@@ -27,6 +27,8 @@ pub struct Totals {
     /// The bytes that senders have not been credited at the end.
     pub(super) credits_owed: u64,
     pub(super) waits: Waits,
+    /// Those that still wait at the end for a message, without which their job can't go on.
+    pub(super) waiting_endpoints: u64,
     pub(super) packet_latency: Histogram,
     pub(super) entries: Vec<Messages>,
     pub(super) patterns: PatternTotals,
@@ -94,6 +96,7 @@ impl Statistics for Totals {
         self.stuck += other.stuck;
         self.credits_owed += other.credits_owed;
         self.waits.merge(other.waits);
+        self.waiting_endpoints += other.waiting_endpoints;
         self.packet_latency.merge(other.packet_latency);
         self.capacity += other.capacity;
         self.patterns.merge(other.patterns);

@@ -14,6 +14,8 @@ const FOR_DETOURS: u8 = 3;
 pub struct Channels {
     /// How many classes the routing needs while no link is dead. Detours take those above.
     pub classes: u8,
+    /// How many channels a router must be built with: as many as the scenario gives, or else as it needs.
+    pub count: u8,
     /// How many channels share the flows of each of those classes.
     copies: u8,
     last: u8,
@@ -21,13 +23,14 @@ pub struct Channels {
 
 impl Channels {
     pub fn new(given: &Scenario, classes: u8, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
+        let spare = if given.hello.is_some() { FOR_DETOURS } else { 0 };
+        let with_detours = classes.saturating_add(spare);
         let Some(count) = given.router.virtual_channels else {
-            return Ok(Self { classes, copies: 1, last: u8::MAX });
+            return Ok(Self { classes, count: with_detours, copies: 1, last: u8::MAX });
         };
         let keys = Keys("router");
         let count = keys.within("virtual_channels", Some(count), 1..=u8::MAX.into())? as u8;
-        let spare = if given.hello.is_some() { FOR_DETOURS } else { 0 };
-        let needed = if given.faults.is_empty() { classes } else { classes.saturating_add(spare) };
+        let needed = if given.faults.is_empty() { classes } else { with_detours };
         if count < needed {
             let detours = if needed > classes { " and its detours" } else { "" };
             let problem =
@@ -38,7 +41,7 @@ impl Channels {
                 format!("use {needed}, or leave the key out"),
             ));
         }
-        Ok(Self { classes, copies: (count.saturating_sub(spare) / classes).max(1), last: count - 1 })
+        Ok(Self { classes, count, copies: (count.saturating_sub(spare) / classes).max(1), last: count - 1 })
     }
 
     /// The channel that a packet takes between two routers.

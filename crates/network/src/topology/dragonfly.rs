@@ -7,9 +7,9 @@
 use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
-use warpsim_model::Invalid;
+use warpsim_model::{Invalid, Warning};
 
-use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, largest, only};
+use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, largest, links_between_halves, only};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
@@ -85,6 +85,10 @@ impl Dragonfly {
             local,
             global,
         })
+    }
+
+    fn global_ports_per_router(&self) -> u32 {
+        u32::from(self.shape.most_ports) - self.group_size.get()
     }
 
     /// The router, within its group, that has a slot; and the port.
@@ -168,5 +172,33 @@ impl Topology for Dragonfly {
             return Some((from != to).into());
         }
         (0..self.parallel.get()).map(|copy| self.exit(from, to, copy).links).min()
+    }
+
+    fn radix(&self, router: RouterId) -> u32 {
+        self.group_size.get() - 1 + self.global_ports_per_router() + self.endpoints_at(router)
+    }
+
+    fn bisection_links(&self) -> Option<u64> {
+        let links = match self.groups {
+            1 => links_between_halves(self.group_size.get()),
+            groups => links_between_halves(groups) * u64::from(self.parallel.get()),
+        };
+        (links > 0).then_some(links)
+    }
+
+    fn unused_ports(&self) -> Option<Warning> {
+        let ports = self.group_size.get() * self.global_ports_per_router();
+        let unused = ports - (self.groups - 1) * self.parallel.get();
+        if unused == 0 || unused < ports.div_ceil(10) {
+            return None;
+        }
+        let uses_all = |groups: &u32| ports.is_multiple_of(groups - 1);
+        let (fewer, more) = ((2..self.groups).rfind(uses_all)?, (self.groups..=ports + 1).find(uses_all)?);
+        let text = format!(
+            "{unused} of each group's {ports} global ports are unwired, because they can't be shared equally among \
+             the {} other groups. With `topology.groups` = {fewer} or {more}, all would be used.",
+            self.groups - 1
+        );
+        Some(Warning { code: "unused_ports", text })
     }
 }

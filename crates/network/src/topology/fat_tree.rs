@@ -149,4 +149,9 @@ impl Topology for FatTree {
             _ => 0..self.half.get() as u16,
         });
     }
+
+    /// Half of the leaves' uplinks, since no tier above them is narrower.
+    fn bisection_links(&self) -> Option<u64> {
+        Some(u64::from(self.leaves / 2) * u64::from(self.half.get()))
+    }
 }

@@ -111,4 +111,8 @@ impl Topology for Grid {
             }
         }
     }
+
+    fn bisection_links(&self) -> Option<u64> {
+        self.lattice.bisection_links(self.shape.routers, |axis| 1 + u64::from(self.is_ring(axis)))
+    }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use warpsim_model::Invalid;
 
 use super::lattice::Lattice;
-use super::{Blueprint, Paths, Previous, Shape, Topology, Trip, Wire, only};
+use super::{Blueprint, Paths, Previous, Shape, Topology, Trip, Wire, links_between_halves, only};
 use crate::ids::{PortId, RouterId};
 
 pub struct HyperX {
@@ -58,5 +58,9 @@ impl Topology for HyperX {
 
     fn distance(&self, at: RouterId, to: RouterId) -> Option<u32> {
         Some(self.lattice.offsets(Trip { at, to, salt: 0 }).count() as u32)
+    }
+
+    fn bisection_links(&self) -> Option<u64> {
+        self.lattice.bisection_links(self.shape.routers, |axis| links_between_halves(axis.length.get()))
     }
 }

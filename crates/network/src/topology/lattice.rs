@@ -74,6 +74,11 @@ impl Lattice {
         Ok((Self { axes, link: links.standard(Tier::Local, shape.routers > 1)? }, shape))
     }
 
+    /// The fewest links that a plane across the middle of one axis cuts, if it cuts `in_row(axis)` in each row.
+    pub fn bisection_links(&self, routers: u32, in_row: impl Fn(&Axis) -> u64) -> Option<u64> {
+        self.axes.iter().map(|axis| u64::from(routers / axis.length.get()) * in_row(axis)).min()
+    }
+
     /// The axis that a port belongs to, and the router's coordinate on it.
     pub fn locate(&self, router: u32, port: u32) -> (Axis, u32) {
         let axis = self.axes[self.axes.partition_point(|axis| axis.first_port <= port) - 1];

@@ -12,10 +12,10 @@ use std::ops::Range;
 
 use schemars::JsonSchema;
 use serde::Deserialize;
-use warpsim_model::{Inputs, Invalid};
+use warpsim_model::{Inputs, Invalid, Warning};
 
 pub use self::shape::Shape;
-use self::shape::{Size, largest};
+use self::shape::{Size, largest, links_between_halves};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::Keys;
 use crate::link::{LinkKind, Links};
@@ -67,6 +67,22 @@ pub trait Topology: Send + Sync {
 
     /// The links on a shortest path. Rules that go by waypoints need it, for all routers or for none.
     fn distance(&self, _from: RouterId, _to: RouterId) -> Option<u32> {
+        None
+    }
+
+    /// How many ports a router is built with, counting those for its endpoints and any that are left unwired.
+    fn radix(&self, router: RouterId) -> u32 {
+        let wired = (0..self.ports(router)).filter(|&port| self.wire(router, PortId(port)).is_some());
+        wired.count() as u32 + self.endpoints_at(router)
+    }
+
+    /// How many links join two halves of the network where fewest do, if a formula gives that.
+    fn bisection_links(&self) -> Option<u64> {
+        None
+    }
+
+    /// A warning, if the sizes asked for leave a tenth or more of some kind of port unwired.
+    fn unused_ports(&self) -> Option<Warning> {
         None
     }
 }

@@ -57,6 +57,11 @@ impl Size {
     }
 }
 
+/// The links that are cut when `count` fully connected parts are halved, as nearly as they can be.
+pub fn links_between_halves(count: u32) -> u64 {
+    u64::from(count / 2) * u64::from(count.div_ceil(2))
+}
+
 /// Of a topology's keys and their values, the key with the greatest.
 pub fn largest<const N: usize>(keys: [(&'static str, u32); N]) -> &'static str {
     keys.into_iter().max_by_key(|&(_, value)| value).map_or("topology", |(key, _)| key)

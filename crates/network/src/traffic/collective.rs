@@ -188,6 +188,10 @@ impl Pattern for Collective {
         self.advance(rank, host)
     }
 
+    fn is_waiting(&self, role: &Role) -> bool {
+        matches!(role, Role::Collective(rank) if rank.step < self.steps)
+    }
+
     fn volume(&self) -> Volume {
         self.volume
     }

@@ -70,16 +70,29 @@ pub trait Pattern: Send + Sync {
         Bytes::ZERO
     }
 
+    /// Once the run has ended: whether an endpoint still waits for a message that will never come.
+    fn is_waiting(&self, _role: &Role) -> bool {
+        false
+    }
+
     /// Once the run has ended: adds how far an endpoint got to the pattern's own totals, if it keeps any.
     fn finish(&self, _role: &Role, _totals: &mut PatternTotals) {}
 
     /// Likewise for one of its messages that never arrived whole.
     fn note_failed(&self, _tag: u32, _totals: &mut PatternTotals) {}
 
-    /// What it has to report besides its messages: keys for its entry in the result, and lines for the terminal.
-    fn conclude(&self, _totals: &PatternTotals) -> Option<Summary> {
+    /// What it has to report besides its messages.
+    fn conclude(&self, _totals: &PatternTotals) -> Option<Conclusion> {
         None
     }
+}
+
+/// What a pattern makes of its own totals.
+pub struct Conclusion {
+    /// Keys for its entry in the result, and lines for the terminal.
+    pub summary: Summary,
+    /// Whether some of its work waits for ever.
+    pub is_stuck: bool,
 }
 
 fn miscast(role: &Role) -> Impossible {

@@ -117,6 +117,10 @@ impl Pattern for Rpc {
         Ok(())
     }
 
+    fn is_waiting(&self, role: &Role) -> bool {
+        matches!(role, Role::Rpc(party) if party.awaits.is_some())
+    }
+
     fn volume(&self) -> Volume {
         self.volume
     }

@@ -16,6 +16,9 @@ const NAMED: usize = 3;
 #[derive(Serialize)]
 pub struct Account {
     pub finished: bool,
+    /// Whether any unfinished operation waits for something, and is not just a message that was lost.
+    #[serde(skip)]
+    pub is_stuck: bool,
     pub operations: usize,
     pub unfinished_operations: usize,
     /// When the last operation finished or message arrived.
@@ -46,6 +49,7 @@ impl Account {
         };
         Self {
             finished: unfinished == 0,
+            is_stuck: outcome.unfinished().any(|op| !outcome.remains.lost.contains(&op)),
             operations: schedule.operations().filter(|(_, op)| !op.action.is_trigger()).count(),
             unfinished_operations: unfinished,
             end_time_ps: outcome.remains.end.0,

@@ -33,7 +33,7 @@ use self::rank::{Stimulus, Surroundings};
 use self::schedule::{Action, Milestone, OpId, Schedule};
 use self::signal::Signal;
 use super::members::Members;
-use super::{Entry, Host, LONGEST, Pattern, PatternTotals, Role, Volume, miscast};
+use super::{Conclusion, Entry, Host, LONGEST, Pattern, PatternTotals, Role, Volume, miscast};
 use crate::ids::{EndpointId, EntryId};
 use crate::text_file;
 
@@ -214,10 +214,10 @@ impl Pattern for Trace {
         totals.trace.entry(self.entry).or_default().lost.insert(OpId(tag));
     }
 
-    fn conclude(&self, totals: &PatternTotals) -> Option<Summary> {
+    fn conclude(&self, totals: &PatternTotals) -> Option<Conclusion> {
         let account = self.account(totals.trace.get(&self.entry).unwrap_or(&Remains::default()));
         let json = [("trace".to_owned(), json!(account))].into_iter().collect();
-        Some(Summary { json, text: account.verdict(&self.path) })
+        Some(Conclusion { summary: Summary { json, text: account.verdict(&self.path) }, is_stuck: account.is_stuck })
     }
 }
 

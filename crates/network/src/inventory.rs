@@ -1,0 +1,50 @@
+//! The parts that a network is built from: what an architect would have to buy.
+
+use serde::Serialize;
+
+use crate::Network;
+use crate::ids::RouterId;
+use crate::link::Tier;
+use crate::topology::wires;
+
+#[derive(Serialize)]
+pub struct Inventory {
+    routers: u32,
+    /// The ports of the largest router, wired or not.
+    max_radix: u32,
+    links: LinkCounts,
+    /// The input buffers of the largest router: one for each virtual channel of each port.
+    buffer_bytes_per_router: u64,
+    /// In one direction. It is known only for topologies that have a formula for it.
+    bisection_bandwidth_bps: Option<u64>,
+}
+
+/// The two directions of a link count as one.
+#[derive(Serialize)]
+struct LinkCounts {
+    endpoint: u64,
+    local: u64,
+    global: u64,
+}
+
+impl Inventory {
+    pub fn new(network: &Network) -> Self {
+        let Network { topology, links, router, routing, .. } = network;
+        let shape = topology.shape();
+        let routers = || (0..shape.routers).map(RouterId);
+        let max_radix = routers().map(|router| topology.radix(router)).max().unwrap_or(0);
+        let outputs = routers().flat_map(|router| wires(&**topology, router));
+        let global = outputs.filter(|(_, wire)| links[wire.link].tier == Tier::Global).count() as u64 / 2;
+        Self {
+            routers: shape.routers,
+            max_radix,
+            links: LinkCounts { endpoint: shape.endpoints.into(), local: shape.links - global, global },
+            buffer_bytes_per_router: u64::from(max_radix)
+                * u64::from(routing.channels.count)
+                * u64::from(router.buffer),
+            bisection_bandwidth_bps: topology
+                .bisection_links()
+                .and_then(|cut| cut.checked_mul(links.given.bandwidth.0)),
+        }
+    }
+}
