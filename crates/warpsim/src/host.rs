@@ -14,7 +14,7 @@ use warpsim_runtime::Simulation;
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
-use crate::preemption::{Notices, Order, Preemption};
+use crate::preemption::{Notices, Order, Preemption, STOPPING, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, directory, launch, publish};
 
@@ -43,6 +43,9 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     let place = Place { me, cluster: Some((hosts.clone(), secret)), hearsay: folder.hearsay() };
     // No one host may stop the run, so it catches no signal.
     let (settings, notices) = (work.settings(&scenario)?, Notices::default());
+    explain_interrupt(
+        "This host stops, and the others go on. Start it again with the same command to rejoin.",
+    )?;
     let ending = supervise(settings, place, &folder, &scenario, &mut display, launch, notices)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
@@ -82,7 +85,10 @@ pub(crate) fn supervise(
             display.show(item);
         }
         match preemption.poll() {
-            Some(Order::Hurry) => dismissal.foretell(),
+            Some(Order::Hurry) => {
+                display.warn(STOPPING);
+                dismissal.foretell();
+            }
             Some(Order::Stop) => dismissal.serve(),
             None => {}
         }

@@ -77,6 +77,7 @@ fn check(scenario: &Scenario) -> Result<(), Failure> {
 fn work(models: &[ModelKind]) -> Result<(), Failure> {
     // Its host needs it for the last checkpoint.
     preemption::Notices::for_part()?;
+    preemption::ignore_interrupt()?;
     let enlistment = Enlistment::receive().while_("waiting for a host's orders")?;
     scenario::rebuild(enlistment.job(), models)?.work(enlistment).while_("working for a host")
 }

@@ -1,35 +1,46 @@
 //! Stopping at a signal, with a checkpoint. Stopping without one is always safe; this only saves work.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::emulate_default_handler;
 use warpsim_cluster::Item;
 use warpsim_model::Time;
 use warpsim_recovery::Announcement;
 
-use crate::display::Display;
+use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::slurm;
 
 /// How long a run waits for its last commit. Slurm may be less patient, but `kill` must work.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
+/// What a run says when a signal makes it take its last checkpoint.
+pub(crate) const STOPPING: &str =
+    "Taking a checkpoint, and then stopping. Press Ctrl-C again to stop at once.";
+
 /// A signal that asks for a checkpoint and an exit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Notice {
     /// The job's time is nearly up.
     Warning,
-    /// The job is being ended: pre-empted, timed out or cancelled.
+    /// The job is being ended: pre-empted, timed out, cancelled or interrupted with Ctrl-C.
     Termination,
 }
 
 /// The notices that this process has been given, none of which ends it.
 #[derive(Clone, Default)]
-pub(crate) struct Notices([Arc<AtomicBool>; 2]);
+pub(crate) struct Notices {
+    given: [Arc<AtomicBool>; 2],
+    /// How many times Ctrl-C has been pressed.
+    interrupts: Arc<AtomicU32>,
+}
 
 impl Notices {
     /// For a process that a whole run or sweep dies with.
@@ -46,29 +57,58 @@ impl Notices {
     fn catch(signals: &[(i32, Notice)]) -> Result<Self, Failure> {
         let notices = Self::default();
         for &(signal, notice) in signals {
-            signal_hook::flag::register(signal, notices.0[notice as usize].clone())
+            signal_hook::flag::register(signal, notices.given[notice as usize].clone())
                 .while_("catching signals")?;
         }
         Ok(notices)
     }
 
+    /// From now on Ctrl-C asks for a checkpoint, as SIGTERM does. A second one makes the stop
+    /// [urgent](Self::is_urgent), and a third ends the process.
+    pub fn catch_interrupt(&self) -> Result<(), Failure> {
+        let notices = self.clone();
+        on_interrupt(move || {
+            notices.serve(Notice::Termination);
+            if notices.interrupts.fetch_add(1, Relaxed) >= 2 {
+                _ = emulate_default_handler(SIGINT);
+            }
+        })
+    }
+
+    /// Whether the user does not want to wait for a checkpoint.
+    pub fn is_urgent(&self) -> bool {
+        self.interrupts.load(Relaxed) >= 2
+    }
+
     /// Takes one that other processes of the run have been given.
     pub fn serve(&self, notice: Notice) {
-        self.0[notice as usize].store(true, Relaxed);
+        self.given[notice as usize].store(true, Relaxed);
     }
 
     pub fn gravest(&self) -> Option<Notice> {
         [Notice::Termination, Notice::Warning]
             .into_iter()
-            .find(|&notice| self.0[notice as usize].load(Relaxed))
+            .find(|&notice| self.given[notice as usize].load(Relaxed))
     }
 }
 
-/// Catches Ctrl-C, for a process that has others to end first. The flag tells of it.
-pub(crate) fn catch_interrupt() -> Result<Arc<AtomicBool>, Failure> {
-    let flag = Arc::<AtomicBool>::default();
-    signal_hook::flag::register(SIGINT, flag.clone()).while_("catching signals")?;
-    Ok(flag)
+/// For a process that can't take a checkpoint: Ctrl-C prints `explanation`, and ends it as usual.
+pub(crate) fn explain_interrupt(explanation: &'static str) -> Result<(), Failure> {
+    on_interrupt(move || {
+        display::warn(&format!("\n{explanation}"));
+        _ = emulate_default_handler(SIGINT);
+    })
+}
+
+/// For a worker. A terminal sends Ctrl-C to it too, but its host decides when it stops.
+pub(crate) fn ignore_interrupt() -> Result<(), Failure> {
+    signal_hook::flag::register(SIGINT, Arc::default()).while_("catching signals").map(drop)
+}
+
+fn on_interrupt(action: impl Fn() + Send + 'static) -> Result<(), Failure> {
+    let mut signals = Signals::new([SIGINT]).while_("catching signals")?;
+    let listener = thread::Builder::new().stack_size(64 << 10);
+    listener.spawn(move || signals.forever().for_each(|_| action())).while_("catching signals").map(drop)
 }
 
 /// Follows a run from a notice to the commit that it can stop at.
@@ -119,12 +159,13 @@ impl Preemption {
     /// What the hosts are to do now. Each order is given once.
     pub fn poll(&mut self) -> Option<Order> {
         self.notices.gravest().filter(|_| !self.is_stopping)?;
+        let may_wait = |noticed: Instant| noticed.elapsed() < PATIENCE && !self.notices.is_urgent();
         match self.noticed {
             None if self.has_started => {
                 self.noticed = Some(Instant::now());
                 Some(Order::Hurry)
             }
-            Some(noticed) if self.saved < Some(self.reached) && noticed.elapsed() < PATIENCE => None,
+            Some(noticed) if self.saved < Some(self.reached) && may_wait(noticed) => None,
             _ => {
                 self.is_stopping = true;
                 Some(Order::Stop)
@@ -157,6 +198,16 @@ mod tests {
         preemption.saved = Some(Time(100));
         assert!(preemption.poll().is_none());
         preemption.saved = Some(Time(200));
+        assert!(matches!(preemption.poll(), Some(Order::Stop)));
+    }
+
+    #[test]
+    fn a_second_ctrl_c_does_not_wait_for_the_checkpoint() {
+        let mut preemption = Preemption { has_started: true, ..Preemption::new(Notices::default()) };
+        preemption.notices.serve(Notice::Termination);
+        assert!(matches!(preemption.poll(), Some(Order::Hurry)));
+        assert!(preemption.poll().is_none());
+        preemption.notices.interrupts.store(2, Relaxed);
         assert!(matches!(preemption.poll(), Some(Order::Stop)));
     }
 

@@ -8,7 +8,7 @@ use warpsim_recovery::HostId;
 use crate::arguments::{self, HostsFlag};
 use crate::failure::Failure;
 use crate::launch::{self, Fleet};
-use crate::preemption::Notices;
+use crate::preemption::{Notices, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::{self, Allocation};
 use crate::{directory, host, sequential};
@@ -62,12 +62,16 @@ fn conduct(arguments: &arguments::Run, models: &[ModelKind], notices: Notices) -
 
     let mut display = work.display(&scenario);
     if arguments.is_sequential() {
+        explain_interrupt(
+            "Stopped. A sequential run takes no checkpoints, so it starts from zero next time.",
+        )?;
         return sequential::run(arguments, &scenario, &mut display, launch);
     }
     if Publication::is_in(&out) {
         return display.verdict(&out);
     }
     let settings = Settings { cores, ..work.settings(&scenario)? };
+    notices.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch, notices),
         None => host::supervise(

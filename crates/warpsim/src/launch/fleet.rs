@@ -64,7 +64,8 @@ impl Fleet {
             Starter::Local => {
                 // Not the program's path, at which another build may have been installed since.
                 let mut command = Command::new("/proc/self/exe");
-                command.arg0(program);
+                // Ctrl-C is for the launcher alone: the last checkpoint needs the host and its etcd.
+                command.arg0(program).process_group(0);
                 command
             }
             Starter::Slurm(nodes) => {

@@ -12,7 +12,6 @@ mod reprieve;
 mod slot;
 
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -29,7 +28,7 @@ use warpsim_recovery::{Announcement, Commit, Ending, HostId};
 use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
-use crate::preemption::{Notices, Order, Preemption, catch_interrupt};
+use crate::preemption::{Notices, Order, Preemption, STOPPING};
 use crate::records::Recorder;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -61,7 +60,6 @@ pub(crate) fn run(
     let mut briefing = brief(&fleet, settings, out)?;
     let is_remote = !fleet.is_local();
     let recorder = is_remote.then(|| Recorder::open(out, &briefing.settings.job)).transpose()?;
-    let interrupted = if is_remote { catch_interrupt()? } else { Arc::default() };
 
     let (post, inbox) = mpsc::channel();
     let slots = (0..fleet.hosts.0.len() as u32).map(|host| Slot::new(HostId(host), post.clone())).collect();
@@ -79,9 +77,6 @@ pub(crate) fn run(
     let ending = loop {
         briefing.age = launch.elapsed();
         match launcher.tend(&briefing).and_then(|()| launcher.listen()) {
-            Ok(None) if interrupted.load(Relaxed) => {
-                break Err(Failure::Other(miette!("interrupted; run again to resume")));
-            }
             Ok(None) if launcher.heed_notices() => break Err(launcher.preemption.conclude(launcher.display)),
             Ok(None) => {}
             Ok(Some(ending)) => break launcher.display.ending(out, ending),
@@ -137,7 +132,10 @@ impl Launcher<'_> {
             notices.into_iter().for_each(|notice| self.preemption.notices.serve(notice));
         }
         match self.preemption.poll() {
-            Some(Order::Hurry) => self.slots.iter_mut().for_each(Slot::hurry),
+            Some(Order::Hurry) => {
+                self.display.warn(STOPPING);
+                self.slots.iter_mut().for_each(Slot::hurry);
+            }
             Some(Order::Stop) => return true,
             None => {}
         }

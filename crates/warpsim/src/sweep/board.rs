@@ -9,7 +9,8 @@ use super::plan::{Plan, Point};
 use super::standing::Standing;
 use super::table::Table;
 use super::trial::Trial;
-use crate::display::print;
+use crate::display::{print, warn};
+use crate::preemption::STOPPING;
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 /// The bar's steps for each run.
@@ -52,6 +53,10 @@ impl<'a> Board<'a> {
             self.about(point, json!({ "type": "run_ended", "status": status, "reason": reason })),
             Some(format!("[{}/{}] {}: {status}{why}", self.ended, self.plan.points.len(), point.label)),
         );
+    }
+
+    pub fn stopping(&self) {
+        self.bar.as_ref().map_or_else(|| warn(STOPPING), |bar| bar.suspend(|| warn(STOPPING)));
     }
 
     pub fn progress(&mut self, trials: &[&Trial], waiting: usize) {

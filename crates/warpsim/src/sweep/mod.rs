@@ -17,7 +17,6 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::fs::File;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -31,7 +30,7 @@ use table::Table;
 use trial::Trial;
 
 use crate::failure::{Failure, While};
-use crate::preemption::{Notices, catch_interrupt};
+use crate::preemption::Notices;
 use crate::scenario::ModelKind;
 use crate::slurm;
 
@@ -54,7 +53,8 @@ struct Sweep<'a> {
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let (run_flags, plan) = (flags.run_flags()?, Plan::new(flags, models)?);
     plan.publish()?;
-    let (interrupted, notices) = (catch_interrupt()?, Notices::for_whole()?);
+    let notices = Notices::for_whole()?;
+    notices.catch_interrupt()?;
 
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let all = Room {
@@ -79,7 +79,7 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         abandoned: 0,
         is_preempted: false,
     };
-    while !interrupted.load(Relaxed) && sweep.step()? {
+    while !notices.is_urgent() && sweep.step()? {
         thread::sleep(TICK);
         if notices.gravest().is_some() {
             sweep.preempt();
@@ -144,6 +144,7 @@ impl Sweep<'_> {
     /// Starts no more runs, and has the others stop at a checkpoint.
     fn preempt(&mut self) {
         if !std::mem::replace(&mut self.is_preempted, true) {
+            self.board.stopping();
             self.abandoned += self.waiting.drain(..).count();
             self.running.iter_mut().for_each(|(trial, _)| trial.preempt());
         }

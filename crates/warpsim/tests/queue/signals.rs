@@ -1,4 +1,4 @@
-//! SIGTERM and SIGUSR1, with no Slurm.
+//! Ctrl-C, SIGTERM and SIGUSR1, with no Slurm.
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::Value;
@@ -14,6 +14,8 @@ fn a_signal_brings_a_commit_which_the_next_run_goes_on_from() {
         ("--workers 2", Signal::TERM, false),
         ("--workers 2", Signal::TERM, true),
         ("--workers 2", Signal::USR1, true),
+        ("--workers 2", Signal::INT, true),
+        ("--workers 3 --hosts 3", Signal::INT, true),
         ("--workers 3 --hosts 3", Signal::TERM, false),
         ("--workers 3 --hosts 3", Signal::USR1, true),
     ];
