@@ -21,6 +21,9 @@ pub struct Random {
 impl Random {
     const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
+    /// Multiplying by this undoes multiplying by [`Self::STEP`].
+    const INVERSE_STEP: u64 = 0xf1de_83e1_9937_733d;
+
     /// One of a seed's independent streams. Those below 2³² belong to the LPs.
     pub const fn new(seed: u64, stream: u64) -> Self {
         Self { counter: mix(mix(seed.wrapping_add(Self::STEP)) ^ stream) }
@@ -31,6 +34,16 @@ impl Random {
     pub fn bits(&mut self) -> u64 {
         self.counter = self.counter.wrapping_add(Self::STEP);
         mix(self.counter)
+    }
+
+    /// Moves on as if so many numbers had been drawn, or back if `draws` is negative.
+    pub fn skip(&mut self, draws: i64) {
+        self.counter = self.counter.wrapping_add(Self::STEP.wrapping_mul(draws as u64));
+    }
+
+    /// How many draws `other` must [skip](Self::skip) to become this generator.
+    pub fn draws_since(self, other: Self) -> i64 {
+        self.counter.wrapping_sub(other.counter).wrapping_mul(Self::INVERSE_STEP) as i64
     }
 
     /// Uniform in `0..bound`.
@@ -67,6 +80,15 @@ mod tests {
         let mut random = Random::new(1, 0);
         let mean = (0..100_000).map(|_| random.exponential(Time(1000)).0).sum::<u64>() / 100_000;
         assert!((990..1010).contains(&mean), "{mean}");
+    }
+
+    #[test]
+    fn draws_can_be_counted_and_skipped() {
+        let (start, mut random) = (Random::new(1, 0), Random::new(1, 0));
+        (0..5).for_each(|_| _ = random.bits());
+        assert_eq!((random.draws_since(start), start.draws_since(random)), (5, -5));
+        random.skip(-5);
+        assert_eq!(random, start);
     }
 
     #[test]

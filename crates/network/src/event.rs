@@ -165,7 +165,7 @@ pub struct Announcement {
 /// What the headers of a message's packets would say about the message. It goes straight to the
 /// destination, once, and gets there before any of them can, so that packets need not carry it from
 /// hop to hop. It takes no bandwidth, and nothing happens until the packets come.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(Rust, packed(2))]
 pub struct Manifest {
     /// The sequence number of its first packet.

@@ -8,6 +8,7 @@
 //!                                 routing ─▶ topology           └─▶ report
 //! ```
 
+mod capacity;
 mod design;
 mod divisor;
 mod endpoint;

@@ -27,6 +27,14 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
         self.position(key).map_or_else(|| self.many.get(&key), |found| Some(&self.few[found].1))
     }
 
+    #[inline]
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        match self.position(key) {
+            Some(found) => Some(&mut self.few[found].1),
+            None => self.many.get_mut(&key),
+        }
+    }
+
     /// The value at `key`, which is made first if there is none.
     #[inline]
     pub fn entry(&mut self, key: K, make: impl FnOnce() -> V) -> &mut V {
@@ -54,8 +62,17 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
     pub fn remove(&mut self, key: K) -> Option<V> {
         match self.position(key) {
             Some(found) => Some(self.few.swap_remove(found).1),
-            None => self.many.remove(&key),
+            None => self.remove_from_tree(key),
         }
+    }
+
+    fn remove_from_tree(&mut self, key: K) -> Option<V> {
+        let value = self.many.remove(&key);
+        if self.many.is_empty() {
+            // A tree that is emptied entry by entry keeps its root node.
+            self.many = BTreeMap::new();
+        }
+        value
     }
 
     #[inline]

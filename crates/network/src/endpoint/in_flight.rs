@@ -7,6 +7,8 @@ use warpsim_model::{Impossible, Time, impossible, prefetch};
 
 use super::Transport;
 use super::outbox::Piece;
+use super::unanswered::{Answer, Unanswered};
+use crate::capacity::ReleaseSpare;
 use crate::keys::HORIZON;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -32,8 +34,16 @@ struct Recovery {
     /// Those to send again, in order.
     due: VecDeque<u32>,
     deadlines: BTreeSet<(Time, u32)>,
-    /// Each of their transmissions may lawfully be acknowledged once, however late.
-    unanswered: BTreeMap<Time, u32>,
+    unanswered: Unanswered,
+}
+
+impl Recovery {
+    /// Marks a packet as acknowledged or given up, and returns it unless it was so already.
+    fn settle(&mut self, sequence: u32) -> Option<Piece> {
+        let (piece, _) = self.unsettled.remove(&sequence)?;
+        self.unanswered.forget_settled(self.unsettled.len(), |other| !self.unsettled.contains_key(&other));
+        Some(piece)
+    }
 }
 
 impl InFlight {
@@ -56,10 +66,11 @@ impl InFlight {
             self.forget_acknowledged();
             return Ok(Some(piece));
         }
-        let late = self.recovery.as_mut().and_then(|recovery| {
-            let sequence = recovery.unanswered.remove(&transmission)?;
-            Some(recovery.unsettled.remove(&sequence).map(|(piece, _)| piece))
-        });
+        let late =
+            self.recovery.as_mut().and_then(|recovery| match recovery.unanswered.answer(transmission)? {
+                Answer::Packet { sequence } => Some(recovery.settle(sequence)),
+                Answer::Forgotten => Some(None),
+            });
         late.ok_or_else(|| {
             impossible!(
                 "a duplicate or unknown acknowledgement: no packet sent at {transmission} is waiting for one"
@@ -70,6 +81,7 @@ impl InFlight {
     #[inline]
     fn forget_acknowledged(&mut self) {
         while self.recent.pop_front_if(|oldest| oldest.piece.payload == 0).is_some() {}
+        self.recent.release_spare();
     }
 
     /// Marks what is overdue for a retry, or gives it up if it has had all its retries.
@@ -90,7 +102,7 @@ impl InFlight {
                     recovery.due.push_back(sequence)
                 }
                 Some(&(piece, _)) => {
-                    recovery.unsettled.remove(&sequence);
+                    recovery.settle(sequence);
                     give_up(piece);
                 }
                 None => {}
@@ -125,6 +137,7 @@ impl InFlight {
     pub fn peek_retry(&mut self) -> Option<Piece> {
         let recovery = self.recovery.as_mut()?;
         loop {
+            recovery.due.release_spare();
             match recovery.unsettled.get(recovery.due.front()?) {
                 Some(&(piece, _)) => return Some(piece),
                 None => recovery.due.pop_front(),

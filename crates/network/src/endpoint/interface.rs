@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Random, Time, impossible};
 
 use super::in_flight::InFlight;
 use super::outbox::{Outbox, Outgoing, Piece};
+use crate::capacity::ReleaseSpare;
 use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::Packet;
@@ -36,6 +37,17 @@ pub struct Interface {
     pub next_sequence: u32,
     pub messages_sent: u64,
     pub retransmitted: u32,
+}
+
+/// A new message, as a traffic pattern hands it over.
+pub struct Submission {
+    pub destination: EndpointId,
+    /// At least a byte.
+    pub size: Bytes,
+    pub entry: EntryId,
+    pub tag: u32,
+    /// See [`Outgoing::random`].
+    pub random: Random,
 }
 
 /// Why no data is being booked.
@@ -68,13 +80,10 @@ impl Interface {
         }
     }
 
-    /// Queues a new message, of at least a byte.
+    /// Queues a new message.
     pub fn submit(
         &mut self,
-        to: EndpointId,
-        size: Bytes,
-        entry: EntryId,
-        tag: u32,
+        Submission { destination, size, entry, tag, random }: Submission,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
@@ -83,7 +92,8 @@ impl Interface {
             .map_err(|_| impossible!("it has used up its {} sequence numbers", u32::MAX))?;
         self.messages_sent += 1;
         cx.observe(Observation::Created(entry));
-        self.outbox.push(to, Manifest { first, size, created: cx.now(), entry, tag });
+        let manifest = Manifest { first, size, created: cx.now(), entry, tag };
+        self.outbox.push(Outgoing { manifest, destination, packets_sent: 0, random }, self.id, network);
         self.send_data(network, cx);
         Ok(())
     }
@@ -103,6 +113,7 @@ impl Interface {
         while self.has_credit(0, network)
             && let Some(ack) = self.acks.pop_front()
         {
+            self.acks.release_spare();
             self.transmit(ack, network, cx);
         }
         if self.status == Status::Stalled {
@@ -149,7 +160,7 @@ impl Interface {
     fn send_data(&mut self, network: &Network, cx: &mut Context) {
         while self.status != Status::Sending {
             let retry = self.in_flight.peek_retry();
-            let Some(piece) = retry.or_else(|| self.outbox.peek(&network.transport)) else {
+            let Some(piece) = retry.or_else(|| self.outbox.peek(self.id, network)) else {
                 self.status = Status::Idle;
                 return;
             };
@@ -174,7 +185,7 @@ impl Interface {
             self.retransmitted = self.retransmitted.saturating_add(1);
             self.in_flight.take_retry(start, transport)
         } else {
-            if let Some(manifest) = self.outbox.take(piece, &self.in_flight, transport) {
+            if let Some(manifest) = self.outbox.take(piece, &self.in_flight, network) {
                 let word = Event::Manifest(Announcement { source: self.id, manifest });
                 self.send_word(piece.destination, word, network, cx);
             }
@@ -225,7 +236,7 @@ impl Interface {
         self.in_flight.prefetch();
     }
 
-    pub fn unstarted(&self) -> impl Iterator<Item = &Outgoing> {
-        self.outbox.unstarted()
+    pub fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
+        self.outbox.unstarted(network)
     }
 }

@@ -1,17 +1,19 @@
 //! An endpoint: a network interface, and the traffic patterns that use it.
 
+mod backlog;
 mod in_flight;
 mod inbox;
 mod interface;
 mod outbox;
 mod transport;
+mod unanswered;
 mod windows;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Time, ensure, impossible, prefetch};
 
 use self::inbox::Inbox;
-pub use self::interface::Interface;
+pub use self::interface::{Interface, Submission};
 pub use self::transport::Transport;
 use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
@@ -163,8 +165,8 @@ impl Endpoint {
     }
 
     /// The messages that it knows to be incomplete. Each is known to just one endpoint.
-    pub fn failed(&self) -> impl Iterator<Item = Message> {
-        self.incomplete().map(|(from, to, manifest)| Message::new(from, to, manifest, Time::MAX))
+    pub fn failed(&self, network: &Network) -> impl Iterator<Item = Message> {
+        self.incomplete(network).map(|(from, to, manifest)| Message::new(from, to, manifest, Time::MAX))
     }
 
     /// Whether any of its patterns waits for a message.
@@ -177,15 +179,15 @@ impl Endpoint {
         for (entry, role) in &self.roles {
             network.traffic[entry.index()].finish(role, totals);
         }
-        for (.., Manifest { entry, tag, .. }) in self.incomplete() {
+        for (.., Manifest { entry, tag, .. }) in self.incomplete(network) {
             network.traffic[entry.index()].note_failed(tag, totals);
         }
     }
 
-    fn incomplete(&self) -> impl Iterator<Item = (EndpointId, EndpointId, Manifest)> {
+    fn incomplete(&self, network: &Network) -> impl Iterator<Item = (EndpointId, EndpointId, Manifest)> {
         let me = self.interface.id;
         let unsent =
-            self.interface.unstarted().map(move |message| (me, message.destination, message.manifest));
+            self.interface.unstarted(network).map(move |message| (me, message.destination, message.manifest));
         let partial = self.inbox.unfinished().map(move |(source, manifest)| (source, me, manifest));
         unsent.chain(partial)
     }

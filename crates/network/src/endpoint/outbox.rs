@@ -5,11 +5,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::prefetch;
+use warpsim_model::Random;
 
 use super::Transport;
+use super::backlog::{Backlog, Flow};
 use super::in_flight::InFlight;
 use super::windows::Windows;
+use crate::Network;
+use crate::capacity::ReleaseSpare;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
 
@@ -21,11 +24,14 @@ pub struct Piece {
     pub payload: u32,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outgoing {
     pub manifest: Manifest,
     pub destination: EndpointId,
     pub packets_sent: u32,
+    /// The endpoint's random numbers, from which a [`Backlog`] can generate the messages that follow: as they
+    /// were before an open-loop source drew this message, or after any other did.
+    pub random: Random,
 }
 
 impl Outgoing {
@@ -45,40 +51,43 @@ impl Outgoing {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Siding {
     /// By destination. No list is empty.
-    messages: BTreeMap<EndpointId, VecDeque<Outgoing>>,
+    messages: BTreeMap<EndpointId, Backlog>,
     /// The destinations whose first message has room again. They go first, being older.
     resumed: VecDeque<EndpointId>,
 }
 
 impl Siding {
     fn can_resume(&self, destination: EndpointId, windows: &Windows, transport: &Transport) -> bool {
-        self.messages
-            .get(&destination)
-            .is_some_and(|messages| windows.have_room(messages[0].next_piece(transport), transport))
+        self.next_piece(destination, transport).is_some_and(|piece| windows.have_room(piece, transport))
+    }
+
+    fn next_piece(&self, destination: EndpointId, transport: &Transport) -> Option<Piece> {
+        Some(self.messages.get(&destination)?.front()?.next_piece(transport))
     }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Outbox {
-    queue: VecDeque<Outgoing>,
+    queue: Backlog,
     windows: Windows,
-    /// Most endpoints never need it.
+    /// It exists only while messages are in it.
     siding: Option<Box<Siding>>,
 }
 
 impl Outbox {
     #[inline]
-    pub fn push(&mut self, destination: EndpointId, manifest: Manifest) {
-        self.queue.push_back(Outgoing { manifest, destination, packets_sent: 0 });
+    pub fn push(&mut self, message: Outgoing, source: EndpointId, network: &Network) {
+        self.queue.push(message, Flow { source, destination: None }, network);
     }
 
     /// The next piece that its window lets go.
     #[inline]
-    pub fn peek(&mut self, transport: &Transport) -> Option<Piece> {
+    pub fn peek(&mut self, source: EndpointId, network: &Network) -> Option<Piece> {
+        let transport = &network.transport;
         if let Some(siding) = &self.siding
-            && let Some(destination) = siding.resumed.front()
+            && let Some(&destination) = siding.resumed.front()
         {
-            return Some(siding.messages[destination][0].next_piece(transport));
+            return siding.next_piece(destination, transport);
         }
         loop {
             let message = self.queue.front()?;
@@ -88,24 +97,21 @@ impl Outbox {
             if !would_overtake && self.windows.have_room(message.next_piece(transport), transport) {
                 return Some(message.next_piece(transport));
             }
-            self.siding
-                .get_or_insert_default()
-                .messages
-                .entry(destination)
-                .or_default()
-                .extend(self.queue.pop_front());
+            let blocked = self.siding.get_or_insert_default().messages.entry(destination).or_default();
+            blocked.push(self.queue.pop(network)?, Flow { source, destination: Some(destination) }, network);
         }
     }
 
     /// Takes the piece that [`Self::peek`] gave, and returns its message's manifest if it is the first.
     #[inline]
-    pub fn take(&mut self, piece: Piece, in_flight: &InFlight, transport: &Transport) -> Option<Manifest> {
+    pub fn take(&mut self, piece: Piece, in_flight: &InFlight, network: &Network) -> Option<Manifest> {
+        let transport = &network.transport;
         let Piece { destination, payload, .. } = piece;
-        let advance = |queue: &mut VecDeque<Outgoing>| {
+        let advance = |queue: &mut Backlog| {
             let message = queue.front_mut()?;
             let manifest = (message.packets_sent == 0).then_some(message.manifest);
             if message.unsent(transport) == u64::from(payload) {
-                queue.pop_front();
+                queue.pop(network);
             } else {
                 message.packets_sent += 1;
             }
@@ -118,13 +124,15 @@ impl Outbox {
             return advance(&mut self.queue);
         };
         siding.resumed.pop_front();
+        siding.resumed.release_spare();
         let messages = siding.messages.get_mut(&destination)?;
         let manifest = advance(messages);
         if messages.is_empty() {
             siding.messages.remove(&destination);
-        } else if self.windows.have_room(messages[0].next_piece(transport), transport) {
+        } else if siding.can_resume(destination, &self.windows, transport) {
             siding.resumed.push_back(destination);
         }
+        self.siding.take_if(|siding| siding.messages.is_empty());
         manifest
     }
 
@@ -145,17 +153,18 @@ impl Outbox {
     /// Whether any message has stepped aside for its window.
     #[inline]
     pub fn awaits_room(&self) -> bool {
-        self.siding.as_ref().is_some_and(|siding| !siding.messages.is_empty())
+        self.siding.is_some()
     }
 
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(self.queue.as_slices().0);
+        self.queue.prefetch();
     }
 
     /// The messages of which nothing has been sent.
-    pub fn unstarted(&self) -> impl Iterator<Item = &Outgoing> {
-        let set_aside = self.siding.iter().flat_map(|siding| siding.messages.values().flatten());
-        self.queue.iter().chain(set_aside).filter(|message| message.packets_sent == 0)
+    pub fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
+        let set_aside = self.siding.iter().flat_map(|siding| siding.messages.values());
+        let queues = std::iter::once(&self.queue).chain(set_aside);
+        queues.flat_map(|queue| queue.messages(network)).filter(|message| message.packets_sent == 0)
     }
 }

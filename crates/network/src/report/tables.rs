@@ -138,7 +138,7 @@ pub fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output
     );
     output.statistics.waiting_endpoints += u64::from(endpoint.is_waiting(network));
     endpoint.finish_traffic(network, &mut output.statistics.patterns);
-    endpoint.failed().for_each(|message| record_message(&message, network, output));
+    endpoint.failed(network).for_each(|message| record_message(&message, network, output));
 }
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {

@@ -10,6 +10,7 @@ use warpsim_model::{Impossible, Time};
 
 use super::per_channel::PerChannel;
 use super::ports::{Buffered, Ports};
+use crate::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::PortId;
 use crate::{Context, Network};
@@ -78,14 +79,16 @@ impl Fifos {
             return self.wake(output, ready_at, cx);
         }
         let Some(head) = self.crossbar[output.index()].heads.remove(place) else { return };
+        self.crossbar[output.index()].heads.release_spare();
         let gone_at = ports.release(&head, network, cx);
         self.crossbar[head.packet.input.index()].input_free_at = gone_at;
         let tail = self.tails.at(head.packet.input, head.input_channel);
         if let Some(next) = tail.packets.pop_front() {
+            tail.packets.release_spare();
             self.crossbar[next.output.index()].heads.push_back(next);
             self.wake(next.output, gone_at.max(ports[next.output].free_at), cx);
         } else {
-            tail.has_head = false;
+            *tail = Tail::default();
         }
         if !self.crossbar[output.index()].heads.is_empty() {
             self.wake(output, gone_at, cx);

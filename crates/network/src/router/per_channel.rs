@@ -19,11 +19,6 @@ impl<T> Default for PerChannel<T> {
 }
 
 impl<T: Default> PerChannel<T> {
-    #[inline]
-    pub fn get(&self, port: PortId, channel: Channel) -> Option<&T> {
-        self.rows.get(channel.index())?.get(port.index())
-    }
-
     #[inline(never)]
     pub fn at(&mut self, port: PortId, channel: Channel) -> &mut T {
         grown(grown(&mut self.rows, channel.index()), port.index())

@@ -3,27 +3,27 @@
 //! Each output serves packets in the order in which they got their credit, and each of its channels
 //! gives out credit in order of arrival.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Time};
 
-use super::per_channel::PerChannel;
 use super::ports::{Buffered, Ports};
+use crate::capacity::ReleaseSpare;
 use crate::ids::{Channel, PortId};
+use crate::small_map::SmallMap;
 use crate::{Context, Network};
 
-/// The packets that wait for a credit, by output.
+/// The packets that wait for a credit, by output. Only the queues that have packets exist.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct OutputQueues(PerChannel<VecDeque<Buffered>>);
+pub struct OutputQueues(SmallMap<(Channel, PortId), VecDeque<Buffered>>);
 
 impl OutputQueues {
     /// Whether a packet that has just come can be forwarded at once.
     #[inline(always)]
     pub fn let_through(&self, buffered: &Buffered, ports: &mut Ports, network: &Network) -> bool {
         let &Buffered { output, channel, .. } = buffered;
-        let is_first =
-            ports[output].waiting == 0 || self.0.get(output, channel).is_none_or(VecDeque::is_empty);
+        let is_first = ports[output].waiting == 0 || self.0.get((channel, output)).is_none();
         is_first && ports.has_credit(buffered, network)
     }
 
@@ -36,7 +36,7 @@ impl OutputQueues {
         now: Time,
     ) -> Result<(), Impossible> {
         ports.hold(&buffered, network, now)?;
-        self.0.at(buffered.output, buffered.channel).push_back(buffered);
+        self.0.entry((buffered.channel, buffered.output), VecDeque::new).push_back(buffered);
         Ok(())
     }
 
@@ -49,13 +49,19 @@ impl OutputQueues {
         network: &Network,
         cx: &mut Context,
     ) {
-        let queue = self.0.at(output, channel);
+        let Some(queue) = self.0.get_mut((channel, output)) else { return };
         while let Some(buffered) = queue.pop_front_if(|first| ports.has_credit(first, network)) {
             ports.release(&buffered, network, cx);
         }
+        if queue.is_empty() {
+            self.0.remove((channel, output));
+        } else {
+            queue.release_spare();
+        }
     }
 
+    /// By channel, then by output.
     pub fn buffered(&self) -> impl Iterator<Item = &Buffered> {
-        self.0.values().flatten()
+        self.0.iter().collect::<BTreeMap<_, _>>().into_values().flatten()
     }
 }

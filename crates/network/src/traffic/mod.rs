@@ -16,7 +16,7 @@ use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, Statistics, Summ
 
 use self::members::Members;
 use self::sizes::Cost;
-use crate::endpoint::Interface;
+use crate::endpoint::{Interface, Submission};
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::keys::{HORIZON, Keys};
@@ -36,6 +36,12 @@ pub trait Pattern: Send + Sync {
 
     /// A timer that it set has gone off, or another endpoint has told it something.
     fn on_timer(&self, role: &mut Role, tag: u32, host: &mut Host) -> Result<(), Impossible>;
+
+    /// For open-loop patterns, whose messages follow from random numbers alone: makes the draws that `source`
+    /// makes when it creates a message. It lets a long backlog be generated again, and not stored.
+    fn regenerate(&self, _source: EndpointId, _network: &Network, _random: &mut Random) -> Option<Drawn> {
+        None
+    }
 
     /// Whether it wants to hear of the messages that arrive.
     fn reacts(&self) -> bool {
@@ -99,6 +105,13 @@ fn miscast(role: &Role) -> Impossible {
     impossible!("{role:?} belongs to another kind of traffic")
 }
 
+/// A message of an open-loop pattern, and the time until the next.
+pub struct Drawn {
+    pub destination: EndpointId,
+    pub size: Bytes,
+    pub gap: Time,
+}
+
 /// About how much a pattern sends.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Volume {
@@ -125,7 +138,12 @@ impl Host<'_, '_> {
 
     /// Sends a message. Its `tag` is for the pattern at the other end.
     fn send(&mut self, to: EndpointId, size: Bytes, tag: u32) -> Result<(), Impossible> {
-        self.interface.submit(to, size, self.entry, tag, self.network, self.cx)
+        let random = *self.cx.random();
+        self.submit(Submission { destination: to, size, entry: self.entry, tag, random })
+    }
+
+    fn submit(&mut self, message: Submission) -> Result<(), Impossible> {
+        self.interface.submit(message, self.network, self.cx)
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {

@@ -1,14 +1,17 @@
 //! Open-loop traffic: each endpoint sends a Poisson stream of messages, whatever the network does.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Inputs, Invalid, Time};
+use warpsim_model::{Impossible, Inputs, Invalid, Random, Time};
 
 use super::members::Members;
 use super::shuffle::Shuffle;
 use super::sizes::Sizes;
 use super::zipf::Zipf;
-use super::{Entry, Host, Pattern, Role, TrafficKind, Volume, miscast};
+use super::{Drawn, Entry, Host, Pattern, Role, TrafficKind, Volume, miscast};
+use crate::Network;
+use crate::endpoint::Submission;
 use crate::ids::EndpointId;
+use crate::link::LinkKind;
 
 pub struct Stream {
     members: Members,
@@ -74,26 +77,31 @@ impl Stream {
         Ok(Self { members, start, messages, sizes, bit_picoseconds, destinations, volume })
     }
 
-    fn destination(&self, rank: u32, host: &mut Host) -> EndpointId {
+    fn destination(&self, rank: u32, random: &mut Random) -> EndpointId {
         let count = self.members.count;
         self.members.at(match &self.destinations {
             Destinations::Uniform => {
-                let other = host.cx.random().below((count - 1).into()) as u32;
+                let other = random.below((count - 1).into()) as u32;
                 other + u32::from(other >= rank)
             }
             Destinations::Permutation(circle) => circle.at((circle.place_of(rank) + 1) % count),
             Destinations::Shift(by) => (rank + by) % count,
             Destinations::Zipf(zipf, ranking) => {
-                ranking.at(zipf.draw(Some(ranking.place_of(rank)), host.cx.random()))
+                ranking.at(zipf.draw(Some(ranking.place_of(rank)), random))
             }
             Destinations::Incast(to) => return to[rank as usize % to.len()],
         })
     }
 
+    /// The time between two messages of an endpoint that has this link.
+    fn gap(&self, link: LinkKind, network: &Network, random: &mut Random) -> Time {
+        let mean = self.bit_picoseconds / network.links[link].bandwidth.0 as f64;
+        random.exponential(Time((mean + 0.5) as u64))
+    }
+
     /// The timer's tag is the endpoint's rank.
     fn await_next(&self, after: Time, rank: u32, host: &mut Host) {
-        let mean = self.bit_picoseconds / host.network.links[host.interface.port.link].bandwidth.0 as f64;
-        let gap = host.cx.random().exponential(Time((mean + 0.5) as u64));
+        let gap = self.gap(host.interface.port.link, host.network, host.cx.random());
         host.set_timer(after.saturating_add(gap), rank);
     }
 }
@@ -101,7 +109,7 @@ impl Stream {
 impl Pattern for Stream {
     fn start(&self, host: &mut Host) -> Option<Role> {
         let rank = self.members.rank_of(host.me()).filter(|_| self.messages > 0)?;
-        if matches!(self.destinations, Destinations::Incast(_)) && self.destination(rank, host) == host.me() {
+        if matches!(self.destinations, Destinations::Incast(_)) && self.destination(rank, host.cx.random()) == host.me() {
             return None;
         }
         self.await_next(self.start, rank, host);
@@ -110,13 +118,21 @@ impl Pattern for Stream {
 
     fn on_timer(&self, role: &mut Role, rank: u32, host: &mut Host) -> Result<(), Impossible> {
         let Role::Stream(Source { messages_left }) = role else { return Err(miscast(role)) };
+        let random = *host.cx.random();
         *messages_left -= 1;
         if *messages_left > 0 {
             self.await_next(Time::ZERO, rank, host);
         }
-        let to = self.destination(rank, host);
+        let destination = self.destination(rank, host.cx.random());
         let size = self.sizes.draw(host.cx.random());
-        host.send(to, size, 0)
+        host.submit(Submission { destination, size, entry: host.entry, tag: 0, random })
+    }
+
+    fn regenerate(&self, source: EndpointId, network: &Network, random: &mut Random) -> Option<Drawn> {
+        let rank = self.members.rank_of(source)?;
+        let gap = self.gap(network.topology.endpoint_link(source), network, random);
+        let destination = self.destination(rank, random);
+        Some(Drawn { destination, size: self.sizes.draw(random), gap })
     }
 
     fn reacts(&self) -> bool {

@@ -5,6 +5,7 @@ mod bugs;
 mod deadlock;
 mod failures;
 mod graphs;
+mod memory;
 mod outcomes;
 mod physics;
 mod refusals;
