@@ -3,6 +3,7 @@
 const PHASES = [
   ["useful_events", "useful events", "#1d9a6c"],
   ["rolled_back_events", "rolled back", ALARM],
+  ["state_saving", "saving state", "#b5589b"],
   ["messaging", "messaging", "#1f63b5"],
   ["gvt", "GVT", "#7454c4"],
   ["checkpoints", "checkpoints", "#e07b1a"],
@@ -17,7 +18,7 @@ const rolledBack = (account) => account.events_rolled_back / Math.max(account.ev
 function spendingCard(account) {
   const title = "Where the workers' time went";
   const total = workersTime(account);
-  const spent = PHASES.map(([key]) => account.worker_time_s[key]);
+  const spent = PHASES.map(([key]) => account.worker_time_s[key] ?? 0);
   const bars = {
     type: "bar",
     orientation: "h",

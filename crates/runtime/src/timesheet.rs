@@ -12,8 +12,10 @@ pub struct Timesheet {
     pub start: Duration,
     /// Running safe events.
     pub safe: Duration,
-    /// Running events on speculation, with the saving and undoing that goes with it.
+    /// Running events on speculation, with the undoing that goes with it.
     pub speculative: Duration,
+    /// Saving LPs' states, so that speculation can be undone.
+    pub state_saving: Duration,
     /// Moving batches, filing the events in them, and acting on their anti-messages.
     pub messaging: Duration,
     /// Taking part in rounds, and collecting fossils.
@@ -30,6 +32,7 @@ impl Timesheet {
         self.start += other.start;
         self.safe += other.safe;
         self.speculative += other.speculative;
+        self.state_saving += other.state_saving;
         self.messaging += other.messaging;
         self.gvt += other.gvt;
         self.checkpoints += other.checkpoints;

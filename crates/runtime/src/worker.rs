@@ -95,6 +95,7 @@ impl<M: Model> Service<'_, M> {
     /// Runs until the run is over, and returns the ledger if it ended well.
     fn run(&mut self) -> io::Result<Option<ByteBuf>> {
         self.time.start += self.stopwatch.lap();
+        self.worker.set_clock(Instant::now);
         loop {
             let mut filed = Ok(());
             let round = self.port.receive(|batch| {
@@ -119,7 +120,9 @@ impl<M: Model> Service<'_, M> {
 
             let task = self.worker.next_task();
             let is_busy = self.worker.advance();
-            *self.time.of_task(task) += self.stopwatch.lap();
+            let saving = self.worker.take_saving_time();
+            self.time.state_saving += saving;
+            *self.time.of_task(task) += self.stopwatch.lap().saturating_sub(saving);
 
             let report = self.worker.poll_output(|to, batch| self.port.send(to, batch));
             self.port.flush(report.map(|host| Round { host, run: None }));

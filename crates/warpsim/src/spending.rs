@@ -17,6 +17,7 @@ pub(crate) struct Spending {
     start: f64,
     useful_events: f64,
     rolled_back_events: f64,
+    state_saving: f64,
     messaging: f64,
     gvt: f64,
     checkpoints: f64,
@@ -31,6 +32,7 @@ impl Spending {
             start: time.start.as_secs_f64(),
             useful_events: time.safe.as_secs_f64() + time.speculative.as_secs_f64() * (1.0 - undone),
             rolled_back_events: time.speculative.as_secs_f64() * undone,
+            state_saving: time.state_saving.as_secs_f64(),
             messaging: time.messaging.as_secs_f64(),
             gvt: time.gvt.as_secs_f64(),
             checkpoints: time.checkpoints.as_secs_f64(),
@@ -43,6 +45,7 @@ impl Spending {
         let parts = [
             ("useful events", self.useful_events),
             ("rolled back", self.rolled_back_events),
+            ("saving state", self.state_saving),
             ("messaging", self.messaging),
             ("GVT", self.gvt),
             ("checkpoints", self.checkpoints),

@@ -14,6 +14,7 @@ use warpsim_model::{Effects, Envelope, Key, Model};
 
 use super::Lp;
 use super::page::{Before, Fate, LINES, Mark, Page, Step, part};
+use super::saving_time::SavingTime;
 use crate::Ledger;
 
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
@@ -34,6 +35,7 @@ pub(super) struct History<M: Model> {
     first_open: u64,
     /// That of the pages in use, but for the current one.
     footprint: usize,
+    pub saving_time: SavingTime,
 }
 
 impl<M: Model> History<M> {
@@ -46,6 +48,7 @@ impl<M: Model> History<M> {
             pages_begun: 0,
             first_open: 0,
             footprint: 0,
+            saving_time: SavingTime::default(),
         }
     }
 
@@ -93,8 +96,11 @@ impl<M: Model> History<M> {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
         let start = page.saved.len();
-        lp.process.take_snapshot(&mut page.saved).expect("states must be serialisable");
-        let work = (page.saved.len() - start) / BYTES_PER_EVENT;
+        let bytes = self.saving_time.measure(|| {
+            lp.process.take_snapshot(&mut page.saved).expect("states must be serialisable");
+            page.saved.len() - start
+        });
+        let work = bytes / BYTES_PER_EVENT;
         let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
         (Before { counters, snapshot, snapshot_page: page.number, shares: work as u32 }, work)
     }

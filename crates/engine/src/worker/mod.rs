@@ -31,6 +31,7 @@ mod reach;
 mod rollback;
 mod rounds;
 mod safe;
+mod saving_time;
 mod shard;
 mod speculation;
 mod suspension;
@@ -39,7 +40,7 @@ mod window;
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use activity::Activity;
 use calendar::Calendar;
@@ -256,6 +257,16 @@ impl<'m, M: Model> Worker<'m, M> {
     /// Tells the worker how long it has just waited. Time that it would wait anyway is its to waste.
     pub fn note_wait(&mut self, time: Duration) {
         self.window.note_wait(time);
+    }
+
+    /// Lends the worker a clock, with which to measure its [saving time](Self::take_saving_time).
+    pub fn set_clock(&mut self, clock: fn() -> Instant) {
+        self.history.saving_time.clock = Some(clock);
+    }
+
+    /// The time that it has spent saving LPs' states for rollbacks, since this was last asked.
+    pub fn take_saving_time(&mut self) -> Duration {
+        std::mem::take(&mut self.history.saving_time.total)
     }
 
     /// How many events each of its LPs has sent, as a measure of their load. The counts wrap round.
