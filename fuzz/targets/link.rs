@@ -12,8 +12,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection};
 use warpsim_fuzz::sow;
-use warpsim_links::{Credentials, Hosts, Lane, Link, Network, Secret};
 use warpsim_recovery::{HostId, Letter};
+use warpsim_transport::{Channel, Credentials, Hosts, Link, Network, Secret};
 
 /// A loopback address of its own, so that it takes no ports from anything else.
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 70, 70, 70);
@@ -31,8 +31,8 @@ static DOOR: LazyLock<Door> = LazyLock::new(|| {
     let hosts: Hosts = format!("{ADDRESS}:1\n{address}").parse().unwrap();
     let credentials = Credentials::derive(&Secret::generate());
     let network = Network::new(HostId(1), hosts, &credentials, vec![("job".into(), "a".into())]).unwrap();
-    let port = runtime.block_on(async { network.bind().unwrap() });
-    runtime.spawn(network.answer(port, |from, _, link| {
+    let port = runtime.block_on(network.bind()).unwrap();
+    runtime.spawn(network.serve(port, |from, _, link| {
         assert_eq!(from, HostId(0));
         tokio::spawn(listen(link));
     }));
@@ -42,7 +42,7 @@ static DOOR: LazyLock<Door> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| drop(DOOR.runtime.block_on(run(input))));
 
 async fn listen(mut link: Link) {
-    while link.hear::<Letter>().await.is_ok() {}
+    while link.receive_value::<Letter>().await.is_ok() {}
 }
 
 /// Returns once the host has hung up.
@@ -72,7 +72,8 @@ fn seeds() -> [Vec<u8>; 2] {
     let mut client = ClientConnection::new(DOOR.client.clone(), NAME.try_into().unwrap()).unwrap();
     client.write_tls(&mut hello).unwrap();
     let frame = |bytes: &[u8]| [&(bytes.len() as u64).to_le_bytes(), bytes].concat();
-    let greeting = postcard::to_stdvec(&(vec![("job", "a")], false, HostId(0), Lane::Post)).unwrap();
+    let greeting =
+        postcard::to_stdvec(&(vec![("job", "a")], HostId(0), HostId(1), Channel::Control)).unwrap();
     let (incarnation, number, age, message) = (1u64, 1u64, Duration::ZERO, [0u8, 1]);
     let hail = postcard::to_stdvec(&(incarnation, number, age, message)).unwrap();
     postcard::from_bytes::<Letter>(&hail).expect("the seed has kept up with the format");

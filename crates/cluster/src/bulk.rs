@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_links::{Lane, Link};
 use warpsim_recovery::{HostId, Label, Round, Trouble};
 use warpsim_store::Parcel;
+use warpsim_transport::{Channel, Link};
 
 use crate::context::{Context, Event, offload};
 use crate::{Publication, parcels};
@@ -37,21 +37,21 @@ pub(crate) async fn ask(
     request: Request,
     cargo: &[u8],
 ) -> Result<Vec<u8>, Trouble> {
-    let link = context.network().dial(peer, Lane::Bulk, PATIENCE).await;
+    let link = context.network().dial(peer, Channel::Bulk, PATIENCE).await;
     let mut link = link.map_err(|_| Trouble::Unreachable(peer))?;
     let exchange = async {
-        link.say(&request).await?;
+        link.send_value(&request).await?;
         link.send(cargo).await?;
-        io::Result::Ok((link.hear::<Result<(), String>>().await?, link.receive().await?))
+        io::Result::Ok((link.receive_value::<Result<(), String>>().await?, link.receive().await?))
     };
     let (verdict, cargo) = exchange.await.map_err(|_| Trouble::Unreachable(peer))?;
     verdict.map(|()| cargo).map_err(|why| Trouble::Mishap(format!("{peer} says that {why}")))
 }
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
-    let (request, cargo) = (link.hear().await?, link.receive().await?);
+    let (request, cargo) = (link.receive_value().await?, link.receive().await?);
     let answer = fulfil(&context, from, request, cargo).await;
-    link.say(&answer.as_ref().map(drop)).await?;
+    link.send_value(&answer.as_ref().map(drop)).await?;
     link.send(&answer.unwrap_or_default()).await
 }
 

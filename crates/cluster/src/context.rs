@@ -5,11 +5,11 @@ use std::sync::{Arc, mpsc};
 
 use futures_util::FutureExt;
 use tokio::task::JoinHandle;
-use warpsim_links::{DialError, Lobby, Network};
 use warpsim_model::Segment;
 use warpsim_recovery::{Announcement, HostId, Input, Round};
 use warpsim_runtime::Simulation;
 use warpsim_store::Store;
+use warpsim_transport::{DialError, Network, PendingLinks};
 
 use crate::career::Career;
 use crate::harvest::Harvest;
@@ -33,7 +33,7 @@ pub(crate) struct Context {
     pub shared: Option<Store>,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
-    pub lobby: Arc<Lobby>,
+    pub pending_links: Arc<PendingLinks>,
     pub career: Career,
     pub events: mpsc::Sender<Event>,
 }

@@ -13,9 +13,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use warpsim_links::Hosts;
 use warpsim_recovery::HostId;
 use warpsim_store::Store;
+use warpsim_transport::Hosts;
 
 use crate::{Error, Tidings, write_atomically};
 

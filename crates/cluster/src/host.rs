@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use warpsim_recovery::{Action, Config, Ending, HostId, Input, Node, Plan, Registry, Timing};
+use warpsim_recovery::{Action, Announcement, Config, Ending, HostId, Input, Node, Plan, Registry, Timing};
 use warpsim_runtime::Simulation;
 use warpsim_store::Store;
 
@@ -86,14 +86,14 @@ impl Host {
         on_start(Dismissal(events.clone()));
         let (chores, queue) = unbounded_channel();
         let inside = runtime.enter();
-        let mut supervisor = self.prepare(folder, events, chores)?;
+        let mut supervisor = self.prepare(folder, events, &inbox, chores)?;
         let clerk = supervisor.context.spawn(clerk::serve(supervisor.context.clone(), queue));
         let ending = supervisor.supervise(&inbox);
 
         let Supervisor { shift, chores, peers, .. } = supervisor;
         drop((shift, chores));
         if let Some(peers) = peers {
-            peers.post.drain(LAST_POST);
+            peers.messenger.drain(LAST_POST);
             runtime.block_on(peers.etcd.close(matches!(ending, Ok(Ending::Published(_)))));
         }
         _ = runtime.block_on(tokio::time::timeout(CLOSING_TIME, clerk));
@@ -106,6 +106,7 @@ impl Host {
         self,
         folder: &Folder,
         events: mpsc::Sender<Event>,
+        inbox: &mpsc::Receiver<Event>,
         chores: UnboundedSender<Chore>,
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, publisher, bulletins } = self;
@@ -114,8 +115,13 @@ impl Host {
         let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
         let shared = shared.map_err(|error| Error::BadInput(error.to_string()))?;
         let cluster = place.cluster.filter(|_| machines.len() > 1);
-        let doorway =
-            cluster.map(|(hosts, secret)| Doorway::open(&settings, me, hosts, &secret, folder.path()));
+        let notify = |text| {
+            let item = Item::Announcement(Announcement::Notice(text));
+            _ = bulletins.send(Bulletin { voice: Voice::Follower, item });
+        };
+        let doorway = cluster.map(|(hosts, secret)| {
+            Doorway::open(&settings, me, hosts, &secret, folder.path(), inbox, notify)
+        });
         let doorway = doorway.transpose()?;
         let network = doorway.as_ref().map(|doorway| doorway.network.clone());
         let context = Arc::new(Context {
@@ -126,7 +132,7 @@ impl Host {
             disk,
             shared,
             network,
-            lobby: Arc::default(),
+            pending_links: Arc::default(),
             career: Default::default(),
             events,
         });
@@ -161,7 +167,7 @@ fn configure(context: &Context, machines: Vec<HostId>, registry: Registry, timin
     let Context { me, settings, layout, .. } = context;
     Config {
         me: *me,
-        incarnation: warpsim_links::random(),
+        incarnation: warpsim_transport::random(),
         workers: settings.workers_of(*me, &machines),
         machines,
         layout: layout.clone(),
@@ -217,9 +223,7 @@ impl Supervisor {
             Event::Fatal(error) => return Err(error),
             Event::Show(item) => self.show(item),
             Event::Undeliverable(peer, error) => {
-                self.peers
-                    .as_mut()
-                    .map_or(Ok(()), |peers| peers.undeliverable(&self.context, peer, error))?;
+                self.peers.iter_mut().for_each(|peers| peers.undeliverable(&self.context, peer, &error));
             }
             Event::Harvest(round, host, harvest) => {
                 if let Some(barn) = self.barn.as_mut().filter(|barn| barn.plan.round == round) {
@@ -237,7 +241,7 @@ impl Supervisor {
         let shared = self.voice != Voice::Follower;
         let chore = |chore| drop(self.chores.send(chore));
         match (action, &mut self.peers) {
-            (Action::Send(to, letter), Some(peers)) => peers.post.send(to, letter),
+            (Action::Send(to, letter), Some(peers)) => peers.messenger.send(to, letter),
             (Action::Sit(seat), Some(peers)) => peers.etcd.sit(seat, &self.context),
             (Action::Register(council, entry), Some(peers)) => {
                 peers.etcd.register(council, entry, &self.context)
@@ -292,11 +296,6 @@ impl Supervisor {
             (true, false) => Voice::Minority,
             (false, _) => Voice::Follower,
         };
-        if plan.quorate
-            && let Some(network) = &self.context.network
-        {
-            network.establish();
-        }
         self.context.career.begin_epoch(&plan);
         let kept_events = self.context.career.record().kept_events;
         self.barn = leads.then(|| Barn::new(plan.clone(), kept_events));

@@ -2,25 +2,27 @@
 
 use std::collections::HashSet;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpListener;
-use warpsim_links::{Credentials, Delivery, DialError, Hosts, Lane, Network, Post, Secret};
-use warpsim_recovery::{HostId, Input, Timing};
+use warpsim_recovery::{HostId, Input, Letter, Timing};
+use warpsim_transport::{
+    BindError, Channel, Credentials, Delivery, DialError, Hosts, Messenger, Network, Secret,
+};
 
 use crate::context::{Context, Event};
 use crate::etcd::Etcd;
 use crate::folder::ETCD;
 use crate::{Error, Settings, bulk};
 
-/// How long a host that has just been killed may keep its port.
-const PORT_TIME: Duration = Duration::from_secs(3);
+/// How long a host waits for a port that is in use, and how often it tries.
+const PORT_TIMEOUT: Duration = Duration::from_secs(120);
+const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Peers {
-    pub post: Arc<Post>,
+    pub messenger: Arc<Messenger<Letter>>,
     pub etcd: Etcd,
-    hosts: Hosts,
     warned_of: HashSet<HostId>,
 }
 
@@ -29,7 +31,6 @@ pub(crate) struct Doorway {
     pub network: Arc<Network>,
     port: TcpListener,
     etcd: Etcd,
-    hosts: Hosts,
 }
 
 impl Doorway {
@@ -39,57 +40,68 @@ impl Doorway {
         hosts: Hosts,
         secret: &Secret,
         folder: &Path,
+        inbox: &mpsc::Receiver<Event>,
+        notify: impl Fn(String),
     ) -> Result<Self, Error> {
-        let address = &hosts[me];
+        let name = &hosts[me].name;
         let credentials = Credentials::derive(secret);
         let identity = settings.identity(&hosts).map_err(Error::other)?;
         let network = Network::new(me, hosts.clone(), &credentials, identity)
-            .map_err(|error| Error::BadInput(format!("can't find {address}: {error}")))?;
-        let began = Instant::now();
-        let port = loop {
-            match network.bind() {
-                Ok(port) => break port,
-                Err(_) if began.elapsed() < PORT_TIME => std::thread::sleep(PORT_TIME / 100),
-                Err(error) => return Err(Error::Other(format!("can't listen on {address}: {error}"))),
-            }
-        };
-        let etcd = Etcd::new(&settings.etcd, &hosts, network.interface(), credentials, folder.join(ETCD))?;
-        Ok(Self { network, port, etcd, hosts })
+            .map_err(|error| Error::BadInput(format!("{me} can't use the address {name}: {error}")))?;
+        network.interface().warning.iter().cloned().for_each(&notify);
+        let port = wait_for_port(&network, inbox, notify)?;
+        let etcd =
+            Etcd::new(&settings.etcd, &hosts, network.interface().address, credentials, folder.join(ETCD))?;
+        Ok(Self { network, port, etcd })
     }
 
     pub fn serve(self, context: &Arc<Context>, timing: &Timing) -> Peers {
-        let Self { network, port, etcd, hosts } = self;
+        let Self { network, port, etcd } = self;
         let inbox = context.clone();
-        let post = Post::new(network.clone(), timing.silence * 2, move |from, delivery| {
+        let messenger = Messenger::new(network.clone(), timing.silence * 2, move |from, delivery| {
             inbox.raise(match delivery {
-                Delivery::Letter(letter) => Event::Input(Input::Letter(from, letter)),
+                Delivery::Message(letter) => Event::Input(Input::Letter(from, letter)),
                 Delivery::Undeliverable(error) => Event::Undeliverable(from, error),
             });
         });
-        let (letters, context) = (post.clone(), context.clone());
-        tokio::spawn(network.answer(port, move |from, lane, link| match lane {
-            Lane::Post => letters.accept(from, link),
-            Lane::Mesh(round) => context.lobby.accept(round, from, link),
-            Lane::Bulk => _ = tokio::spawn(bulk::serve(context.clone(), from, link)),
+        let (letters, context) = (messenger.clone(), context.clone());
+        tokio::spawn(network.serve(port, move |from, channel, link| match channel {
+            Channel::Control => letters.accept(from, link),
+            Channel::Events(epoch) => context.pending_links.accept(epoch, from, link),
+            Channel::Bulk => _ = tokio::spawn(bulk::serve(context.clone(), from, link)),
         }));
-        Peers { post, etcd, hosts, warned_of: HashSet::new() }
+        Peers { messenger, etcd, warned_of: HashSet::new() }
+    }
+}
+
+/// Listens, waiting if need be for another run to give a port up. Only a dismissal is taken from the inbox.
+fn wait_for_port(
+    network: &Network,
+    inbox: &mpsc::Receiver<Event>,
+    notify: impl Fn(String),
+) -> Result<TcpListener, Error> {
+    let (began, mut notify) = (Instant::now(), Some(notify));
+    loop {
+        match tokio::runtime::Handle::current().block_on(network.bind()) {
+            Ok(listener) => return Ok(listener),
+            Err(error @ BindError::Other(..)) => return Err(Error::other(error)),
+            Err(error) if began.elapsed() > PORT_TIMEOUT => return Err(Error::other(error)),
+            Err(error) => _ = notify.take().map(|notify| notify(format!("waiting to listen: {error}"))),
+        }
+        if let Ok(Event::Fatal(error)) = inbox.recv_timeout(PORT_RETRY_INTERVAL) {
+            return Err(error);
+        }
     }
 }
 
 impl Peers {
-    /// Deals with a host that could not be dialled. It fails if this host is the odd one out.
-    pub fn undeliverable(&mut self, context: &Context, peer: HostId, error: DialError) -> Result<(), Error> {
-        let complaint = format!("{peer} ({}) can't work with this one: {error}", self.hosts[peer]);
-        match error {
-            DialError::Mismatch { established: true, .. } if !context.network().is_established() => {
-                return Err(Error::BadInput(complaint));
-            }
-            DialError::Refused => context.tell(Input::Gone(peer)),
-            DialError::Mismatch { .. } | DialError::Secret if self.warned_of.insert(peer) => {
-                context.notice(complaint)
-            }
-            _ => {}
+    /// Deals with a host that could not be dialled. A stranger at its address only shows that it is not running.
+    pub fn undeliverable(&mut self, context: &Context, peer: HostId, error: &DialError) {
+        if matches!(error, DialError::Stranger { .. }) && self.warned_of.insert(peer) {
+            context.notice(format!("waiting for {peer}, in whose place {error}"));
         }
-        Ok(())
+        if matches!(error, DialError::NotRunning | DialError::Stranger { .. }) {
+            context.tell(Input::Gone(peer));
+        }
     }
 }

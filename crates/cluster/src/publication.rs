@@ -15,13 +15,49 @@ const TABLES: &str = "tables";
 /// Each file's name and contents.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Publication {
-    tables: Vec<(String, ByteBuf)>,
-    files: Vec<(String, ByteBuf)>,
+    tables: Vec<(TableName, ByteBuf)>,
+    files: Vec<(FileName, ByteBuf)>,
+}
+
+/// The name of one of the files that a run publishes beside its tables. A publication may come from
+/// another machine, and one with any other name in it can't be deserialised.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct FileName(String);
+
+impl TryFrom<String> for FileName {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        let is_known = COMPANIONS.iter().chain(&VERDICTS).any(|known| *known == name);
+        is_known.then_some(Self(name)).ok_or("a run publishes no such file")
+    }
+}
+
+/// The name of a table's file. Models name their tables, so it is any `NAME.parquet` that is not a path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct TableName(String);
+
+impl TryFrom<String> for TableName {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        let is_table = name.ends_with(".parquet") && !name.contains(['/', '\0']);
+        is_table.then_some(Self(name)).ok_or("it is not the name of a table's file")
+    }
+}
+
+/// Reads the files of a folder whose names are an `N`.
+fn read_files<N: TryFrom<String>>(paths: impl Iterator<Item = PathBuf>) -> io::Result<Vec<(N, ByteBuf)>> {
+    let named =
+        paths.filter_map(|path| Some((N::try_from(path.file_name()?.to_str()?.to_owned()).ok()?, path)));
+    named.map(|(name, path)| Ok((name, fs::read(path)?.into()))).collect()
 }
 
 /// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
 pub fn draft_of(folder: &Path, name: &str) -> PathBuf {
-    folder.join(format!(".{name}.{:x}.draft", warpsim_links::random()))
+    folder.join(format!(".{name}.{:x}.draft", warpsim_transport::random()))
 }
 
 /// Writes a file that appears whole or not at all, and is synced.
@@ -53,17 +89,11 @@ impl Publication {
         if !Self::is_in(out) {
             return Err(io::Error::other(format!("nothing is published in {}", out.display())));
         }
-        let read = |path: PathBuf| {
-            let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            io::Result::Ok((name, fs::read(path)?.into()))
-        };
         let tables = fs::read_dir(out.join(TABLES)).into_iter().flatten();
+        let tables: Vec<_> = tables.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
         let files =
             COMPANIONS.iter().chain(&VERDICTS).map(|name| out.join(name)).filter(|path| path.exists());
-        Ok(Self {
-            tables: tables.map(|entry| read(entry?.path())).collect::<Result<_, _>>()?,
-            files: files.map(read).collect::<Result<_, _>>()?,
-        })
+        Ok(Self { tables: read_files(tables.into_iter())?, files: read_files(files)? })
     }
 
     /// Publishes the files in another folder, unless they are there.
@@ -72,13 +102,15 @@ impl Publication {
         if !self.tables.is_empty() && !Self::has_tables(out) {
             let draft = draft_of(out, TABLES);
             fs::create_dir(&draft)?;
-            self.tables.iter().try_for_each(|(name, contents)| write_atomically(&draft, name, contents))?;
+            self.tables
+                .iter()
+                .try_for_each(|(name, contents)| write_atomically(&draft, &name.0, contents))?;
             Self::reveal_tables(&draft, out)?;
         }
         if Self::is_in(out) {
             return Ok(());
         }
-        self.files.iter().try_for_each(|(name, contents)| write_atomically(out, name, contents))
+        self.files.iter().try_for_each(|(name, contents)| write_atomically(out, &name.0, contents))
     }
 
     /// Makes a draft folder the run's tables. Any that are there already have the same rows.
@@ -91,7 +123,7 @@ impl Publication {
 
     /// The contents of a file other than a table.
     pub fn file(&self, name: &str) -> Option<&[u8]> {
-        self.files.iter().find(|(found, _)| found == name).map(|(_, contents)| contents.as_slice())
+        self.files.iter().find(|(found, _)| found.0 == name).map(|(_, contents)| contents.as_slice())
     }
 
     pub(crate) fn table_bytes(&self) -> usize {
@@ -112,10 +144,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_peer_can_name_no_path_and_no_file_that_a_run_does_not_publish() {
+        let is_accepted = |table: &str, file: &str| {
+            let sent = postcard::to_stdvec(&(vec![(table, "rows")], vec![(file, "text")])).unwrap();
+            postcard::from_bytes::<Publication>(&sent).is_ok()
+        };
+        assert!(is_accepted("links.parquet", "result.json"));
+        for name in
+            ["/../../a.parquet", "../a.parquet", "/tmp/a.parquet", "..", "", "job.json", "design.toml"]
+        {
+            assert!(!is_accepted(name, "result.json") && !is_accepted("links.parquet", name), "{name}");
+        }
+    }
+
+    #[test]
     fn an_empty_folder_does_not_pass_for_the_tables() {
         let out = tempfile::tempdir().unwrap();
         fs::create_dir(out.path().join(TABLES)).unwrap();
-        let tables = vec![("links.parquet".to_owned(), ByteBuf::new())];
+        let tables = vec![(TableName("links.parquet".into()), ByteBuf::new())];
         Publication { tables, files: Vec::new() }.install(out.path()).unwrap();
         assert!(out.path().join("tables/links.parquet").exists());
     }

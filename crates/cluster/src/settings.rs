@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Options;
-use warpsim_links::{Hosts, Identity, Secret};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{Job, Leash, Limits};
+use warpsim_transport::{Hosts, Identity, Secret};
 
 use crate::Tidings;
 

@@ -9,9 +9,9 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::worker::{Checkpoint, Optimism};
-use warpsim_links::{Mesh, Outlet};
 use warpsim_recovery::{CheckpointId, Input, Label, Pids, Plan, Trouble};
 use warpsim_runtime::{Ailment, Assignment, Crew, Inlet, News};
+use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::context::{Context, Event, offload};
 use crate::harvest::Harvest;
@@ -164,19 +164,25 @@ impl Work {
         &mut self,
         silence: Duration,
         inlet: &watch::Receiver<Option<Inlet>>,
-    ) -> HashMap<usize, Outlet> {
+    ) -> HashMap<usize, FrameSender> {
         let Self { context, plan, errands, .. } = self;
         let crews = Vec::from_iter(plan.crews());
         let link = |peer: usize| {
-            let (network, lobby) = (context.network().clone(), context.lobby.clone());
+            let (network, pending) = (context.network().clone(), context.pending_links.clone());
             let mut inlet = inlet.clone();
             let deliver = async move {
                 let inlet = inlet.wait_for(Option::is_some).await.ok().and_then(|inlet| inlet.clone());
                 move |frame| inlet.as_ref().map_or((), |inlet| inlet.deliver(peer, frame))
             };
-            let mesh = Mesh { network, lobby, round: plan.round, silence };
-            let (outlet, carry) = mesh.link(crews[peer].host, deliver);
-            errands.spawn(async { Err(carry.await) });
+            let mesh = Mesh { network, pending, epoch: plan.round.0, timeout: silence };
+            let host = crews[peer].host;
+            let (outlet, carry) = mesh.link(host, deliver);
+            errands.spawn(async move {
+                Err(match carry.await {
+                    LinkFailure::Closed => Trouble::Mishap(format!("its link to {host} was closed")),
+                    LinkFailure::Unreachable => Trouble::Unreachable(host),
+                })
+            });
             (peer, outlet)
         };
         Grid::new(crews.len()).peers(self.rank).into_iter().map(link).collect()

@@ -12,6 +12,7 @@ mod directory;
 mod execution;
 mod fetch;
 pub mod gvt;
+mod host_id;
 mod ledger;
 pub mod partition;
 mod profile;
@@ -20,6 +21,7 @@ mod wire;
 pub mod worker;
 
 pub use execution::{Diagnostic, count_lps};
+pub use host_id::HostId;
 pub use ledger::{Digest, Ledger, Totals};
 pub use profile::{Load, Profile};
 pub use wire::{BATCH_BYTES, Malformed};

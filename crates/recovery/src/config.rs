@@ -1,31 +1,13 @@
 //! What a host knows before it has talked to any other.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use warpsim_engine::HostId;
 use warpsim_model::{Segment, Time};
 
 use crate::Registry;
 use crate::plan::COPIES;
-
-/// A line of the hosts file, counted from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct HostId(pub u32);
-
-impl HostId {
-    /// Its place in a list of all hosts.
-    pub fn index(self) -> usize {
-        self.0 as usize
-    }
-}
-
-impl fmt::Display for HostId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "host {}", self.0)
-    }
-}
 
 /// One host's settings.
 #[derive(Clone, Debug)]

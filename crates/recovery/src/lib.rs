@@ -41,9 +41,10 @@ mod roll_call;
 mod vetting;
 
 pub use checkpoint::{CheckpointId, Commit, Label, Retention, Stock};
-pub use config::{Config, HostId, Timing};
+pub use config::{Config, Timing};
 pub use conversation::{Action, Announcement, Ending, Input, Move, Trouble};
 pub use message::{Letter, Pids};
 pub use node::Node;
 pub use plan::{Caution, Origin, Plan, Round, Share};
 pub use registry::{Council, Entry, Epoch, Ports, Registry, Seat, Verdict};
+pub use warpsim_engine::HostId;

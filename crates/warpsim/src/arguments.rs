@@ -37,7 +37,8 @@ pub(crate) enum Command {
     /// Be one machine's part of a run, for those who start hosts by their own means
     ///
     /// Start one for each line of the hosts file, in any order. They need the same secret: the text in
-    /// WARPSIM_SECRET, or else in FILE.secret, which is made on first use from ~/.warpsim/secret.
+    /// WARPSIM_SECRET (22 random characters or more), or else in FILE.secret, which is made on first use from
+    /// ~/.warpsim/secret.
     Host(Host),
     /// Run every combination of some values, side by side, and make one table of the results
     ///
@@ -134,7 +135,8 @@ pub(crate) struct Host {
     #[command(flatten)]
     pub work: Work,
 
-    /// The file of all hosts, the same on every machine: one name or name:port on each line
+    /// The file of all hosts, the same on every machine: one name or name:port on each line, which may
+    /// end in rack=NAME
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     pub hosts: PathBuf,
 

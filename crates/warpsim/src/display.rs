@@ -11,10 +11,10 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use warpsim_cluster::{Item, Tidings};
 use warpsim_engine::Totals;
-use warpsim_links::Hosts;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, Move};
 use warpsim_runtime::Progress;
+use warpsim_transport::Hosts;
 
 use crate::directory;
 use crate::failure::{Failure, While};

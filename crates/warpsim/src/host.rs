@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use miette::miette;
 use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Host, Place, Publication, Settings, Tidings};
-use warpsim_links::{Hosts, Secret};
 use warpsim_recovery::{Ending, HostId};
 use warpsim_runtime::Simulation;
+use warpsim_transport::{Hosts, Secret};
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
@@ -60,7 +60,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
 pub(crate) fn read_hosts(file: &Path) -> Result<Hosts, Failure> {
     let hosts =
         crate::scenario::read_text(file).map_err(|error| error.to_string()).and_then(|text| text.parse());
-    let help = "a hosts file has one name, or name:port, on each line";
+    let help = "a hosts file has one name, or name:port, on each line, which may end in rack=NAME";
     hosts.map_err(|why| Failure::BadInput(miette!(help = help, "can't use {}: {why}", file.display())))
 }
 

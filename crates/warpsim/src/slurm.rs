@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub name: String,
     pub address: String,
     pub cores: usize,
+    /// The leaf switch that Slurm's topology puts it under.
+    pub rack: Option<String>,
 }
 
 impl Allocation {
@@ -59,10 +61,12 @@ impl Allocation {
             .lines()
             .filter_map(|line| field(line, "NodeName=").zip(field(line, "NodeAddr=")))
             .collect();
+        let racks = racks();
         let node = |(name, cores): (&str, usize)| Node {
             name: name.into(),
             address: addresses.get(name).unwrap_or(&name).to_string(),
             cores,
+            rack: racks.get(name).cloned(),
         };
         Ok(Some(Self::Nodes(names.lines().zip(cores).map(node).collect())))
     }
@@ -133,6 +137,23 @@ pub(crate) fn requeue_if_warned(notices: &Notices) {
     }
 }
 
+/// The rack of each node, which is taken to be its leaf switch or its block. There are none if the site has
+/// no topology.
+fn racks() -> HashMap<String, String> {
+    let topology = scontrol(&["show", "topology"]).unwrap_or_default();
+    let members = |(rack, nodes): (&str, &str)| {
+        let names = hostlist_parser::parse(nodes).unwrap_or_default();
+        Vec::from_iter(names.into_iter().map(|name| (name, rack.to_owned())))
+    };
+    topology.lines().filter_map(leaf).flat_map(members).collect()
+}
+
+/// The name and the node list on a line of `scontrol show topology`, unless it is a higher switch's.
+fn leaf(line: &str) -> Option<(&str, &str)> {
+    let switch = field(line, "SwitchName=").filter(|_| field(line, "Level=") == Some("0"));
+    switch.or_else(|| field(line, "BlockName=")).zip(field(line, "Nodes="))
+}
+
 fn scontrol(arguments: &[&str]) -> Result<String, String> {
     let output = Command::new("scontrol").args(arguments).stdin(Stdio::null()).output();
     let output = output.map_err(|error| format!("can't run scontrol: {error}"))?;
@@ -164,6 +185,13 @@ fn expand(counts: &str) -> Option<Vec<usize>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn leaf_switches_and_blocks_are_racks() {
+        assert_eq!(leaf("SwitchName=s1 Level=0 LinkSpeed=1 Nodes=n[1-2]"), Some(("s1", "n[1-2]")));
+        assert_eq!(leaf("SwitchName=top Level=1 LinkSpeed=1 Nodes=n[1-5] Switches=s[1-2]"), None);
+        assert_eq!(leaf("BlockName=b1 BlockIndex=0 Nodes=n[1-4] BlockSize=4"), Some(("b1", "n[1-4]")));
+    }
 
     #[test]
     fn repeated_core_counts_are_spelt_out() {

@@ -12,8 +12,8 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use reqwest::{Certificate, ClientBuilder, Identity};
 use serde::Serialize;
 use serde_json::{Value, json};
-use warpsim_links::Credentials;
 use warpsim_recovery::{Entry, Round, Verdict};
+use warpsim_transport::Credentials;
 
 use crate::Error;
 

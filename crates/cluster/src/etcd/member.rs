@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::net::{IpAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
@@ -11,8 +11,8 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use warpsim_links::{Credentials, Hosts};
 use warpsim_recovery::{Council, Ports};
+use warpsim_transport::{Credentials, Hosts};
 
 use super::tether::tether;
 use super::url;
@@ -81,10 +81,10 @@ impl Bench {
         folder: PathBuf,
     ) -> Result<Self, Error> {
         require_program()?;
-        let first = (warpsim_links::random() % PORTS.len() as u64) as usize;
+        let first = (warpsim_transport::random() % PORTS.len() as u64) as usize;
         let candidates = PORTS.cycle().skip(first).take(PORTS.len());
         let mut free = candidates
-            .filter(|port| hosts.0.iter().all(|host| host.port != *port))
+            .filter(|port| hosts.0.iter().all(|host| !host.ports.contains(port)))
             .filter_map(|port| Some((port, Claim::stake(interface, port).ok()?)));
         let Some(((client, one), (peer, other))) = free.next().zip(free.next()) else {
             return Err(Error::Other(format!("there are no two free ports for etcd in {PORTS:?}")));
@@ -133,7 +133,7 @@ impl Usher {
 
     fn start(&self, council: &Council, seat: usize) -> io::Result<Child> {
         Folder::private(&self.folder)?;
-        let pem = self.credentials.pem(vec![self.hosts[council.seats[seat].host].name.clone()]);
+        let pem = self.credentials.pem(vec![self.hosts[council.seats[seat].host].name.to_string()]);
         for (file, text) in [("ca.pem", pem.authority), ("cert.pem", pem.certificate), ("key.pem", pem.key)] {
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(self.folder.join(file))?;
@@ -148,7 +148,8 @@ impl Usher {
         let peer_url = |seat: usize| url(name_of(seat), council.seats[seat].ports.peer);
         let members: Vec<_> =
             (0..council.seats.len()).map(|seat| format!("seat{seat}={}", peer_url(seat))).collect();
-        let (ports, interface) = (council.seats[seat].ports, self.interface.to_string());
+        let ports = council.seats[seat].ports;
+        let listen_url = |port| format!("https://{}", SocketAddr::new(self.interface, port));
 
         let mut etcd = Command::new("etcd");
         etcd.current_dir(&self.folder).env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
@@ -160,8 +161,8 @@ impl Usher {
             format!("--initial-cluster-token={:x}", council.token),
             format!("--initial-advertise-peer-urls={}", peer_url(seat)),
             format!("--advertise-client-urls={}", url(name_of(seat), ports.client)),
-            format!("--listen-peer-urls={}", url(&interface, ports.peer)),
-            format!("--listen-client-urls={}", url(&interface, ports.client)),
+            format!("--listen-peer-urls={}", listen_url(ports.peer)),
+            format!("--listen-client-urls={}", listen_url(ports.client)),
         ]);
         for side in ["", "peer-"] {
             let flags =

@@ -13,8 +13,8 @@ use client::Client;
 use member::Bench;
 pub use member::require_program;
 use tokio::task::AbortHandle;
-use warpsim_links::{Address, Credentials, Hosts};
 use warpsim_recovery::{Council, Entry, Input, Registry, Round};
+use warpsim_transport::{Credentials, HostName, Hosts};
 
 use crate::Error;
 use crate::context::Context;
@@ -85,6 +85,6 @@ impl Etcd {
     }
 }
 
-fn url(name: &str, port: u16) -> String {
-    format!("https://{}", Address { name: name.into(), port })
+fn url(name: &HostName, port: u16) -> String {
+    format!("https://{}", name.with_port(port))
 }

@@ -11,9 +11,9 @@ use std::time::Instant;
 
 use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Item, Place, Voice};
-use warpsim_links::Secret;
+use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Item, Place, Settings, Voice};
 use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_transport::Secret;
 
 use super::audience::Audience;
 use super::dispatch::{self, Briefing, Dispatch};
@@ -39,8 +39,10 @@ pub(crate) fn attend(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
     audience.tell(&Dispatch::Ready);
 
     let door = Folder::of(&briefing.settings.out, me).join("door");
-    let is_remote = !briefing.is_local;
-    if let Some(Ok(host)) = is_remote.then(|| knock(&door, &briefing.secret)) {
+    // A host that works on another scenario in this folder is left alone, and this launch is refused.
+    let Settings { out, job, .. } = &briefing.settings;
+    let may_take_over = !briefing.is_local && directory::job_in(out).is_ok_and(|found| found == *job);
+    if let Some(Ok(host)) = may_take_over.then(|| knock(&door, &briefing.secret)) {
         audience.close();
         return attach(host).while_("attached to a host");
     }

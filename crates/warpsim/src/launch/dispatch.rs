@@ -7,8 +7,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{Bulletin, Error, Settings};
-use warpsim_links::{Hosts, Secret};
 use warpsim_recovery::Ending;
+use warpsim_transport::{Hosts, Secret};
 
 use crate::preemption::Notice;
 

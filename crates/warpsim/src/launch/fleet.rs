@@ -1,13 +1,12 @@
 //! Which hosts there are, and the command that starts each.
 
-use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use miette::miette;
-use warpsim_links::{Address, Hosts};
 use warpsim_recovery::HostId;
+use warpsim_transport::{Host, Hosts};
 
 use crate::failure::{Failure, While};
 use crate::slurm::Node;
@@ -33,13 +32,13 @@ enum Starter {
 
 impl Fleet {
     pub fn local(count: usize) -> Result<Self, Failure> {
-        let hosts = with_free_ports(std::iter::repeat_n(Ipv4Addr::LOCALHOST.to_string(), count))?;
+        let hosts = with_random_ports(vec![("127.0.0.1".into(), None); count])?;
         Ok(Self { hosts, starter: Starter::Local })
     }
 
-    /// Other jobs may share the nodes, so the usual port won't do. Those that are free here are a good guess.
     pub fn allotted(nodes: Vec<Node>) -> Result<Self, Failure> {
-        let hosts = with_free_ports(nodes.iter().map(|node| node.address.clone()))?;
+        let hosts =
+            with_random_ports(nodes.iter().map(|node| (node.address.clone(), node.rack.clone())).collect())?;
         Ok(Self { hosts, starter: Starter::Slurm(nodes) })
     }
 
@@ -74,8 +73,9 @@ impl Fleet {
                 command
             }
             Starter::Template(template) => {
-                let fill =
-                    |word: &String| word.replace("{host}", &self.hosts[host].name).replace("{index}", &index);
+                let fill = |word: &String| {
+                    word.replace("{host}", self.hosts[host].name.as_str()).replace("{index}", &index)
+                };
                 let mut words =
                     template.iter().map(|word| fill(word).into()).chain([program.into_os_string()]);
                 let mut command = Command::new(words.next().expect("the program is a word"));
@@ -89,13 +89,12 @@ impl Fleet {
     }
 }
 
-fn with_free_ports(names: impl ExactSizeIterator<Item = String>) -> Result<Hosts, Failure> {
-    let (count, first) = (names.len(), (warpsim_links::random() % PORTS.len() as u64) as usize);
-    let ports = PORTS.cycle().skip(first).take(PORTS.len());
-    let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
-    let hosts = Vec::from_iter(names.zip(free).map(|(name, port)| Address { name, port }));
-    if hosts.len() < count {
-        return Err(Failure::BadInput(miette!("this machine has no {count} free ports for hosts")));
-    }
-    Ok(Hosts(hosts))
+/// Makes hosts of names and racks. Their ports start at random, so that they seldom meet another launch's.
+fn with_random_ports(machines: Vec<(String, Option<String>)>) -> Result<Hosts, Failure> {
+    let spare = PORTS.len().saturating_sub(machines.len() * Hosts::PORT_CHOICES);
+    let first_port = PORTS.start + (warpsim_transport::random() % (spare as u64 + 1)) as u16;
+    let host = |(name, rack): (String, _)| Ok(Host { name: name.try_into()?, ports: Vec::new(), rack });
+    let hosts = machines.into_iter().map(host).collect::<Result<_, String>>();
+    let hosts = hosts.and_then(|hosts| Hosts::with_automatic_ports(hosts, first_port));
+    hosts.map_err(|why| Failure::BadInput(miette!("can't list the hosts: {why}")))
 }

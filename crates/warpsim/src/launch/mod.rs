@@ -21,9 +21,9 @@ pub(crate) use fleet::{BRIEFED, Fleet};
 use miette::miette;
 use slot::{Heard, Slot};
 use warpsim_cluster::{Bulletin, Error, Item, Publication, Settings, Voice};
-use warpsim_links::Secret;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Commit, Ending, HostId};
+use warpsim_transport::Secret;
 
 use crate::directory;
 use crate::display::Display;

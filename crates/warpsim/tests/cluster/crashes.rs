@@ -130,13 +130,26 @@ fn a_host_that_has_worked_with_others_goes_on_alone_though_it_restarts_with_no_c
 }
 
 #[test]
-fn a_host_with_another_scenario_is_turned_away() {
+fn a_host_with_another_scenario_takes_no_part_and_says_why() {
     let mut site = Site::under_way(Wiring::loopback(4));
     site.survive(3, |site| site.destroy(2));
     site.flags = "--set seed=2".into();
     site.start(2);
-    assert_eq!(site.await_exit(2), Some(2));
-    assert!(site.stderr().contains("scenario"));
+    site.wait_until("it says why it waits", |site| {
+        site.stderr()
+            .lines()
+            .any(|line| line.contains("waiting for host 0") && line.contains("scenario"))
+            .then_some(())
+    });
+    site.await_commit();
+    assert!(
+        !site.works(2)
+            && site
+                .lines_by(2)
+                .iter()
+                .all(|line| line["type"] != "started" || line["hosts"][2]["pid"] != site.pid(2))
+    );
+    site.kill(2);
     site.finish();
 }
 

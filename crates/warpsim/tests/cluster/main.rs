@@ -9,6 +9,7 @@ mod endings;
 mod files;
 mod launcher;
 mod moves;
+mod neighbours;
 mod one_machine;
 mod partitions;
 mod promises;

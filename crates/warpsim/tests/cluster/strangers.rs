@@ -14,8 +14,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::client::ResolvesClientCert;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, SignatureScheme, StreamOwned};
-use warpsim_links::{Credentials, Secret};
 use warpsim_model::Random;
+use warpsim_transport::{Credentials, Secret};
 
 use crate::files::files_in;
 use crate::site::Site;
@@ -149,6 +149,28 @@ fn a_run_on_one_machine_listens_on_loopback_or_not_at_all() {
     let ports = await_ports(&mut site);
     assert!(ports.iter().all(|port| port.ip().is_loopback()), "{ports:?}");
     site.finish();
+}
+
+#[test]
+fn a_host_listens_only_on_the_address_that_the_hosts_file_gives() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let own = site.wiring.address(0);
+    // The second address is reserved for documentation, and stands for another machine.
+    fs::write(site.path("hosts"), format!("{own}\n192.0.2.1\n")).unwrap();
+    site.start(0);
+    site.wait_until("it warns", |site| site.stderr().contains("other machines can't reach").then_some(()));
+    let ports = site.wait_until("it listens", |site| Some(listeners(site)).filter(|ports| !ports.is_empty()));
+    assert!(ports.iter().all(|port| port.ip().to_string() == own), "{ports:?}");
+}
+
+#[test]
+fn a_weak_secret_is_refused() {
+    let mut site = Site::new(Wiring::loopback(2));
+    let mut command = site.host_command(0);
+    command.env(Secret::VARIABLE, "demo");
+    site.spawn(command, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(2));
+    assert!(site.stderr().contains("weak"));
 }
 
 #[test]

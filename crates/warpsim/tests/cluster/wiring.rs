@@ -29,7 +29,7 @@ impl Wiring {
             Some(Self { hosts, id, _claim, has_namespaces: false })
         };
         // At random, so as not to meet what a killed test has left; and never in 127.0.0.0/16, which others use.
-        (0..100).find_map(|_| claim(256 | warpsim_links::random() as u16)).expect("an id is free")
+        (0..100).find_map(|_| claim(256 | warpsim_transport::random() as u16)).expect("an id is free")
     }
 
     /// It needs root.

@@ -22,7 +22,7 @@ impl Slurm {
     pub fn start() -> Self {
         let mut slurm = Self { desk: Desk::new(), daemons: Vec::new() };
         let key = slurm.desk.path("munge.key");
-        fs::write(&key, (0..8).map(|_| warpsim_links::random().to_string()).collect::<String>()).unwrap();
+        fs::write(&key, (0..8).map(|_| warpsim_transport::random().to_string()).collect::<String>()).unwrap();
         fs::set_permissions(&key, fs::Permissions::from_mode(0o600)).unwrap();
         let here = slurm.desk.path("").display().to_string();
         let files =
@@ -45,7 +45,7 @@ impl Slurm {
 
     fn configuration(&self, here: &str) -> String {
         // Below those that outgoing connections, hosts and etcd take.
-        let candidates = std::iter::repeat_with(|| 8000 + (warpsim_links::random() % 4000) as u16);
+        let candidates = std::iter::repeat_with(|| 8000 + (warpsim_transport::random() % 4000) as u16);
         let listeners = candidates.filter_map(|port| TcpListener::bind(("0.0.0.0", port)).ok());
         let listeners = Vec::from_iter(listeners.take(CORES.len() + 1));
         let port = |number: usize| listeners[number].local_addr().unwrap().port();

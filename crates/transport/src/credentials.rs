@@ -18,8 +18,8 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use crate::Secret;
 
 /// The name in every host's certificate. The secret is what is proved, not the address.
-pub(crate) const NAME: &str = "warpsim";
-const SOUND: &str = "derived keys and certificates are well formed";
+pub(crate) const CERTIFICATE_NAME: &str = "warpsim";
+const WELL_FORMED: &str = "derived keys and certificates are well formed";
 
 /// What a host proves itself with, and checks others against.
 pub struct Credentials {
@@ -41,7 +41,7 @@ fn key_pair(secret: &Secret, purpose: &str) -> KeyPair {
     // RFC 8410's wrapping of an Ed25519 seed.
     const PKCS8: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
     let der = PrivatePkcs8KeyDer::from([&PKCS8[..], &secret.key(purpose)].concat());
-    KeyPair::from_pkcs8_der_and_sign_algo(&der, &PKCS_ED25519).expect(SOUND)
+    KeyPair::from_pkcs8_der_and_sign_algo(&der, &PKCS_ED25519).expect(WELL_FORMED)
 }
 
 impl Credentials {
@@ -50,16 +50,17 @@ impl Credentials {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.distinguished_name.push(DnType::CommonName, "warpsim run");
-        let authority = CertifiedIssuer::self_signed(params, key_pair(secret, "authority")).expect(SOUND);
+        let authority =
+            CertifiedIssuer::self_signed(params, key_pair(secret, "authority")).expect(WELL_FORMED);
         Self { authority, key: key_pair(secret, "host") }
     }
 
     fn certificate(&self, names: Vec<String>) -> Certificate {
         let mut params = CertificateParams::new(names).expect("the hosts file has only ASCII names");
-        params.distinguished_name.push(DnType::CommonName, NAME);
+        params.distinguished_name.push(DnType::CommonName, CERTIFICATE_NAME);
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        params.signed_by(&self.key, &self.authority).expect(SOUND)
+        params.signed_by(&self.key, &self.authority).expect(WELL_FORMED)
     }
 
     /// For a server that is known by these names.
@@ -71,9 +72,9 @@ impl Credentials {
     /// The two sides of a link. Each insists on the other's certificate.
     pub fn tls(&self) -> (ClientConfig, ServerConfig) {
         let mut roots = RootCertStore::empty();
-        roots.add(self.authority.der().clone()).expect(SOUND);
+        roots.add(self.authority.der().clone()).expect(WELL_FORMED);
         let roots = Arc::new(roots);
-        let chain = vec![self.certificate(vec![NAME.into()]).der().clone()];
+        let chain = vec![self.certificate(vec![CERTIFICATE_NAME.into()]).der().clone()];
         let key = || PrivateKeyDer::Pkcs8(self.key.serialize_der().into());
         let crypto = Arc::new(aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto.clone());
@@ -82,12 +83,12 @@ impl Credentials {
             .and_then(|client| {
                 client.with_root_certificates(roots).with_client_auth_cert(chain.clone(), key())
             })
-            .expect(SOUND);
+            .expect(WELL_FORMED);
         let mut server = ServerConfig::builder_with_provider(crypto)
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .map(|server| server.with_client_cert_verifier(verifier.build().expect(SOUND)))
+            .map(|server| server.with_client_cert_verifier(verifier.build().expect(WELL_FORMED)))
             .and_then(|server| server.with_single_cert(chain, key()))
-            .expect(SOUND);
+            .expect(WELL_FORMED);
         server.send_tls13_tickets = 0;
         (client, server)
     }

@@ -17,7 +17,7 @@ pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// Smaller frames are copied behind their length, so that the two leave in one packet.
 const COPY_LIMIT: usize = 1 << 20;
-/// Memory is reserved as a frame arrives, and not on the word of its length.
+/// Memory is reserved as a frame arrives, since its stated length may be false.
 const RESERVE_LIMIT: u64 = 1 << 24;
 
 /// A connection to a host that has proved that it belongs to the run.
@@ -30,20 +30,20 @@ pub(crate) struct Reader(ReadHalf<Stream>);
 
 pub(crate) struct Writer {
     stream: WriteHalf<Stream>,
-    meter: Arc<Meter>,
+    counters: Arc<Counters>,
 }
 
 /// Counts what a host has sent, on all its links.
 #[derive(Default)]
-pub(crate) struct Meter {
+pub(crate) struct Counters {
     pub bytes: AtomicU64,
     pub frames: AtomicU64,
 }
 
 impl Link {
-    pub(crate) fn new(stream: Stream, meter: Arc<Meter>) -> Self {
+    pub(crate) fn new(stream: Stream, counters: Arc<Counters>) -> Self {
         let (reader, stream) = tokio::io::split(stream);
-        Self { reader: Reader(reader), writer: Writer { stream, meter } }
+        Self { reader: Reader(reader), writer: Writer { stream, counters } }
     }
 
     /// Sends a frame.
@@ -57,24 +57,24 @@ impl Link {
     }
 
     /// Sends a value as one frame.
-    pub async fn say(&mut self, value: &impl Serialize) -> io::Result<()> {
+    pub async fn send_value(&mut self, value: &impl Serialize) -> io::Result<()> {
         self.send(&postcard::to_stdvec(value).map_err(io::Error::other)?).await
     }
 
-    /// Receives what the peer said.
-    pub async fn hear<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+    /// Receives a value that was sent with [`Self::send_value`].
+    pub async fn receive_value<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         postcard::from_bytes(&self.receive().await?).map_err(io::Error::other)
     }
 }
 
 impl Reader {
-    /// Fails with [`io::ErrorKind::TimedOut`] once no byte has come for `silence`.
-    pub async fn receive(&mut self, silence: Duration) -> io::Result<Vec<u8>> {
-        let length = timeout(silence, self.0.read_u64_le()).await??;
+    /// Fails with [`io::ErrorKind::TimedOut`] once no byte has come for `idle_timeout`.
+    pub async fn receive(&mut self, idle_timeout: Duration) -> io::Result<Vec<u8>> {
+        let length = timeout(idle_timeout, self.0.read_u64_le()).await??;
         let mut frame = Vec::with_capacity(length.min(RESERVE_LIMIT) as usize);
         let mut rest = (&mut self.0).take(length);
         while rest.limit() > 0 {
-            if timeout(silence, rest.read_buf(&mut frame)).await?? == 0 {
+            if timeout(idle_timeout, rest.read_buf(&mut frame)).await?? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
@@ -88,8 +88,12 @@ impl Writer {
         let (head, tail) = frame.split_at(frame.len().min(COPY_LIMIT));
         self.stream.write_all(&[&length, head].concat()).await?;
         self.stream.write_all(tail).await?;
-        self.meter.bytes.fetch_add((length.len() + frame.len()) as u64, Relaxed);
-        self.meter.frames.fetch_add(1, Relaxed);
+        self.counters.bytes.fetch_add((length.len() + frame.len()) as u64, Relaxed);
+        self.counters.frames.fetch_add(1, Relaxed);
         self.stream.flush().await
     }
+}
+
+pub(crate) fn buffered(stream: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(64 << 10, stream)
 }

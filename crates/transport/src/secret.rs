@@ -1,11 +1,17 @@
 //! The secret that a run's hosts share. It is never put on a command line.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+
+/// 128 random bits take this many characters in base64.
+const MIN_LENGTH: usize = 22;
+/// A random text of that length has more different pairs of neighbouring characters; a repeated word has fewer.
+const MIN_DISTINCT_PAIRS: usize = 16;
 
 /// Whoever knows it may join the run.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,17 +34,26 @@ impl Secret {
         Self((0..4).map(|_| format!("{:016x}", random())).collect())
     }
 
-    /// The one in the environment, if any.
-    pub fn from_environment() -> Option<Self> {
-        std::env::var(Self::VARIABLE).ok().filter(|text| !text.is_empty()).map(Self)
+    /// Refuses a text that is easy to guess. Anyone who connects to a host is shown a certificate that is
+    /// derived from the secret, and can test guesses against it offline.
+    fn from_text(text: String) -> Result<Self, String> {
+        let distinct_pairs = HashSet::<&[u8]>::from_iter(text.as_bytes().windows(2)).len();
+        if text.chars().count() >= MIN_LENGTH && distinct_pairs >= MIN_DISTINCT_PAIRS {
+            return Ok(Self(text));
+        }
+        Err(format!(
+            "the secret is too weak. It needs {MIN_LENGTH} random characters or more, such as the output of \
+             `openssl rand -hex 32`"
+        ))
     }
 
     /// For hosts that are started by hand: the one in the environment, or else in `FILE.secret`.
     /// That file is made on first use from one in the user's home, so hosts agree if they share
     /// either place.
     pub fn for_hosts_file(file: &Path) -> Result<Self, String> {
-        if let Some(secret) = Self::from_environment() {
-            return Ok(secret);
+        if let Some(text) = std::env::var_os(Self::VARIABLE).filter(|text| !text.is_empty()) {
+            let secret = Self::from_text(text.to_string_lossy().into_owned());
+            return secret.map_err(|why| format!("{} can't be used: {why}", Self::VARIABLE));
         }
         let beside = PathBuf::from(format!("{}.secret", file.display()));
         let home = std::env::home_dir().filter(|_| !beside.exists());
@@ -70,8 +85,7 @@ impl Secret {
         if fs::metadata(file)?.permissions().mode() & 0o077 != 0 {
             return Err(io::Error::other("others may read it (chmod 600 it)"));
         }
-        let text = fs::read_to_string(file)?.trim().to_owned();
-        if text.is_empty() { Err(io::Error::other("it is empty")) } else { Ok(Self(text)) }
+        Self::from_text(fs::read_to_string(file)?.trim().to_owned()).map_err(io::Error::other)
     }
 
     /// Another secret, which says nothing of this one.
@@ -87,6 +101,16 @@ impl Secret {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn short_and_repetitive_secrets_are_refused() {
+        for weak in ["".into(), "demo".into(), "correct horse".into(), "x".repeat(64), "password1".repeat(8)]
+        {
+            assert!(Secret::from_text(weak.clone()).is_err(), "{weak}");
+        }
+        assert!(Secret::from_text("q3Zr8LxT0bVw5KpN2mYdHg".into()).is_ok());
+        assert!(Secret::from_text(Secret::generate().0).is_ok());
+    }
 
     #[test]
     fn the_first_secret_in_a_file_stays_and_only_its_owner_may_read_it() {

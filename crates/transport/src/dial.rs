@@ -1,0 +1,155 @@
+//! Finding a peer among its ports, and opening a link to it.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use rustix::net::sockopt;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use warpsim_engine::HostId;
+
+use crate::credentials::CERTIFICATE_NAME;
+use crate::handshake::Hello;
+use crate::link::buffered;
+use crate::{Channel, Link, Mismatch, Network};
+
+/// How long a bulk link waits for a sign of life from the peer's kernel.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why there is no link. Nothing that a stranger says is a reason to stop: the peer may yet come.
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    /// The machine answered that nothing listens there.
+    #[error("it is not running")]
+    NotRunning,
+    /// The peer is not running, and something else listens at one of its ports.
+    #[error("a stranger answers at {address}: {mismatch}")]
+    Stranger {
+        /// As `name:port`.
+        address: String,
+        /// How the stranger differs from the peer.
+        mismatch: Mismatch,
+    },
+    /// The machine does not answer, or its name can't be resolved.
+    #[error("{0}")]
+    Unreachable(io::Error),
+    /// The connection was accepted, and then fell silent or broke.
+    #[error("{0}")]
+    Other(#[from] io::Error),
+}
+
+/// Where a peer was last found.
+#[derive(Default)]
+pub(crate) struct PeerLocation {
+    pub address: OnceLock<IpAddr>,
+    /// An index into the peer's ports.
+    choice: AtomicUsize,
+    /// When all its ports were last tried in vain.
+    failed_scan: Mutex<Option<Instant>>,
+}
+
+impl Network {
+    /// Opens a link. The peer's machine gets `limit` to answer, and the handshake twice that.
+    pub async fn dial(&self, peer: HostId, channel: Channel, limit: Duration) -> Result<Link, DialError> {
+        let (location, ports) = (&self.locations[peer.index()], &self.hosts[peer].ports);
+        let failed_scan = || location.failed_scan.lock().expect("nothing panics with the lock");
+        let was_scanned = || failed_scan().is_some_and(|at| at.elapsed() < SCAN_INTERVAL);
+        let attempt =
+            async |choice: usize| (choice, self.dial_port(peer, ports[choice], channel, limit).await);
+        let (expected, mut error) = match attempt(location.choice.load(Relaxed)).await {
+            (_, Err(DialError::NotRunning)) if was_scanned() => return Err(DialError::NotRunning),
+            (_, outcome @ (Ok(_) | Err(DialError::Unreachable(_)))) => return outcome,
+            (expected, Err(error)) => (expected, error),
+        };
+        let mut others =
+            FuturesUnordered::from_iter((0..ports.len()).filter(|&at| at != expected).map(attempt));
+        while let Some((choice, outcome)) = others.next().await {
+            match (outcome, &error) {
+                (Ok(link), _) => {
+                    location.choice.store(choice, Relaxed);
+                    return Ok(link);
+                }
+                // A port that is silent may be the peer's, so it can't be said not to run.
+                (Err(other @ DialError::Other(_)), DialError::NotRunning | DialError::Stranger { .. })
+                | (Err(other @ DialError::Stranger { .. }), DialError::NotRunning) => error = other,
+                _ => {}
+            }
+        }
+        *failed_scan() = Some(Instant::now());
+        Err(error)
+    }
+
+    pub(crate) async fn dial_port(
+        &self,
+        peer: HostId,
+        port: u16,
+        channel: Channel,
+        limit: Duration,
+    ) -> Result<Link, DialError> {
+        let stream = self.connect(peer, port, limit).await.map_err(|error| match error.kind() {
+            io::ErrorKind::ConnectionRefused => DialError::NotRunning,
+            _ => DialError::Unreachable(error),
+        })?;
+        stream.set_nodelay(true)?;
+        if channel == Channel::Bulk {
+            keep_alive(&stream);
+        }
+        let handshake = timeout(limit * 2, self.handshake(stream, self.hello(peer, channel)));
+        let verdict = handshake.await.map_err(io::Error::from)??;
+        verdict.map_err(|mismatch| DialError::Stranger {
+            address: self.hosts[peer].name.with_port(port),
+            mismatch,
+        })
+    }
+
+    async fn connect(&self, peer: HostId, port: u16, limit: Duration) -> io::Result<TcpStream> {
+        // Each loopback host dials from its own address, so that a firewall can tell them apart.
+        let own = self.interface().address;
+        let is_alias = own.is_loopback() && own != IpAddr::from([127, 0, 0, 1]);
+        let address = self.resolve(peer).await?;
+        let socket = self.socket((is_alias && address.is_loopback()).then_some(0))?;
+        timeout(limit, socket.connect((address, port).into())).await?
+    }
+
+    async fn resolve(&self, peer: HostId) -> io::Result<IpAddr> {
+        let known = &self.locations[peer.index()].address;
+        if let Some(address) = known.get() {
+            return Ok(*address);
+        }
+        let name = self.hosts[peer].name.clone();
+        let found = tokio::task::spawn_blocking(move || name.resolve()).await??;
+        Ok(*known.get_or_init(|| found))
+    }
+
+    async fn handshake(&self, stream: TcpStream, ours: Hello) -> io::Result<Result<Link, Mismatch>> {
+        let name = CERTIFICATE_NAME.try_into().expect("it is a valid name");
+        let stream = match self.connector.connect(name, buffered(stream)).await {
+            Ok(stream) => stream,
+            Err(error) => {
+                return match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                    Some(rustls::Error::InvalidCertificate(_)) => Ok(Err(Mismatch::Secret)),
+                    Some(_) => Ok(Err(Mismatch::Protocol)),
+                    None => Err(error),
+                };
+            }
+        };
+        let mut link = Link::new(stream.into(), self.counters.clone());
+        link.send_value(&ours).await?;
+        let theirs = postcard::from_bytes(&link.receive().await?).map_err(|_| Mismatch::Protocol);
+        Ok(theirs.and_then(|theirs| ours.check(&theirs)).map(|()| link))
+    }
+}
+
+/// A bulk link has no heartbeats, since the peer's disk may take any time. So it uses TCP keepalive.
+fn keep_alive(stream: &TcpStream) {
+    _ = sockopt::set_socket_keepalive(stream, true);
+    _ = sockopt::set_tcp_keepidle(stream, KEEPALIVE_TIMEOUT / 5);
+    _ = sockopt::set_tcp_keepintvl(stream, KEEPALIVE_TIMEOUT / 5);
+    _ = sockopt::set_tcp_user_timeout(stream, KEEPALIVE_TIMEOUT.as_millis() as u32);
+}

@@ -1,0 +1,202 @@
+//! The hosts file: one `name` or `name:port` on each line, which may end in `rack=NAME`.
+
+use std::collections::{HashMap, HashSet};
+use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
+use std::str::FromStr;
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+use warpsim_engine::HostId;
+
+/// Where the ports begin for lines that give none.
+const DEFAULT_PORT: u16 = 7411;
+
+/// A machine's name or IP address. It can't be taken for an option, a path or shell syntax, so it is
+/// safe to put into a command.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct HostName(String);
+
+impl TryFrom<String> for HostName {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        let is_dns_name = name.starts_with(|c: char| c.is_ascii_alphanumeric())
+            && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+        if is_dns_name || name.parse::<Ipv6Addr>().is_ok() {
+            return Ok(Self(name));
+        }
+        Err(format!(
+            "{name:?} is not a host name, which starts with a letter or a digit, and has only those, \
+             \"-\", \"_\" and \".\""
+        ))
+    }
+}
+
+impl fmt::Display for HostName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl HostName {
+    /// The name as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// `name:port`, with an IPv6 address in brackets.
+    pub fn with_port(&self, port: u16) -> String {
+        if self.0.contains(':') { format!("[{self}]:{port}") } else { format!("{self}:{port}") }
+    }
+
+    /// Looks the name up, which may block. It prefers an address that other machines can reach, and then IPv4.
+    pub(crate) fn resolve(&self) -> io::Result<IpAddr> {
+        let addresses = (self.as_str(), 0).to_socket_addrs()?.map(|address| address.ip());
+        let best = addresses.min_by_key(|address| {
+            let is_link_local = matches!(address, IpAddr::V6(address) if address.is_unicast_link_local());
+            (is_link_local, address.is_loopback(), address.is_ipv6())
+        });
+        best.ok_or_else(|| io::Error::other("the name has no address"))
+    }
+}
+
+/// One line of the hosts file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// The machine that it runs on.
+    pub name: HostName,
+    /// It listens on the first of these ports that is free, and its peers look for it on all of them.
+    /// There is just one if the user has chosen it.
+    pub ports: Vec<u16>,
+    /// The rack that its machine is in, if that is known.
+    pub rack: Option<String>,
+}
+
+/// Every host of a run, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hosts(pub Vec<Host>);
+
+impl Hosts {
+    /// How many ports a host can choose from, and so how many runs can share its machine.
+    pub const PORT_CHOICES: usize = 16;
+
+    /// Gives each host that has no port its own choice of ports, counting up from `first_port`.
+    pub fn with_automatic_ports(mut hosts: Vec<Host>, first_port: u16) -> Result<Self, String> {
+        let (mut chosen, mut by_machine) = (HashSet::new(), HashMap::<_, Vec<&mut Host>>::new());
+        for host in &mut hosts {
+            if let Some(&port) = host.ports.iter().find(|&&port| !chosen.insert((host.name.clone(), port))) {
+                return Err(format!("{} is listed twice", host.name.with_port(port)));
+            }
+            by_machine.entry(host.name.clone()).or_default().push(host);
+        }
+        for (name, neighbours) in by_machine {
+            let stride = neighbours.len();
+            for (place, host) in neighbours.into_iter().enumerate().filter(|(_, host)| host.ports.is_empty())
+            {
+                let ports = (first_port..=u16::MAX).skip(place).step_by(stride);
+                let unclaimed = ports.filter(|&port| !chosen.contains(&(name.clone(), port)));
+                host.ports = unclaimed.take(Self::PORT_CHOICES).collect();
+                if host.ports.is_empty() {
+                    return Err(format!("{name} has more hosts than ports"));
+                }
+            }
+        }
+        if hosts.is_empty() { Err("it lists no host".into()) } else { Ok(Self(hosts)) }
+    }
+
+    /// For each host, the first host with the same name.
+    pub fn machines(&self) -> Vec<HostId> {
+        let mut first = HashMap::new();
+        (0..).zip(&self.0).map(|(index, host)| *first.entry(&host.name).or_insert(HostId(index))).collect()
+    }
+}
+
+impl std::ops::Index<HostId> for Hosts {
+    type Output = Host;
+
+    fn index(&self, host: HostId) -> &Host {
+        &self.0[host.index()]
+    }
+}
+
+impl FromStr for Hosts {
+    type Err = String;
+
+    /// Blank lines and comments are ignored, and so are other programs' words, such as MPI's `slots=8`.
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (mut hosts, mut racks) = (Vec::new(), HashMap::new());
+        for (number, line) in (1..).zip(text.lines()) {
+            let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
+            let Some(address) = words.next() else { continue };
+            let host = parse_line(address, words).map_err(|why| format!("line {number}: {why}"))?;
+            if let Some(rack) = &host.rack
+                && let Some(other) =
+                    racks.insert(host.name.clone(), rack.clone()).filter(|other| other != rack)
+            {
+                return Err(format!(
+                    "line {number}: {} can't be in both rack {other} and rack {rack}",
+                    host.name
+                ));
+            }
+            hosts.push(host);
+        }
+        // A rack belongs to the machine, so one of a machine's lines is enough to name it.
+        hosts.iter_mut().for_each(|host| host.rack = racks.get(&host.name).cloned());
+        Self::with_automatic_ports(hosts, DEFAULT_PORT)
+    }
+}
+
+fn parse_line<'a>(address: &str, words: impl Iterator<Item = &'a str>) -> Result<Host, String> {
+    let is_bare_ipv6 = address.trim_matches(['[', ']']).parse::<Ipv6Addr>().is_ok();
+    let (name, ports) = match address.rsplit_once(':').filter(|_| !is_bare_ipv6) {
+        None => (address, Vec::new()),
+        Some((name, port)) => match port.parse() {
+            Ok(port @ 1..) => (name, vec![port]),
+            _ => return Err(format!("{address:?} is neither a name nor name:port")),
+        },
+    };
+    let rack = match Vec::from_iter(words.filter_map(|word| word.strip_prefix("rack=")))[..] {
+        [] => None,
+        [rack] if !rack.is_empty() => Some(rack.to_owned()),
+        _ => return Err("a host is in one rack, which is written rack=NAME".into()),
+    };
+    Ok(Host { name: name.trim_matches(['[', ']']).to_owned().try_into()?, ports, rack })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_on_one_machine_get_ports_of_their_own() {
+        let hosts: Hosts = "a\n\n# spare\nb:9000 slots=8\na\n[::1]:7412\n::1".parse().unwrap();
+        let first_choices = Vec::from_iter(hosts.0.iter().map(|host| host.name.with_port(host.ports[0])));
+        assert_eq!(first_choices, ["a:7411", "b:9000", "a:7412", "[::1]:7412", "[::1]:7414"]);
+        assert_eq!(hosts.0[1].ports, [9000]);
+        assert!(hosts.0[0].ports.iter().all(|port| !hosts.0[2].ports.contains(port)));
+        assert_eq!(hosts.machines(), [0, 1, 0, 3, 3].map(HostId));
+    }
+
+    #[test]
+    fn a_line_may_name_the_rack_of_its_machine() {
+        let hosts: Hosts = "a rack=r1\nb:9000 slots=8 rack=r2 # new\nc # rack=r3\na".parse().unwrap();
+        let racks = Vec::from_iter(hosts.0.iter().map(|host| host.rack.as_deref()));
+        assert_eq!(racks, [Some("r1"), Some("r2"), None, Some("r1")]);
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for text in ["", "a:b", "a:0", ":80", "a:1\na:1", "a rack=", "a rack=1 rack=2", "a rack=1\na rack=2"]
+        {
+            assert!(text.parse::<Hosts>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_name_cannot_be_an_option_a_path_or_shell_syntax() {
+        for name in ["-Fevil", "[-Fevil]", "-v:22", "..", "a/b", "a;b", "$(a)", "`a`", "a|b", "a:b:22", "~"] {
+            assert!(name.parse::<Hosts>().is_err(), "{name}");
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! TCP links between hosts, each mutually authenticated and encrypted with the run's [`Secret`].
+//!
+//! A host listens on one port of the address that the [`Hosts`] file gives it. Each link serves one
+//! [`Channel`], so that a large file in transit never delays a heartbeat or a batch of events:
+//!
+//! - the [`Messenger`] carries small control messages, and may lose them;
+//! - a [`Mesh`] carries one epoch's events in order, and reports any loss as a failure;
+//! - a bulk [`Link`] carries one request and its response.
+//!
+//! This crate does not know what the messages mean.
+
+mod credentials;
+mod dial;
+mod handshake;
+mod hosts;
+mod interface;
+mod link;
+mod listen;
+mod mesh;
+mod messenger;
+mod network;
+mod secret;
+
+pub use credentials::{Credentials, Pem};
+pub use dial::DialError;
+pub use handshake::{Channel, Identity, Mismatch};
+pub use hosts::{Host, HostName, Hosts};
+pub use interface::Interface;
+pub use link::Link;
+pub use listen::BindError;
+pub use mesh::{FrameSender, LinkFailure, Mesh, PendingLinks};
+pub use messenger::{Delivery, Messenger};
+pub use network::Network;
+pub use secret::{Secret, random};

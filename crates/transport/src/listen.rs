@@ -1,0 +1,106 @@
+//! Taking a port, and accepting links from the hosts of this run.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+use warpsim_engine::HostId;
+
+use crate::handshake::Hello;
+use crate::link::buffered;
+use crate::{Channel, Link, Network, Secret};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
+const MAX_HANDSHAKES: usize = 2048;
+/// How long the holder of a port gets to say who it is.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Why a host can't listen.
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    /// Other programs hold all of its ports. This is the first of them.
+    #[error("{0} is in use by another program or run")]
+    InUse(String),
+    /// A second copy would be taken for this one by the other hosts.
+    #[error(
+        "the same host of a run with the same scenario, hosts file and secret is running at {0} (to run both at \
+         once, give this one another {variable})",
+        variable = Secret::VARIABLE
+    )]
+    Duplicate(String),
+    /// Anything else, which waiting won't cure.
+    #[error("can't listen on {0}: {1}")]
+    Other(String, #[source] io::Error),
+}
+
+impl Network {
+    /// Listens on the first of this host's ports that is free.
+    pub async fn bind(&self) -> Result<TcpListener, BindError> {
+        let host = &self.hosts[self.me];
+        for &port in &host.ports {
+            let address = host.name.with_port(port);
+            match self.socket(Some(port)).and_then(|socket| socket.listen(4096)) {
+                Ok(listener) => return Ok(listener),
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                    if self.dial_port(self.me, port, Channel::Control, PROBE_TIMEOUT).await.is_ok() {
+                        return Err(BindError::Duplicate(address));
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+                    let why = format!("{} is not an address of this machine", self.interface().address);
+                    return Err(BindError::Other(address, io::Error::new(error.kind(), why)));
+                }
+                Err(error) => return Err(BindError::Other(address, error)),
+            }
+        }
+        Err(BindError::InUse(host.name.with_port(host.ports[0])))
+    }
+
+    /// Calls `on_link` with every link that another host of this run opens. It never returns.
+    pub async fn serve(
+        self: Arc<Self>,
+        listener: TcpListener,
+        on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
+    ) {
+        let on_link = Arc::new(on_link);
+        let mut handshakes = VecDeque::<AbortHandle>::new();
+        loop {
+            let accepted = listener.accept().await;
+            handshakes.retain(|handshake| !handshake.is_finished());
+            if accepted.is_err() || handshakes.len() >= MAX_HANDSHAKES {
+                handshakes.pop_front().inspect(|oldest| oldest.abort());
+                // No sleep here: a flood would then fill the kernel's queue, and keep hosts waiting in it.
+                tokio::task::yield_now().await;
+            }
+            let Ok((stream, _)) = accepted else {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                continue;
+            };
+            let (network, on_link) = (self.clone(), on_link.clone());
+            let handshake = timeout(HANDSHAKE_TIMEOUT, async move {
+                if let Ok(Some((theirs, link))) = network.accept(stream).await {
+                    on_link(theirs.from, theirs.channel, link);
+                }
+            });
+            handshakes.push_back(tokio::spawn(handshake).abort_handle());
+        }
+    }
+
+    /// Returns the link, unless the caller is a stranger. Even then it gets a hello, so that it can tell
+    /// its user what differs.
+    async fn accept(&self, stream: TcpStream) -> io::Result<Option<(Hello, Link)>> {
+        stream.set_nodelay(true)?;
+        let stream = self.acceptor.accept(buffered(stream)).await?;
+        let mut link = Link::new(stream.into(), self.counters.clone());
+        let theirs: Hello = link.receive_value().await?;
+        let ours = self.hello(theirs.from, theirs.channel);
+        link.send_value(&ours).await?;
+        let is_peer = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
+        Ok((is_peer && ours.check(&theirs).is_ok()).then_some((theirs, link)))
+    }
+}

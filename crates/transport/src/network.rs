@@ -1,0 +1,91 @@
+//! What a host needs both to dial (`dial.rs`) and to listen (`listen.rs`).
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::net::sockopt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpSocket;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use warpsim_engine::HostId;
+
+use crate::dial::PeerLocation;
+use crate::handshake::Hello;
+use crate::link::Counters;
+use crate::{Channel, Credentials, Hosts, Identity, Interface};
+
+/// One host's access to the others.
+pub struct Network {
+    pub(crate) me: HostId,
+    pub(crate) hosts: Hosts,
+    pub(crate) locations: Vec<PeerLocation>,
+    pub(crate) connector: TlsConnector,
+    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) counters: Arc<Counters>,
+    interface: Interface,
+    identity: Identity,
+}
+
+impl Network {
+    /// Prepares to dial and to listen. It fails if this host's own name can't be resolved.
+    pub fn new(
+        me: HostId,
+        hosts: Hosts,
+        credentials: &Credentials,
+        identity: Identity,
+    ) -> io::Result<Arc<Self>> {
+        // A host may have a link to every other, and strangers may hold some more connections.
+        let files = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+        let (client, server) = credentials.tls();
+        let interface = Interface::find(&hosts, me)?;
+        let locations = Vec::from_iter(hosts.0.iter().map(|_| PeerLocation::default()));
+        for (location, _) in locations.iter().zip(&hosts.0).filter(|(_, host)| host.name == hosts[me].name) {
+            location.address.get_or_init(|| interface.address);
+        }
+        Ok(Arc::new(Self {
+            me,
+            hosts,
+            locations,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            counters: Arc::default(),
+            interface,
+            identity,
+        }))
+    }
+
+    /// This host.
+    pub fn me(&self) -> HostId {
+        self.me
+    }
+
+    /// The address that this host listens on.
+    pub fn interface(&self) -> &Interface {
+        &self.interface
+    }
+
+    /// The bytes and the frames sent so far.
+    pub fn sent(&self) -> (u64, u64) {
+        (self.counters.bytes.load(Relaxed), self.counters.frames.load(Relaxed))
+    }
+
+    /// A new socket. If a port is given, it is bound to that port of this host's interface; 0 is any port.
+    pub(crate) fn socket(&self, port: Option<u16>) -> io::Result<TcpSocket> {
+        let address = self.interface.address;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // Links carry bursts with pauses between them. BBR, which some systems prefer, takes those for a slow
+        // path and paces them, and every ten seconds all but stops. Any user may choose Reno.
+        _ = sockopt::set_tcp_congestion(&socket, "reno");
+        if let Some(port) = port {
+            socket.set_reuseaddr(true)?;
+            socket.bind((address, port).into())?;
+        }
+        Ok(socket)
+    }
+
+    pub(crate) fn hello(&self, to: HostId, channel: Channel) -> Hello {
+        Hello { identity: self.identity.clone(), from: self.me, to, channel }
+    }
+}

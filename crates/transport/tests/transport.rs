@@ -1,0 +1,123 @@
+//! Links between hosts in one process, over real sockets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use warpsim_engine::HostId;
+use warpsim_transport::{
+    BindError, Channel, Credentials, DialError, Hosts, LinkFailure, Mesh, Mismatch, Network, Secret,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+struct Pair {
+    hosts: Hosts,
+    secret: Secret,
+}
+
+impl Pair {
+    fn new() -> Self {
+        // An address of its own keeps tests that run at once apart.
+        let [a, b, c, ..] = warpsim_transport::random().to_le_bytes();
+        let address = format!("127.{}.{b}.{}", a | 1, c % 200 + 50);
+        Self { hosts: format!("127.0.0.1:1\n{address}").parse().unwrap(), secret: Secret::generate() }
+    }
+
+    fn mesh(&self, me: u32, scenario: &str) -> Mesh {
+        let identity = vec![("scenario".into(), scenario.into())];
+        let network =
+            Network::new(HostId(me), self.hosts.clone(), &Credentials::derive(&self.secret), identity);
+        Mesh { network: network.unwrap(), pending: Arc::default(), epoch: 1, timeout: TIMEOUT }
+    }
+
+    /// Host 1, which host 0 dials.
+    async fn listener(&self, scenario: &str) -> Mesh {
+        let mesh = self.mesh(1, scenario);
+        let (network, pending) = (mesh.network.clone(), mesh.pending.clone());
+        let listener = network.bind().await.unwrap();
+        tokio::spawn(network.serve(listener, move |from, _, link| pending.accept(1, from, link)));
+        mesh
+    }
+
+    fn first_address(&self) -> String {
+        let host = &self.hosts[HostId(1)];
+        host.name.with_port(host.ports[0])
+    }
+}
+
+async fn dial(mesh: Mesh) -> Result<(), DialError> {
+    mesh.network.dial(HostId(1), Channel::Bulk, TIMEOUT).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_arrive_whole_and_in_order() {
+    let pair = Pair::new();
+    let (arrived, mut frames) = mpsc::unbounded_channel();
+    let (_sender, receiving) =
+        pair.listener("a").await.link(HostId(0), async { move |frame| arrived.send(frame).unwrap() });
+    let (sender, sending) = pair.mesh(0, "a").link(HostId(1), async { drop });
+    tokio::spawn(async { tokio::join!(receiving, sending) });
+    let frame = |n: usize| vec![n as u8; 1 + n * n * 50];
+    std::thread::spawn(move || (0..200).for_each(|n| sender.send(frame(n))));
+    for n in 0..200 {
+        assert!(frames.recv().await == Some(frame(n)));
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_is_connected_but_silent_is_unreachable() {
+    let pair = Pair::new();
+    pair.listener("a").await;
+    let mesh = Mesh { timeout: Duration::from_millis(200), ..pair.mesh(0, "a") };
+    assert_eq!(mesh.link(HostId(1), async { drop }).1.await, LinkFailure::Unreachable);
+}
+
+#[tokio::test]
+async fn another_secret_or_another_scenario_is_named_and_refused() {
+    let mut pair = Pair::new();
+    pair.listener("a").await;
+    let mismatch = async |mesh| match dial(mesh).await {
+        Err(DialError::Stranger { mismatch, .. }) => mismatch,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(mismatch(pair.mesh(0, "b")).await, Mismatch::Identity("scenario".into()));
+    pair.secret = Secret::generate();
+    assert_eq!(mismatch(pair.mesh(0, "a")).await, Mismatch::Secret);
+}
+
+#[tokio::test]
+async fn runs_that_share_a_machine_each_find_their_own_host() {
+    let pair = Pair::new();
+    let _silent_program = std::net::TcpListener::bind(pair.first_address()).unwrap();
+    for scenario in ["a", "b"] {
+        pair.listener(scenario).await;
+    }
+    for scenario in ["a", "b"] {
+        let network = pair.mesh(0, scenario).network;
+        network.dial(HostId(1), Channel::Bulk, Duration::from_secs(2)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_host_does_not_listen_beside_a_copy_of_itself() {
+    let pair = Pair::new();
+    pair.listener("a").await;
+    assert!(matches!(pair.mesh(1, "a").network.bind().await, Err(BindError::Duplicate(_))));
+}
+
+#[tokio::test]
+async fn strangers_who_say_nothing_or_nonsense_keep_nobody_out() {
+    let pair = Pair::new();
+    pair.listener("a").await;
+    let mut strangers = Vec::new();
+    // More than a host keeps waiting, so that it must drop some.
+    for n in 0..3000 {
+        let mut stranger = TcpStream::connect(pair.first_address()).await.unwrap();
+        stranger.write_all(&[22, 3, 1, 255, 255, 1, 2, 3][..n % 9]).await.unwrap();
+        strangers.push(stranger);
+    }
+    dial(pair.mesh(0, "a")).await.unwrap();
+}

@@ -1,0 +1,70 @@
+//! Runs that share machines. None may disturb another.
+
+use std::fs;
+use std::process::Command;
+
+use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::wiring::Wiring;
+
+/// Another site on the first one's machines, with the same secret, as one user's runs have.
+fn next_to(first: &Site, hosts: usize) -> Site {
+    let second = Site::new(Wiring::loopback(hosts));
+    for file in ["hosts", "hosts.secret"] {
+        fs::copy(first.path(file), second.path(file)).unwrap();
+    }
+    second
+}
+
+fn await_complaint(site: &mut Site, words: &str) {
+    site.wait_until(&format!("it says {words:?}"), |site| site.stderr().contains(words).then_some(()));
+}
+
+#[test]
+fn two_runs_share_machines_without_choosing_ports() {
+    let mut first = Site::under_way(Wiring::loopback(3));
+    let mut second = next_to(&first, 3);
+    fs::remove_file(second.path("hosts.secret")).unwrap();
+    second.start_all();
+    first.await_commit();
+    // The first run's ports fall free meanwhile, so the restarted host moves to one of them.
+    first.finish();
+    second.survive(3, |site| {
+        site.kill(1);
+        site.start(1);
+    });
+    second.finish();
+}
+
+#[test]
+fn hosts_that_find_a_stranger_at_a_peers_address_say_so_and_go_on() {
+    let mut first = Site::under_way(Wiring::loopback(2));
+    let mut second = next_to(&first, 5);
+    let own_machines: String = (1..5).map(|host| second.wiring.address(host) + "\n").collect();
+    fs::write(second.path("hosts"), format!("{}:7411\n{own_machines}", first.wiring.address(0))).unwrap();
+    (1..5).for_each(|host| second.start(host));
+    await_complaint(&mut second, "it has another hosts file");
+    second.start(0);
+    await_complaint(&mut second, "waiting to listen");
+    first.finish();
+    second.await_commit();
+    second.finish();
+}
+
+#[test]
+fn a_launch_of_another_scenario_does_not_stop_the_hosts_in_its_folder() {
+    let mut site = crate::launcher::launched(3);
+    let hosts = site.roster()["hosts"].clone();
+    // The second launcher is on another machine, so it sees an empty folder where the hosts see theirs.
+    let (script, out) = (site.path("elsewhere"), site.path("link"));
+    fs::create_dir(site.path("empty")).unwrap();
+    std::os::unix::fs::symlink(site.path("empty"), &out).unwrap();
+    let relink = format!("ln -s {:?} {out:?}$$; mv -T {out:?}$$ {out:?}; exec \"$@\"", site.disk(0));
+    fs::write(&script, relink).unwrap();
+    let mut second = Command::new(WARPSIM);
+    second.args(["run", SCENARIO, "--set", "seed=2", "--launch", &format!("sh {}", script.display())]);
+    let output = second.arg("--hosts").arg(site.path("hosts")).arg("--out").arg(out).output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{}", String::from_utf8_lossy(&output.stderr));
+    site.await_commit();
+    assert_eq!(site.roster()["hosts"], hosts);
+    site.finish();
+}
