@@ -18,6 +18,7 @@ mod ids;
 mod inventory;
 mod keys;
 mod link;
+mod meter;
 mod network;
 mod packet;
 mod placement;

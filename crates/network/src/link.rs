@@ -18,9 +18,12 @@ const FRACTION: u32 = 56;
 pub const BANDWIDTHS: std::ops::RangeInclusive<Bandwidth> =
     Bandwidth(1_000_000)..=Bandwidth(1_000_000_000_000_000);
 
-/// The share that `bytes` take of what so many `bits_a_second` can carry in `time`.
+/// The share that `bytes` take of what so many `bits_a_second` can carry in `time`; or zero, in no time.
 pub fn utilisation(bytes: u64, bits_a_second: u128, time: Time) -> f64 {
-    bytes as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / (bits_a_second as f64 * time.0.max(1) as f64)
+    if time == Time::ZERO {
+        return 0.0;
+    }
+    bytes as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / (bits_a_second as f64 * time.0 as f64)
 }
 
 /// A position in [`Links`].

@@ -119,10 +119,10 @@ impl Model for Network {
         report::tally(observation, self, output);
     }
 
-    fn finish(&self, _: LpId, device: &Device, end: Time, output: &mut Output<Totals>) {
+    fn finish(&self, _: LpId, device: &Device, _: Time, output: &mut Output<Totals>) {
         match device {
-            Device::Router(router) => report::finish_router(router, end, self, output),
-            Device::Endpoint(endpoint) => report::finish_endpoint(endpoint, end, self, output),
+            Device::Router(router) => report::finish_router(router, self, output),
+            Device::Endpoint(endpoint) => report::finish_endpoint(endpoint, self, output),
         }
     }
 

@@ -10,7 +10,7 @@ use warpsim_model::{Impossible, LpId, Time, impossible};
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::link::{LinkKind, Tier, utilisation};
+use crate::link::{LinkKind, Tier};
 use crate::packet::Packet;
 use crate::report::Observation;
 use crate::{Context, Network};
@@ -121,11 +121,6 @@ impl Port {
     #[inline]
     pub fn load(&self, network: &Network) -> u64 {
         u64::from(self.reserved.saturating_sub(network.links[self.link].pipe)) + self.waiting
-    }
-
-    /// The share of the time up to `end` for which it was transmitting.
-    pub fn utilisation(&self, end: Time, network: &Network) -> f64 {
-        utilisation(self.bytes_sent, network.links[self.link].bandwidth.0.into(), end)
     }
 
     pub fn tier(&self, network: &Network) -> Tier {

@@ -1,4 +1,4 @@
-//! Warning of a `retransmit_after` that runs out before any acknowledgement could be back.
+//! Round trips in an empty network, and a warning of a `retransmit_after` that is shorter than one.
 
 use warpsim_model::{Inputs, Time};
 
@@ -15,7 +15,7 @@ pub fn check(network: &Network, inputs: &mut dyn Inputs) {
     let (endpoints, patience) = (network.topology.shape().endpoints, network.transport.patience(0));
     let from = EndpointId(0);
     let trips = [endpoints / 2, endpoints - 1].map(EndpointId).into_iter();
-    if let Some((time, to)) = trips.filter_map(|to| Some((idle(from, to, network)?, to))).max()
+    if let Some((time, to)) = trips.filter_map(|to| Some((idle(from, to, network)?.time, to))).max()
         && patience < time
     {
         let problem = format!(
@@ -27,8 +27,15 @@ pub fn check(network: &Network, inputs: &mut dyn Inputs) {
     }
 }
 
-/// The time of a full packet on one shortest path, and of its acknowledgement over the same links.
-fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<Time> {
+/// A full packet on one shortest path, and its acknowledgement over the same links.
+pub struct RoundTrip {
+    pub time: Time,
+    /// The routers on the way there.
+    pub hops: u16,
+}
+
+/// The round trip between two endpoints while nothing else is sent, if there is a path.
+pub fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<RoundTrip> {
     let Network { topology, placement, links, router, transport, .. } = network;
     let mut path = vec![links[topology.endpoint_link(from)], links[topology.endpoint_link(to)]];
     let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
@@ -41,9 +48,7 @@ fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<Time> {
     }
     let one_way = path.iter().fold(router.delay * (path.len() as u64 - 1), |sum, link| sum + link.latency);
     let slowest = path.iter().min_by_key(|link| link.bandwidth)?;
-    Some(
-        one_way * 2
-            + slowest.time_for(transport.largest_packet())
-            + slowest.time_for(transport.wire_bytes(0)),
-    )
+    let on_the_wire =
+        slowest.time_for(transport.largest_packet()) + slowest.time_for(transport.wire_bytes(0));
+    Some(RoundTrip { time: one_way * 2 + on_the_wire, hops: path.len() as u16 - 1 })
 }

@@ -10,9 +10,10 @@ use super::outbox::{Outbox, Outgoing, Piece};
 use crate::capacity::ReleaseSpare;
 use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
+use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::port::{Far, Port, refund};
-use crate::report::Observation;
+use crate::report::{Observation, WindowStall};
 use crate::{Context, Network};
 
 /// An endpoint has one port, with one channel.
@@ -23,6 +24,7 @@ const CHANNEL: Channel = Channel(0);
 pub struct Interface {
     pub id: EndpointId,
     pub port: Port,
+    pub meter: Meter,
     /// When the last data packet will have left. The next is not booked before then, so that
     /// acknowledgements can get in ahead of it.
     data_gone_at: Time,
@@ -68,6 +70,7 @@ impl Interface {
         Self {
             id,
             port: Port::new(network, Far::Router, lp, port, link),
+            meter: Meter::default(),
             data_gone_at: Time::ZERO,
             status: Status::Idle,
             acks: VecDeque::new(),
@@ -139,9 +142,18 @@ impl Interface {
         let Some(piece) = self.in_flight.acknowledge(ack.transmission)? else { return Ok(None) };
         self.outbox.open_window(piece, &network.transport);
         if self.status == Status::Stalled || self.outbox.awaits_room() {
-            self.send_data(network, cx);
+            self.resume(ack, network, cx);
         }
         Ok(Some(piece.sequence))
+    }
+
+    /// Sends what an acknowledgement has made room for, and records how long the link stood idle for want of it.
+    fn resume(&mut self, ack: &Packet, network: &Network, cx: &mut Context) {
+        let (was_idle, idle_since) = (self.status == Status::Idle, self.data_gone_at);
+        self.send_data(network, cx);
+        if was_idle && idle_since < cx.now() && self.data_gone_at > idle_since {
+            cx.observe(Observation::WindowStall(WindowStall::new(ack, idle_since, cx.now())));
+        }
     }
 
     pub fn on_timeout(&mut self, network: &Network, cx: &mut Context) {
@@ -218,8 +230,13 @@ impl Interface {
 
     #[inline(always)]
     fn transmit(&mut self, packet: Packet, network: &Network, cx: &mut Context) -> Time {
-        self.port.used[0] += network.transport.wire_bytes(packet.payload());
-        self.port.transmit(PORT, CHANNEL, packet, network, cx)
+        let (bytes, was_free_at) = (network.transport.wire_bytes(packet.payload()), self.port.free_at);
+        self.port.used[0] += bytes;
+        let gone_at = self.port.transmit(PORT, CHANNEL, packet, network, cx);
+        if Meter::is_due(&self.port, was_free_at, network) {
+            self.meter.read(&self.port, was_free_at, bytes, network);
+        }
+        gone_at
     }
 
     #[inline]

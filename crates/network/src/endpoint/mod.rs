@@ -106,7 +106,7 @@ impl Endpoint {
             payload: packet.payload(),
             hops: packet.hops,
             leg: packet.leg,
-            measured: network.recording.measures(progress.created),
+            measured: network.recording.window.contains(progress.created),
         }));
         progress.completed.map_or(Ok(()), |manifest| self.on_message(packet.source, manifest, network, cx))
     }

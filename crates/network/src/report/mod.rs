@@ -2,15 +2,21 @@
 
 mod deadlock;
 mod series;
+mod steadiness;
 mod summary;
 mod tables;
 mod totals;
+mod utilisation;
+mod window;
+mod window_stalls;
 
 use warpsim_model::{Bytes, Invalid, LpId, Time};
 
 pub use self::summary::{conclude, roughly};
 pub use self::tables::{finish_endpoint, finish_router, tables};
 pub use self::totals::{Totals, tally};
+use self::window::Window;
+pub use self::window_stalls::WindowStall;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId};
 use crate::keys::Keys;
@@ -21,9 +27,7 @@ const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 
 /// What the scenario wants measured.
 pub struct Recording {
-    from: Time,
-    /// If not given, the window lasts to the last delivery.
-    to: Option<Time>,
+    pub window: Window,
     sample_every: Time,
     messages: bool,
     pub events: bool,
@@ -32,24 +36,11 @@ pub struct Recording {
 impl Recording {
     pub fn new(given: &scenario::Output) -> Result<Self, Invalid> {
         let keys = Keys("output");
-        let scenario::Measure { from, to } = given.measure;
-        if to.is_some_and(|to| to <= from) {
-            return Err(keys.invalid(
-                "measure.to",
-                "the window is empty",
-                format!("make it later than {from}"),
-            ));
-        }
+        let window = Window::new(given.measure)?;
         let sample_every = keys.period("sample_every", given.sample_every.or(Some(DEFAULT_SAMPLE)))?;
         let [messages, events] =
             [Record::Messages, Record::Events].map(|record| given.records.contains(&record));
-        Ok(Self { from, to, sample_every, messages, events })
-    }
-
-    /// Whether a time is in the measuring window.
-    #[inline]
-    pub fn measures(&self, time: Time) -> bool {
-        self.from <= time && self.to.is_none_or(|to| time < to)
+        Ok(Self { window, sample_every, messages, events })
     }
 }
 
@@ -67,6 +58,7 @@ pub enum Observation {
     /// It arrived again.
     Duplicate,
     Completed(Message),
+    WindowStall(WindowStall),
     /// Only when every event is recorded.
     Event {
         time: Time,

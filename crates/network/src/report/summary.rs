@@ -1,16 +1,18 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{FromScenario, Histogram, Output, Statistics, Summary, Time};
+use warpsim_model::{FromScenario, Histogram, Output, Statistics, Summary, Time, Warning};
 
 use super::series::Sample;
 use super::totals::Messages;
-use super::{Totals, tables};
+use super::utilisation::record_pending;
+use super::{Totals, steadiness, tables, window_stalls};
 use crate::Network;
-use crate::link::utilisation;
+use crate::link::{BIT_PICOSECONDS_PER_BYTE, utilisation};
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
+    record_pending(network, output);
     tables::record_series(network, output);
     tables::record_latency(output);
     tables::record_outages(end, network, output);
@@ -38,8 +40,7 @@ impl<'a> Findings<'a> {
         let (mut packets, mut messages) = (Sample::default(), Messages::default());
         totals.series.close().values().for_each(|sample| packets.add(sample));
         totals.entries.iter().for_each(|entry| messages.merge(entry.clone()));
-        let window =
-            network.recording.to.unwrap_or(totals.last_delivery).saturating_sub(network.recording.from);
+        let window = network.recording.window.length(totals.last_delivery);
         Self {
             accepted_load: utilisation(totals.accepted, totals.capacity, window),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
@@ -66,6 +67,17 @@ impl<'a> Findings<'a> {
         }
     }
 
+    /// Those that are known without running, and those that the run has shown.
+    fn warnings(&self, network: &Network) -> Vec<Warning> {
+        let Totals { accepted, capacity, window_stalls, .. } = self.totals;
+        let mean_bandwidth = *capacity as f64 / f64::from(network.topology.shape().endpoints);
+        let sending = *accepted as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / mean_bandwidth;
+        let mut warnings = network.warnings();
+        warnings.extend(window_stalls::warning(window_stalls, sending, network));
+        warnings.extend(steadiness::warnings(self.totals, network));
+        warnings
+    }
+
     fn json(&self, network: &Network) -> Value {
         let Self { totals, packets, messages, accepted_load, mean_hops, cycle, patterns } = self;
         let entry = |(entry, pattern): (&Messages, &Option<Conclusion>)| {
@@ -79,10 +91,10 @@ impl<'a> Findings<'a> {
             }
             json
         };
-        let shape = network.topology.shape();
+        let (shape, window) = (network.topology.shape(), network.recording.window);
         json!({
             "outcome": self.outcome(),
-            "warnings": network.warnings(),
+            "warnings": self.warnings(network),
             "inventory": network.inventory(),
             "endpoints": shape.endpoints,
             "routers": shape.routers,
@@ -103,6 +115,7 @@ impl<'a> Findings<'a> {
             "deadlock_cycle": cycle,
             "credits_owed_bytes": totals.credits_owed,
             "mean_hops": mean_hops,
+            "measuring_window_ps": { "from": window.from.0, "to": window.to().unwrap_or(totals.last_delivery).0 },
             "accepted_load": accepted_load,
             "packet_latency_ps": distribution(&totals.packet_latency),
             "message_latency_ps": distribution(&messages.latency),
@@ -126,9 +139,6 @@ impl<'a> Findings<'a> {
             format!("packet latency   {}", spread(&totals.packet_latency)),
             format!("message latency  {}", spread(&messages.latency)),
         ];
-        if messages.delivered > 0 && messages.latency.count() == 0 {
-            lines.push("No delivered message was created within `output.measure`: move that window.".into());
-        }
         lines.extend(patterns.iter().flatten().map(|pattern| pattern.summary.text.clone()));
         if !cycle.is_empty() {
             lines.push(

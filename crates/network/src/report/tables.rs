@@ -3,6 +3,7 @@
 use warpsim_model::{Cell, Column, LpId, Output, Table, TableId, Time};
 
 use super::series::Sample;
+use super::utilisation::PendingRow;
 use super::{Message, Observation, Totals};
 use crate::Network;
 use crate::endpoint::Endpoint;
@@ -93,49 +94,37 @@ fn node(lp: LpId, network: &Network) -> [Cell; 2] {
     }
 }
 
-pub fn finish_router(router: &Router, end: Time, network: &Network, output: &mut Output<Totals>) {
-    for (number, port) in (0..).zip(router.ports()).filter(|(_, port)| port.far != Far::Nothing) {
+pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Totals>) {
+    for (number, (port, meter)) in (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
+    {
         let [_, to] = node(port.peer, network);
         output.statistics.credits_owed += u64::from(port.reserved);
-        output.record(
-            LINKS,
-            &[
-                router.id.0.into(),
-                Cell(number),
-                Cell(port.tier(network) as u64),
-                to,
-                port.bytes_sent.into(),
-                port.utilisation(end, network).into(),
-                port.stalls.into(),
-                port.peak_queue.into(),
-            ],
-        );
+        let before =
+            [router.id.0.into(), Cell(number), Cell(port.tier(network) as u64), to, port.bytes_sent.into()];
+        let after = [port.stalls.into(), port.peak_queue.into()];
+        PendingRow::new(LINKS, &before, (port, meter), &after, network).submit(network, output);
     }
     output.statistics.stuck += router.buffered().iter().filter(|stuck| !stuck.packet.is_ack()).count() as u64;
     output.statistics.waits.add(router, network);
 }
 
-pub fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &mut Output<Totals>) {
+pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Output<Totals>) {
     let (interface, port) = (&endpoint.interface, &endpoint.interface.port);
     let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
     output.statistics.credits_owed += u64::from(port.used[0]);
     output.statistics.capacity += u128::from(network.links[port.link].bandwidth.0);
-    output.record(
-        ENDPOINTS,
-        &[
-            interface.id.0.into(),
-            network.placement.home(interface.id).0.0.into(),
-            interface.messages_sent.into(),
-            endpoint.messages_received.into(),
-            endpoint.bytes_received.into(),
-            interface.retransmitted.into(),
-            port.bytes_sent.into(),
-            port.utilisation(end, network).into(),
-            port.stalls.into(),
-            mean_latency.into(),
-            mean_latency.map(|_| endpoint.worst_latency.0).into(),
-        ],
-    );
+    let before = [
+        interface.id.0.into(),
+        network.placement.home(interface.id).0.0.into(),
+        interface.messages_sent.into(),
+        endpoint.messages_received.into(),
+        endpoint.bytes_received.into(),
+        interface.retransmitted.into(),
+        port.bytes_sent.into(),
+    ];
+    let after =
+        [port.stalls.into(), mean_latency.into(), mean_latency.map(|_| endpoint.worst_latency.0).into()];
+    PendingRow::new(ENDPOINTS, &before, (port, &interface.meter), &after, network).submit(network, output);
     output.statistics.waiting_endpoints += u64::from(endpoint.is_waiting(network));
     endpoint.finish_traffic(network, &mut output.statistics.patterns);
     endpoint.failed(network).for_each(|message| record_message(&message, network, output));

@@ -1,11 +1,16 @@
 //! The sums that observations add up to.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Histogram, Output, Statistics, Time};
 
 use super::deadlock::Waits;
 use super::series::Series;
-use super::{Delivery, Observation, tables};
+use super::steadiness::Quarter;
+use super::utilisation::PendingRow;
+use super::window_stalls::{StallClass, Stalls};
+use super::{Delivery, Observation, steadiness, tables};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::packet::Leg;
@@ -34,6 +39,8 @@ pub struct Totals {
     pub(super) patterns: PatternTotals,
     /// The bandwidth of all endpoints' links, in bits a second.
     pub(super) capacity: u128,
+    pub(super) pending_rows: BTreeSet<PendingRow>,
+    pub(super) window_stalls: BTreeMap<StallClass, Stalls>,
 }
 
 /// The messages of one traffic entry, or of all.
@@ -43,6 +50,10 @@ pub struct Messages {
     pub delivered: u64,
     pub last_delivery: Time,
     pub latency: Histogram,
+    /// The payload of those that `latency` counts.
+    pub measured_bytes: u64,
+    /// For a stream: those again, by when they were created.
+    pub quarters: [Quarter; 4],
 }
 
 impl Statistics for Messages {
@@ -51,6 +62,8 @@ impl Statistics for Messages {
         self.delivered += other.delivered;
         self.last_delivery = self.last_delivery.max(other.last_delivery);
         self.latency.merge(other.latency);
+        self.measured_bytes += other.measured_bytes;
+        self.quarters.iter_mut().zip(other.quarters).for_each(|(quarter, other)| quarter.merge(other));
     }
 }
 
@@ -75,7 +88,7 @@ impl Totals {
         self.hops += u64::from(hops);
         self.indirect += u64::from(matches!(leg, Leg::Outbound | Leg::Inbound));
         self.detoured += u64::from(leg == Leg::Detour);
-        if network.recording.measures(time) {
+        if network.recording.window.contains(time) {
             self.accepted += u64::from(network.transport.wire_bytes(payload));
         }
         if measured {
@@ -99,6 +112,10 @@ impl Statistics for Totals {
         self.waiting_endpoints += other.waiting_endpoints;
         self.packet_latency.merge(other.packet_latency);
         self.capacity += other.capacity;
+        self.pending_rows.extend(other.pending_rows);
+        for (class, stalls) in other.window_stalls {
+            self.window_stalls.entry(class).or_default().merge(stalls);
+        }
         self.patterns.merge(other.patterns);
         (0..).map(EntryId).zip(other.entries).for_each(|(entry, messages)| self.entry(entry).merge(messages));
     }
@@ -120,11 +137,20 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<To
             let messages = totals.entry(message.entry);
             messages.delivered += 1;
             messages.last_delivery = messages.last_delivery.max(message.delivered);
-            if recording.measures(message.created) {
-                messages.latency.record((message.delivered - message.created).0);
+            if recording.window.contains(message.created) {
+                let latency = message.delivered - message.created;
+                messages.latency.record(latency.0);
+                messages.measured_bytes += message.size.0;
+                if let Some(quarter) = steadiness::quarter_of(message.created, message.entry, network) {
+                    messages.quarters[quarter].add(latency);
+                }
             }
             tables::record_message(&message, network, output);
         }
+        Observation::WindowStall(stall) if recording.window.contains(stall.ended) => {
+            totals.window_stalls.entry(stall.class()).or_default().merge(stall.into());
+        }
+        Observation::WindowStall(_) => {}
         Observation::Event { .. } => tables::record_event(observation, network, output),
     }
 }

@@ -25,6 +25,7 @@ use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
 use crate::keys::Keys;
+use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::port::{Far, Port};
 use crate::report::Observation;
@@ -199,8 +200,8 @@ impl Router {
         }
     }
 
-    pub fn ports(&self) -> &[Port] {
-        &self.ports.all
+    pub fn ports(&self) -> impl Iterator<Item = (&Port, &Meter)> {
+        self.ports.all.iter().zip(&self.ports.meters)
     }
 
     /// The packets that are waiting in its buffers.

@@ -9,6 +9,7 @@ use warpsim_model::{Impossible, Time, ensure};
 use super::per_channel::PerChannel;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
+use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::port::{Far, Port, refund};
 use crate::{Context, Network};
@@ -35,11 +36,14 @@ pub struct Ports {
     held: PerChannel<u32>,
     /// By input: when the head came of the last packet to [lag](Self::lag). The next can't come before it is done.
     head_at: Vec<Time>,
+    /// By output. They are kept apart from the ports, because each is used only twice in a run.
+    pub meters: Vec<Meter>,
 }
 
 impl Ports {
     pub fn new(all: Vec<Port>) -> Self {
         Self {
+            meters: vec![Meter::default(); all.len()],
             all,
             duplicates_next_credit: false,
             more_used: PerChannel::default(),
@@ -101,7 +105,12 @@ impl Ports {
             *self.used(output, channel) += bytes;
             self[output].reserved = self[output].reserved.wrapping_add(bytes);
         }
-        let gone_at = self[output].transmit(output, channel, packet, network, cx);
+        let port = &mut self.all[output.index()];
+        let was_free_at = port.free_at;
+        let gone_at = port.transmit(output, channel, packet, network, cx);
+        if Meter::is_due(port, was_free_at, network) {
+            self.meters[output.index()].read(port, was_free_at, bytes, network);
+        }
         self.return_credit(packet.input, input_channel, bytes, gone_at, network, cx);
         gone_at
     }

@@ -9,6 +9,7 @@ mod sizes;
 mod zipf;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,11 @@ pub trait Pattern: Send + Sync {
     }
 
     fn volume(&self) -> Volume;
+
+    /// If it sends at its own pace, whatever the network does: the time for which it offers its full load.
+    fn full_load_period(&self) -> Option<Range<Time>> {
+        None
+    }
 
     /// About how much memory it takes itself, where that is more than a few formulas.
     fn footprint(&self) -> Bytes {

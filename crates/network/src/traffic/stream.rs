@@ -1,5 +1,7 @@
 //! Open-loop traffic: each endpoint sends a Poisson stream of messages, whatever the network does.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Inputs, Invalid, Random, Time};
 
@@ -7,7 +9,7 @@ use super::members::Members;
 use super::shuffle::Shuffle;
 use super::sizes::Sizes;
 use super::zipf::Zipf;
-use super::{Drawn, Entry, Host, Pattern, Role, TrafficKind, Volume, miscast};
+use super::{Drawn, Entry, Host, LONGEST, Pattern, Role, TrafficKind, Volume, miscast};
 use crate::Network;
 use crate::endpoint::Submission;
 use crate::ids::EndpointId;
@@ -16,6 +18,8 @@ use crate::link::LinkKind;
 pub struct Stream {
     members: Members,
     start: Time,
+    /// When a tenth of the endpoints can be expected to have created all their messages.
+    drain_start: Time,
     messages: u32,
     sizes: Sizes,
     /// The mean gap between messages, times the bandwidth of the endpoint's link.
@@ -74,7 +78,10 @@ impl Stream {
         let end = entry.end("messages", each * cost.packets, each * gap)?;
         let volume = Volume { messages: all, packets: all * cost.packets, at_once: 0.0, end };
         let bit_picoseconds = gap * network.links.given.bandwidth.0 as f64;
-        Ok(Self { members, start, messages, sizes, bit_picoseconds, destinations, volume })
+        let bandwidth = network.links[network.topology.endpoint_link(members.at(0))].bandwidth;
+        let drain = first_decile_of_gaps(messages) * bit_picoseconds / bandwidth.0 as f64;
+        let drain_start = start + Time(drain as u64).min(LONGEST);
+        Ok(Self { members, start, drain_start, messages, sizes, bit_picoseconds, destinations, volume })
     }
 
     fn destination(&self, rank: u32, random: &mut Random) -> EndpointId {
@@ -104,6 +111,14 @@ impl Stream {
         let gap = self.gap(host.interface.port.link, host.network, host.cx.random());
         host.set_timer(after.saturating_add(gap), rank);
     }
+}
+
+/// The first decile of the sum of so many exponential gaps with a mean of one, by Wilson and Hilferty's formula.
+fn first_decile_of_gaps(gaps: u32) -> f64 {
+    const FIRST_DECILE_OF_NORMAL: f64 = -1.2816;
+    let gaps = f64::from(gaps.max(1));
+    let root = 1.0 - 1.0 / (9.0 * gaps) + FIRST_DECILE_OF_NORMAL / (3.0 * gaps.sqrt());
+    gaps * root * root * root
 }
 
 impl Pattern for Stream {
@@ -137,6 +152,10 @@ impl Pattern for Stream {
 
     fn reacts(&self) -> bool {
         false
+    }
+
+    fn full_load_period(&self) -> Option<Range<Time>> {
+        Some(self.start..self.drain_start)
     }
 
     fn volume(&self) -> Volume {

@@ -15,3 +15,4 @@ mod study;
 mod traces;
 mod traffic;
 mod transport;
+mod utilisation;

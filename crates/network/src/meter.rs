@@ -1,0 +1,49 @@
+//! Counting the bytes that a link sends within the measuring window.
+//!
+//! A port counts all the bytes that it ever sends. Like an electricity meter, that count is read once at each
+//! edge of the window, so that all the packets in between cost nothing more.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::Time;
+
+use crate::Network;
+use crate::port::Port;
+
+/// A port's count at the window's end, less that at its start. Each is zero until the link is booked that far,
+/// so the difference wraps round while the window is open.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Meter(u64);
+
+impl Meter {
+    /// Whether the packet that `port` has just booked needs a [reading](Self::read). Before that packet, the
+    /// link was booked up to `was_free_at`.
+    #[inline(always)]
+    pub fn is_due(port: &Port, was_free_at: Time, network: &Network) -> bool {
+        let window = network.recording.window;
+        passes(window.from, was_free_at, port) | passes(window.end(), was_free_at, port)
+    }
+
+    /// Reads the count at the edges that the port's latest packet, of so many `bytes`, has passed.
+    #[cold]
+    #[inline(never)]
+    pub fn read(&mut self, port: &Port, was_free_at: Time, bytes: u32, network: &Network) {
+        let count_at = |edge: Time| {
+            let unsent = || network.links[port.link].bytes_in(port.free_at - edge).min(bytes.into());
+            if passes(edge, was_free_at, port) { port.bytes_sent - unsent() } else { 0 }
+        };
+        let window = network.recording.window;
+        self.0 = self.0.wrapping_add(count_at(window.end())).wrapping_sub(count_at(window.from));
+    }
+
+    /// Once the run has ended: the bytes that `port` sent within the window.
+    pub fn measured_bytes(self, port: &Port, network: &Network) -> u64 {
+        let window = network.recording.window;
+        let is_open = window.from < port.free_at && port.free_at <= window.end();
+        self.0.wrapping_add(if is_open { port.bytes_sent } else { 0 })
+    }
+}
+
+#[inline(always)]
+fn passes(edge: Time, was_free_at: Time, port: &Port) -> bool {
+    (was_free_at <= edge) & (edge < port.free_at)
+}

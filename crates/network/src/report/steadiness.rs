@@ -1,0 +1,173 @@
+//! Finding out whether the measuring window saw a steady state: the warnings `saturated` and `not_steady`.
+//!
+//! Only streams have a steady state. A collective or a trace is a finite job, and its whole course is what counts.
+//! The part of the window in which a stream offers its full load is cut into quarters, and the mean latencies
+//! of the messages created in each are compared.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Statistics, Time, Warning};
+
+use super::totals::Messages;
+use super::{Totals, roughly};
+use crate::Network;
+use crate::ids::EntryId;
+
+/// Saturation is latency that grows by this share of the time that passes, or more. The share is also about how
+/// much more is offered than carried.
+const LEAST_GROWTH: f64 = 0.01;
+/// A difference between two quarters counts if it is so many standard errors.
+const STANDARD_ERRORS: f64 = 2.0;
+/// Fewer messages in a quarter than this show no trend.
+const FEWEST_MESSAGES: u64 = 10;
+/// The queues were still filling if every later quarter's latency is above the first's by this factor.
+const WARM_UP_RISE: f64 = 1.2;
+/// A window may include warm-up for this share of its length.
+const NEGLIGIBLE: f64 = 0.001;
+
+/// The latencies of the messages that were created in one quarter.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Quarter {
+    count: u64,
+    picoseconds: u128,
+    /// Of whole nanoseconds, so that the sum can't overflow.
+    squares: u128,
+}
+
+impl Quarter {
+    #[inline]
+    pub fn add(&mut self, latency: Time) {
+        self.merge(Self {
+            count: 1,
+            picoseconds: latency.0.into(),
+            squares: u128::from(latency.0 / 1000).pow(2),
+        });
+    }
+
+    fn mean(&self) -> f64 {
+        self.picoseconds as f64 / self.count as f64
+    }
+
+    fn variance_of_mean(&self) -> f64 {
+        let count = self.count as f64;
+        (1e6 * self.squares as f64 / count - self.mean() * self.mean()).max(0.0) / count
+    }
+
+    /// Whether its mean is above that of `earlier` by `margin`, and by more than chance explains.
+    fn exceeds(&self, earlier: &Self, margin: f64) -> bool {
+        let chance = STANDARD_ERRORS * (self.variance_of_mean() + earlier.variance_of_mean()).sqrt();
+        self.count.min(earlier.count) >= FEWEST_MESSAGES && self.mean() - earlier.mean() > margin.max(chance)
+    }
+}
+
+impl Statistics for Quarter {
+    #[inline]
+    fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.picoseconds += other.picoseconds;
+        self.squares += other.squares;
+    }
+}
+
+/// The part of the measuring window in which an entry offers its full load, if the entry is a stream.
+#[inline]
+fn measured_period(entry: EntryId, network: &Network) -> Option<Range<Time>> {
+    let (period, window) = (network.traffic[entry.index()].full_load_period()?, network.recording.window);
+    Some(period.start.max(window.from)..period.end.min(window.end()))
+}
+
+/// The quarter that a message counts in, if any.
+#[inline]
+pub fn quarter_of(created: Time, entry: EntryId, network: &Network) -> Option<usize> {
+    let Range { start, end } = measured_period(entry, network).filter(|period| period.contains(&created))?;
+    Some((4 * (created - start).0 / (end - start).0) as usize)
+}
+
+pub fn warnings(totals: &Totals, network: &Network) -> impl Iterator<Item = Warning> {
+    let entries = || (0..).map(EntryId).zip(&totals.entries);
+    let saturated = entries().find_map(|(entry, messages)| saturation(entry, messages, network));
+    // The window is judged by the entry that it mostly measures, since a burst amid steady traffic is deliberate.
+    let main = entries().max_by_key(|(_, messages)| (messages.measured_bytes, messages.delivered));
+    let not_steady = main.and_then(|(entry, messages)| unsteadiness(entry, messages, totals, network));
+    let warning = |(code, text): (_, Option<String>)| Some(Warning { code, text: text? });
+    [("not_steady", not_steady), ("saturated", saturated)].into_iter().filter_map(warning)
+}
+
+fn saturation(entry: EntryId, messages: &Messages, network: &Network) -> Option<String> {
+    let Range { start, end } = measured_period(entry, network)?;
+    let margin = LEAST_GROWTH * end.saturating_sub(start).0 as f64 / 4.0;
+    let [first, .., last] = &messages.quarters;
+    messages.quarters.windows(2).all(|pair| pair[1].exceeds(&pair[0], margin)).then(|| {
+        format!(
+            "The network did not keep up with {entry:?}: queues grew throughout, and the mean message latency rose \
+             from {} to {}. Latencies therefore depend on the run's length. Lower `traffic.{}.load` to measure them.",
+            roughly(first.mean()),
+            roughly(last.mean()),
+            entry.0
+        )
+    })
+}
+
+/// What is wrong with the window, if anything.
+fn unsteadiness(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> Option<String> {
+    let (window, last_delivery) = (network.recording.window, totals.last_delivery);
+    if messages.delivered == 0 {
+        return None;
+    }
+    let period = network.traffic[entry.index()].full_load_period();
+    let Some(period) = period.filter(|_| messages.latency.count() > 0) else {
+        let last = roughly(last_delivery.0 as f64);
+        return if messages.latency.count() == 0 {
+            Some(format!(
+                "No delivered message was created in the measuring window. The last was delivered at {last}: move `output.measure`."
+            ))
+        } else {
+            window.to().filter(|&to| to > last_delivery).map(|_| {
+                format!("The measuring window outlasts the traffic, which ends at {last}, so rates and utilisations are too low. Make `output.measure.to` earlier, or leave it out.")
+            })
+        };
+    };
+    // A saturated network never settles, so all that can be asked is that the first messages have crossed it.
+    let is_saturated = saturation(entry, messages, network).is_some();
+    let crossing = Time(if is_saturated { messages.latency.min() } else { messages.latency.quantile(0.5) });
+    let steady = period.start + crossing..period.end;
+    let warm_up = steady.start.saturating_sub(window.from).0 as f64;
+    let has_warm_up = warm_up > NEGLIGIBLE * window.length(last_delivery).0 as f64;
+    let flaw = match (has_warm_up, window.end() > steady.end) {
+        (true, true) => "both the warm-up and the drain",
+        (true, false) => "the warm-up",
+        (false, true) => "the drain",
+        (false, false) => return rising_latency(entry, messages).filter(|_| !is_saturated),
+    };
+    Some(format!(
+        "The measuring window includes {flaw} of {entry:?}, so loads and utilisations are below their steady values. {}",
+        advice(entry, steady)
+    ))
+}
+
+fn rising_latency(entry: EntryId, messages: &Messages) -> Option<String> {
+    let [first, later @ ..] = &messages.quarters;
+    later.iter().all(|quarter| quarter.exceeds(first, (WARM_UP_RISE - 1.0) * first.mean())).then(|| {
+        format!(
+            "Queues were still filling in the measuring window: the mean message latency of {entry:?} was {} in its \
+             first quarter and {} in its last. Make `output.measure.from` later.",
+            roughly(first.mean()),
+            roughly(later[2].mean())
+        )
+    })
+}
+
+/// Proposes a window well inside the `steady` period.
+fn advice(entry: EntryId, steady: Range<Time>) -> String {
+    let length = steady.end.saturating_sub(steady.start).0;
+    if length == 0 {
+        return format!(
+            "It is too short to have a steady state: raise `traffic.{}.messages`, or judge it by its completion time.",
+            entry.0
+        );
+    }
+    let step = 10u64.pow(length.ilog10().saturating_sub(1));
+    let (from, to) = ((steady.start.0 + length / 4).next_multiple_of(step), steady.end.0 / step * step);
+    format!("Try `output.measure = {{ from = \"{}\", to = \"{}\" }}`.", Time(from), Time(to))
+}
