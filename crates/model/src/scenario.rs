@@ -51,6 +51,10 @@ pub trait Inputs {
     /// Tells the designer of something that is allowed but probably unwise.
     fn warn(&mut self, warning: Invalid);
 
+    /// Tells the designer that a key which they gave has no effect. `reason` is a clause that can follow
+    /// "because". It is not needed for a key whose [description](crate::schema_of) names other kinds.
+    fn ignore(&mut self, _key: &str, _reason: &str) {}
+
     /// Whether this very scenario has been found valid elsewhere, so that costly checks can be left out.
     fn was_validated(&self) -> bool {
         false

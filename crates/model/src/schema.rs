@@ -9,6 +9,9 @@ use serde_json::Value;
 ///
 /// Editors show each key's doc comment. The reference gives two parts of it columns of their own: a
 /// start like ``For `mesh`, `torus`: `` and an end like ``Default: `"4KiB"`.`` or `Default: never.`
+///
+/// Such a start also binds: where the `kind` beside the key is none of those named, the program warns that
+/// the key is ignored, and the model never sees it.
 pub fn schema_of<Scenario: JsonSchema>() -> Schema {
     // Editors that check TOML know no later draft, and show no comment that stands beside a reference.
     let settings = SchemaSettings::draft07().with(|settings| settings.inline_subschemas = true);

@@ -36,6 +36,7 @@ impl FromScenario for Network {
             links: &mut links,
             inputs,
         })?;
+        links.report_unused_latencies(inputs);
         let placement = Placement::new(&*topology, &links);
         let mut network = Self {
             seed: given.seed,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Invalid, Time};
+use warpsim_model::{Bandwidth, Inputs, Invalid, Time};
 
 use crate::keys::Keys;
 use crate::scenario;
@@ -78,6 +78,8 @@ pub struct Links {
     kinds: Vec<Link>,
     numbers: BTreeMap<(Tier, Time, Bandwidth), LinkKind>,
     pub given: scenario::Links,
+    /// For each tier, whether any link has the latency that the scenario gives it.
+    uses_latency: [bool; 3],
     router_delay: Time,
     largest_packet: u32,
     /// Whether bandwidths differ, so that a packet may leave a router faster than it came.
@@ -92,6 +94,7 @@ impl Links {
             kinds: Vec::new(),
             numbers: BTreeMap::new(),
             given,
+            uses_latency: [false; 3],
             router_delay,
             largest_packet,
             mixed: false,
@@ -99,15 +102,34 @@ impl Links {
     }
 
     /// The latency that the scenario gives the links of a tier.
-    pub fn latency(&self, tier: Tier) -> Result<Time, Invalid> {
+    pub fn latency(&mut self, tier: Tier) -> Result<Time, Invalid> {
+        self.uses_latency[tier as usize] = true;
+        Keys("links.latency").delay(Tier::NAMES[tier as usize], self.given_latencies()[tier as usize])
+    }
+
+    fn given_latencies(&self) -> [Option<Time>; 3] {
         let scenario::Latency { endpoint, local, global } = self.given.latency;
-        Keys("links.latency").delay(Tier::NAMES[tier as usize], [endpoint, local, global][tier as usize])
+        [endpoint, local, global]
+    }
+
+    /// Once the topology is built: reports the scenario's latencies that no link has.
+    pub fn report_unused_latencies(&self, inputs: &mut dyn Inputs) {
+        for (tier, name) in Tier::NAMES.iter().enumerate() {
+            if self.given_latencies()[tier].is_some() && !self.uses_latency[tier] {
+                let reason = match self.kinds.iter().any(|link| link.tier as usize == tier) {
+                    true => format!("the topology's file gives each {name} link a latency of its own"),
+                    false => format!("this topology has no {name} links"),
+                };
+                inputs.ignore(&format!("links.latency.{name}"), &reason);
+            }
+        }
     }
 
     /// The scenario's own link for a tier, if the topology has any such links.
     pub fn standard(&mut self, tier: Tier, used: bool) -> Result<LinkKind, Invalid> {
         if used {
-            self.custom(tier, self.latency(tier)?, self.given.bandwidth)
+            let latency = self.latency(tier)?;
+            self.custom(tier, latency, self.given.bandwidth)
         } else {
             Ok(LinkKind::default())
         }

@@ -47,7 +47,7 @@ pub(crate) enum Command {
     /// Replay a run sequentially, and compare every checkpoint's digest and the result
     Verify(Verify),
     /// Validate a scenario and print its size, without running it
-    Check(Source),
+    Check(crate::check::Arguments),
     /// Print the keys that a scenario may have, as a JSON Schema for editors or as a page to read
     Schema(crate::scenario::schema::Arguments),
     /// Draw runs or sweeps, side by side, on one page that opens offline: report.html in the first DIR
@@ -70,6 +70,10 @@ pub(crate) struct Source {
     /// Override a scenario value: --set seed=7, --set traffic.0.load=0.6
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub overrides: Vec<Override>,
+
+    /// Only warn if --set names a key that does not apply to this scenario, as a sweep always does
+    #[arg(long)]
+    pub lenient: bool,
 }
 
 #[derive(Args)]

@@ -10,11 +10,30 @@ use warpsim_cluster::{Folder, Publication, write_atomically};
 use warpsim_runtime::Job;
 
 use crate::failure::{Failure, While};
+use crate::scenario::settings;
 
 const JOB: &str = "job.json";
 pub(crate) const TABLES: &str = "tables";
 /// Lists the runs in a sweep's folder.
 pub(crate) const SWEEP: &str = "sweep.json";
+/// What runs and sweeps leave in their folders.
+const OUTPUT: &[&str] = &[
+    JOB,
+    TABLES,
+    SWEEP,
+    "result.json",
+    "diagnostic.json",
+    "run.json",
+    "summary.txt",
+    "report.html",
+    "hosts",
+    "launcher",
+    "runs",
+    "results.csv",
+    "results.parquet",
+    ".table",
+];
+const DIFFERENCES_SHOWN: usize = 8;
 
 /// Makes the folder this job's, unless it is another's: then it is left untouched.
 pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
@@ -28,7 +47,7 @@ pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
         Ok(found) if found.model == job.model && found.version != job.version => {
             format!("a run of version {} of the model, and this is {}", found.version, job.version)
         }
-        Ok(_) => "the run of another scenario".to_owned(),
+        Ok(found) => format!("the run of another scenario{}", list_differences(&found, job)),
         Err(_) if has_our_checkpoints() => return write(out, JOB, pretty(job)),
         Err(_) if is_used => format!("a run whose {JOB} is missing or damaged"),
         // They would be taken for this run's, and kept.
@@ -39,10 +58,38 @@ pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
     Err(occupied(out, &what))
 }
 
-/// The refusal of a folder that holds `what`.
+/// The first few keys in which the folder's job differs, a line each.
+fn list_differences(found: &Job, job: &Job) -> String {
+    let differences = settings::differences(found, job);
+    let mut lines = Vec::from_iter(differences.iter().take(DIFFERENCES_SHOWN).cloned());
+    if differences.len() > DIFFERENCES_SHOWN {
+        lines.push(format!("and {} more", differences.len() - DIFFERENCES_SHOWN));
+    }
+    lines
+        .iter()
+        .enumerate()
+        .map(|(at, line)| format!("{}\n  {line}", if at == 0 { ":" } else { "" }))
+        .collect()
+}
+
+/// The refusal of a folder that holds `what`. It advises removing the folder only if nothing but
+/// warpsim's own files would be lost.
 pub(crate) fn occupied(out: &Path, what: &str) -> Failure {
-    let help = "give --out another folder, or remove this one";
+    let help = match holds_only_output(out) {
+        true => "give --out another folder, or remove this one to start afresh",
+        false => "give --out another folder",
+    };
     Failure::BadInput(miette!(help = help, "{} holds {what}", out.display()))
+}
+
+fn holds_only_output(out: &Path) -> bool {
+    let is_output = |entry: io::Result<fs::DirEntry>| {
+        let name = entry.map(|entry| entry.file_name().to_string_lossy().into_owned());
+        name.is_ok_and(|name| OUTPUT.contains(&name.as_str()) || name.ends_with(".draft"))
+    };
+    // Without one of these, nothing shows that warpsim made the rest.
+    let is_ours = out.join(JOB).exists() || out.join(SWEEP).exists();
+    is_ours && fs::read_dir(out).is_ok_and(|mut entries| entries.all(is_output))
 }
 
 /// Makes the folder if need be, and locks it: against all others, or against those who need it all.

@@ -1,6 +1,7 @@
 //! warpsim's command line. A program that calls [`main`] with its own models gets all of it.
 
 mod arguments;
+mod check;
 mod directory;
 mod display;
 mod failure;
@@ -27,7 +28,6 @@ use clap::Parser;
 use failure::{Failure, While};
 pub use scenario::ModelKind;
 use scenario::Scenario;
-use warpsim_engine::count_lps;
 use warpsim_model::Bytes;
 use warpsim_runtime::{Enlistment, Simulation};
 
@@ -38,7 +38,7 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
         Command::Host(arguments) => host::command(&arguments, models),
         Command::Sweep(flags) => sweep::command(&flags, models),
         Command::Verify(arguments) => verify::verify(&arguments, models),
-        Command::Check(source) => Scenario::load(&source, models).and_then(|scenario| check(&scenario)),
+        Command::Check(arguments) => check::command(&arguments, models),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders),
         Command::Worker => work(models),
@@ -53,7 +53,8 @@ pub fn load<'a>(
     models: &[ModelKind],
 ) -> Result<(Arc<dyn Simulation>, Bytes), String> {
     let parsed = Arguments::try_parse_from(["warpsim", "check"].into_iter().chain(arguments));
-    let Command::Check(source) = parsed.map_err(|error| error.to_string())?.command else {
+    let Command::Check(check::Arguments { source, .. }) = parsed.map_err(|error| error.to_string())?.command
+    else {
         unreachable!("the command is given above")
     };
     match Scenario::load(&source, models) {
@@ -61,17 +62,6 @@ pub fn load<'a>(
         Err(Failure::BadInput(report)) => Err(format!("{report:?}")),
         Err(failure) => Err(failure.to_string()),
     }
-}
-
-fn check(scenario: &Scenario) -> Result<(), Failure> {
-    scenario.require_memory(1)?;
-    let lps = count_lps(&scenario.simulation.layout());
-    let mut lines = vec![format!("{} is a valid {} scenario", scenario.name(), scenario.job.model)];
-    lines
-        .push(format!("{lps} logical processes, in about {}", indicatif::HumanBytes(scenario.footprint().0)));
-    lines.extend_from_slice(&scenario.description);
-    display::print(&lines.join("\n  "));
-    Ok(())
 }
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {

@@ -32,7 +32,7 @@ struct Exit {
 }
 
 impl Dragonfly {
-    pub fn new(Blueprint { given, links, .. }: Blueprint) -> Result<Self, Invalid> {
+    pub fn new(Blueprint { given, links, inputs, .. }: Blueprint) -> Result<Self, Invalid> {
         let groups = KEYS.count("groups", given.groups)?;
         let size = KEYS.count("routers_per_group", given.routers_per_group)?;
         let each = KEYS.count("endpoints_per_router", given.endpoints_per_router)?;
@@ -40,6 +40,9 @@ impl Dragonfly {
             1 => 0,
             _ => KEYS.count("global_links_per_router", given.global_links_per_router)?,
         };
+        if groups == 1 && given.global_links_per_router.is_some() {
+            inputs.ignore("topology.global_links_per_router", "there is only one group");
+        }
         let key = largest([
             ("topology.global_links_per_router", globals),
             ("topology.endpoints_per_router", each),

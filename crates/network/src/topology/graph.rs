@@ -33,7 +33,14 @@ impl Graph {
         let path = KEYS.required("file", given.file.as_ref())?;
         let text = text_file::read(KEYS, "file", path, inputs)?;
         let cycle = KEYS.period("cycle", given.cycle.or(Some(Time::from_ns(1))))?;
-        let mut graph = Self::wired(path, &Wiring::parse(path, &text, cycle)?, given, links)?;
+        let wiring = Wiring::parse(path, &text, cycle)?;
+        if given.cycle.is_some() && wiring.fallback.is_none() {
+            inputs.ignore("topology.cycle", &format!("{path} is CSV, whose latencies have units"));
+        }
+        if given.endpoints_per_router.is_some() && !wiring.endpoints.is_empty() {
+            inputs.ignore("topology.endpoints_per_router", &format!("{path} names the endpoints"));
+        }
+        let mut graph = Self::wired(path, &wiring, given, links)?;
         let whole = graph.components(0..graph.shape.routers, |_| true);
         if whole.last().is_some_and(|found| found.component > 0) {
             let fix = "packets that have no path will be dropped";
@@ -54,8 +61,8 @@ impl Graph {
         links: &mut Links,
     ) -> Result<Self, Invalid> {
         let mut kind = |tier, rating: Rating| {
-            let standard = links.latency(tier).or_else(|missing| wiring.fallback.ok_or(missing));
-            let latency = rating.latency.map_or(standard, Ok)?;
+            let standard = || links.latency(tier).or_else(|missing| wiring.fallback.ok_or(missing));
+            let latency = rating.latency.map_or_else(standard, Ok)?;
             links.custom(tier, latency, rating.bandwidth.unwrap_or(links.given.bandwidth))
         };
         let mut routers: Vec<Vertex> = (0..wiring.routers).map(|_| Vertex::default()).collect();

@@ -17,28 +17,37 @@ pub(super) fn is_table(key: &Value) -> bool {
 }
 
 /// The keys of a table, by name.
-pub(super) fn within(table: &Value) -> impl Iterator<Item = (&String, &Value)> {
+pub(super) fn properties(table: &Value) -> impl Iterator<Item = (&String, &Value)> {
     table["properties"].as_object().into_iter().flatten()
 }
 
 /// How a table is written, without its values.
-pub(super) fn sketch(table: &Value) -> String {
-    format!("{{ {} }}", Vec::from_iter(within(table).map(|(name, _)| format!("{name} = …"))).join(", "))
+pub(super) fn template(table: &Value) -> String {
+    format!("{{ {} }}", Vec::from_iter(properties(table).map(|(name, _)| format!("{name} = …"))).join(", "))
 }
 
 /// The words that a key may be, if it is a choice.
-pub(super) fn words(key: &Value) -> Vec<&str> {
+pub(super) fn choices(key: &Value) -> Vec<&str> {
     let described = key["oneOf"].as_array().into_iter().flatten().map(|option| &option["const"]);
     described.chain(key["enum"].as_array().into_iter().flatten()).filter_map(Value::as_str).collect()
 }
 
 /// The full path of every key with this name.
-pub(super) fn homes(schema: &Value, name: &str) -> Vec<String> {
+pub(super) fn paths_named(schema: &Value, name: &str) -> Vec<String> {
     let position = if schema.get("items").is_some() { "0." } else { "" };
     let mut found = Vec::new();
-    for (key, inner) in within(item(schema)) {
+    for (key, inner) in properties(item(schema)) {
         found.extend((key == name).then(|| format!("{position}{key}")));
-        found.extend(homes(inner, name).iter().map(|rest| format!("{position}{key}.{rest}")));
+        found.extend(paths_named(inner, name).iter().map(|rest| format!("{position}{key}.{rest}")));
     }
     found
+}
+
+/// A key's description in two parts: the kinds that it is for, as written (`` `mesh`, `torus` ``), if it is
+/// not for all of them; and the rest.
+pub(super) fn split_description(key: &Value) -> (Option<&str>, &str) {
+    let whole = key["description"].as_str().unwrap_or_default();
+    let opening = whole.strip_prefix("For ").filter(|rest| rest.starts_with('`'));
+    let (kinds, rest) = opening.and_then(|rest| rest.split_once(": ")).unzip();
+    (kinds, rest.unwrap_or(whole))
 }

@@ -1,12 +1,15 @@
 //! From a scenario's file and overrides to a model, and to a [`Job`] that builds it again elsewhere.
 
-mod advice;
-mod blame;
+mod document;
+mod finding;
+mod ignored;
 mod keys;
 mod overrides;
 mod reference;
 pub(crate) mod schema;
-mod screening;
+mod serde_errors;
+pub(crate) mod settings;
+mod table_check;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,22 +17,30 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use blame::Document;
+use document::Document;
+pub(crate) use finding::Finding;
+pub(crate) use ignored::IgnoredKey;
 use indicatif::HumanBytes;
+use miette::Severity;
 pub(crate) use overrides::Override;
 use serde_json::Value;
+use settings::Settings;
 use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema};
 use warpsim_runtime::{Job, Simulation};
 
 use crate::arguments::Source;
+use crate::display;
 use crate::failure::{Failure, While};
+
+/// The code of a finding about a key that does not apply.
+pub(crate) const IGNORED: &str = "ignored_key";
 
 /// A model that scenarios can name.
 #[derive(Clone, Copy)]
 pub struct ModelKind {
     name: &'static str,
     version: u32,
-    build: fn(toml::Table, &mut dyn Inputs) -> Result<Built, Invalid>,
+    build: fn(toml::Table, &mut Files) -> Result<Built, Invalid>,
     /// Null if the model offers none.
     schema: fn() -> Value,
 }
@@ -43,10 +54,16 @@ struct Built {
 impl ModelKind {
     /// The entry for `M`.
     pub fn of<M: FromScenario>() -> Self {
-        let build = |table: toml::Table, inputs: &mut dyn Inputs| {
-            let given = serde_path_to_error::deserialize(table);
-            let model =
-                M::build(given.map_err(|error| advice::from_serde(error, &schema_of::<M>()))?, inputs)?;
+        let build = |mut table: toml::Table, inputs: &mut Files| {
+            let schema = schema_of::<M>();
+            let parse = |table| {
+                serde_path_to_error::deserialize(table)
+                    .map_err(|error| serde_errors::from_serde(error, &schema))
+            };
+            // Even a key that does not apply must be well formed.
+            parse(table.clone())?;
+            inputs.ignored.extend(ignored::remove_other_kinds(&mut table, &schema, ""));
+            let model = M::build(parse(table)?, inputs)?;
             Ok(Built {
                 description: model.describe(),
                 footprint: model.footprint(),
@@ -56,16 +73,15 @@ impl ModelKind {
         Self { name: M::NAME, version: M::VERSION, build, schema: schema_of::<M> }
     }
 
-    /// Sets other models' keys aside, and refuses what this one would misread.
-    fn screen(&self, table: &mut toml::Table, models: &[Self], document: &Document) -> Result<(), Failure> {
-        let schema = (self.schema)();
+    /// Removes the keys that only other models have.
+    fn remove_other_models(&self, table: &mut toml::Table, models: &[Self]) -> Vec<IgnoredKey> {
+        let (schema, mut removed) = ((self.schema)(), Vec::new());
         for other in models.iter().filter(|other| other.name != self.name) {
-            for key in screening::remove_foreign(table, &schema, &(other.schema)()) {
-                let fix = format!("remove it, or write model = \"{}\" at the top", other.name);
-                document.warn(&Invalid::new(key, format!("this is ignored by the {} model", self.name), fix));
-            }
+            let reason = format!("it is for model = \"{}\", and this is the {} model", other.name, self.name);
+            let keys = ignored::remove_other_model(table, &schema, &(other.schema)());
+            removed.extend(keys.into_iter().map(|key| IgnoredKey { key, reason: reason.clone() }));
         }
-        screening::refuse_lists_for_tables(table, &schema, "").map_err(|invalid| document.refuse(&invalid))
+        removed
     }
 }
 
@@ -78,6 +94,10 @@ pub(crate) struct Scenario {
     pub job: Job,
     pub simulation: Arc<dyn Simulation>,
     pub description: Vec<String>,
+    /// The keys that are given, and do not apply.
+    pub ignored: Vec<IgnoredKey>,
+    /// What the model finds unwise.
+    doubtful: Vec<Invalid>,
     footprint: (Bytes, &'static str),
     document: Document,
 }
@@ -85,18 +105,44 @@ pub(crate) struct Scenario {
 impl Scenario {
     /// Reads and validates a scenario, and prints its warnings.
     pub fn load(source: &Source, models: &[ModelKind]) -> Result<Self, Failure> {
+        let scenario = Self::read(source, models)?;
+        scenario.warnings().iter().for_each(|warning| display::warn(&warning.render()));
+        Ok(scenario)
+    }
+
+    /// Reads and validates a scenario, and prints nothing.
+    pub fn read(source: &Source, models: &[ModelKind]) -> Result<Self, Failure> {
         let document = Document::read(source)?;
         let mut table = document.parse()?;
         let kind = choose(table.remove("model"), models).map_err(|invalid| document.refuse(&invalid))?;
-        kind.screen(&mut table, models, &document)?;
+        let mut ignored = kind.remove_other_models(&mut table, models);
         let scenario = table.to_string();
-        let folder = source.scenario.parent().map(Path::to_owned);
-        let mut inputs = Files { folder, read: BTreeMap::new(), warnings: Vec::new() };
+        let mut inputs = Files { folder: source.scenario.parent().map(Path::to_owned), ..Files::default() };
         let Built { simulation, description, footprint } =
-            (kind.build)(table, &mut inputs).map_err(|invalid| document.refuse(&invalid))?;
-        inputs.warnings.iter().for_each(|warning| document.warn(warning));
+            table_check::refuse_lists_for_tables(&table, &(kind.schema)(), "")
+                .and_then(|()| (kind.build)(table, &mut inputs))
+                .map_err(|invalid| document.refuse(&explain_missing_table(invalid, &ignored)))?;
+        ignored.extend(inputs.ignored);
+        let is_set = |ignored: &&IgnoredKey| source.overrides.iter().any(|set| ignored.covers(&set.key));
+        if let Some(key) = ignored.iter().find(is_set).filter(|_| !source.lenient) {
+            return Err(Failure::BadInput(document.finding(Severity::Error, IGNORED, key.error()).into()));
+        }
         let job = Job { model: kind.name.to_owned(), version: kind.version, scenario, files: inputs.read };
-        Ok(Self { job, simulation, description, footprint, document })
+        Ok(Self { job, simulation, description, ignored, doubtful: inputs.warnings, footprint, document })
+    }
+
+    /// The keys that are ignored, and then the values that are allowed but probably unwise.
+    pub fn warnings(&self) -> Vec<Finding> {
+        let ignored = self.ignored.iter().map(|key| (IGNORED, key.warning()));
+        let all = ignored.chain(self.doubtful.iter().map(|invalid| ("doubtful_value", invalid.clone())));
+        all.map(|(code, invalid)| self.document.finding(Severity::Warning, code, invalid)).collect()
+    }
+
+    /// The settings that apply. Two scenarios in which these are equal have the same result.
+    pub fn effective_settings(&self) -> Settings {
+        let mut settings = settings::of(&self.job);
+        settings.retain(|key, _| !self.ignored.iter().any(|ignored| ignored.covers(key)));
+        settings
     }
 
     /// The scenario's file.
@@ -126,12 +172,20 @@ impl Scenario {
     }
 }
 
+/// A scenario that lacks a whole table and has another model's has probably forgotten its `model` key.
+fn explain_missing_table(mut invalid: Invalid, other_models: &[IgnoredKey]) -> Invalid {
+    if let Some(IgnoredKey { key, reason }) = other_models.first().filter(|_| !invalid.key.contains('.')) {
+        invalid.fix += &format!("\n`{key}` is ignored, because {reason}");
+    }
+    invalid
+}
+
 /// Builds the model of a job that was validated elsewhere.
 pub(crate) fn rebuild(job: &Job, models: &[ModelKind]) -> Result<Arc<dyn Simulation>, Failure> {
     let doing = format!("building version {} of the {} model", job.version, job.model);
     let kind = models.iter().find(|kind| (kind.name, kind.version) == (&job.model, job.version));
     let kind = kind.ok_or("this program does not have it").while_(&doing)?;
-    let mut inputs = Files { folder: None, read: job.files.clone(), warnings: Vec::new() };
+    let mut inputs = Files { read: job.files.clone(), ..Files::default() };
     Ok((kind.build)(job.scenario.parse().while_(&doing)?, &mut inputs).while_(&doing)?.simulation)
 }
 
@@ -142,7 +196,7 @@ fn choose(name: Option<toml::Value>, models: &[ModelKind]) -> Result<&ModelKind,
         Invalid::new(
             "model",
             format!("there is no model {name}"),
-            advice::suggest(name.as_str().unwrap_or(""), &names),
+            serde_errors::suggest(name.as_str().unwrap_or(""), &names),
         )
     })
 }
@@ -157,10 +211,12 @@ pub(crate) fn read_text(path: &Path) -> io::Result<String> {
 }
 
 /// The files that a scenario names: those already read, and those in its folder, if it has one.
+#[derive(Default)]
 struct Files {
     folder: Option<PathBuf>,
     read: BTreeMap<String, String>,
     warnings: Vec<Invalid>,
+    ignored: Vec<IgnoredKey>,
 }
 
 impl Inputs for Files {
@@ -174,6 +230,10 @@ impl Inputs for Files {
 
     fn warn(&mut self, warning: Invalid) {
         self.warnings.push(warning);
+    }
+
+    fn ignore(&mut self, key: &str, reason: &str) {
+        self.ignored.push(IgnoredKey { key: key.to_owned(), reason: reason.to_owned() });
     }
 
     fn was_validated(&self) -> bool {

@@ -8,8 +8,9 @@ const PREFACE: &str = "# Scenario reference
 
 <!-- Printed by `warpsim schema --markdown` from the doc comments on the scenarios' types. Edit those. -->
 
-A scenario is a TOML file. An unknown key is an error. A key that is not for the chosen `kind` is ignored, and one that
-is for it and has no default must be given. Another model's keys are ignored, with a warning.
+A scenario is a TOML file. An unknown key is an error. A key that is for the chosen `kind` and has no default must be given.
+A key that does not apply (it is for another kind or another model, or for links that the topology lacks) is ignored with a warning,
+and may be left out. It is an error to `--set` such a key in a single run, or to `--vary` one that applies in none of a sweep's runs.
 `--set traffic.0.load=0.6` overrides a key on the command line.
 
 For completion and checks as you type, save what `warpsim schema` prints, and start the scenario with a line such as
@@ -39,7 +40,7 @@ struct Page {
 impl Page {
     /// A table's own keys, then the words that they choose from, and then the tables within it.
     fn table(&mut self, path: &str, schema: &Value) {
-        let plain = || keys::within(schema).filter(|(_, key)| !keys::is_table(item(key)));
+        let plain = || keys::properties(schema).filter(|(_, key)| !keys::is_table(item(key)));
         let has_kinds = plain().any(|(_, key)| Comment::of(key).kinds.is_some());
         let row = |[key, kinds, rest @ ..]: [&str; 5]| match has_kinds {
             true => format!("| {key} | {kinds} | {} |", rest.join(" | ")),
@@ -59,7 +60,7 @@ impl Page {
         self.blocks.extend(schema["description"].as_str().map(str::to_owned));
         self.blocks.push(rows.join("\n"));
         self.blocks.extend(plain().filter_map(|(name, key)| choices(name, item(key))));
-        for (name, key) in keys::within(schema).filter(|(_, key)| keys::is_table(item(key))) {
+        for (name, key) in keys::properties(schema).filter(|(_, key)| keys::is_table(item(key))) {
             let brackets = if key["type"] == "array" { 2 } else { 1 };
             self.blocks.push(format!("### `{}{path}{name}{}`", "[".repeat(brackets), "]".repeat(brackets)));
             let mut inner = item(key).clone();
@@ -88,7 +89,7 @@ impl Page {
             return Vec::from_iter(words.iter().map(|word| format!("`{word}`"))).join(" or ");
         }
         match text(&key["type"]) {
-            _ if keys::is_table(key) => format!("`{}`", keys::sketch(key)),
+            _ if keys::is_table(key) => format!("`{}`", keys::template(key)),
             "array" => format!("a list, each {}", self.value(&key["items"])),
             "integer" => "a whole number".to_owned(),
             "number" => "a number".to_owned(),
@@ -108,10 +109,7 @@ struct Comment<'a> {
 
 impl<'a> Comment<'a> {
     fn of(key: &'a Value) -> Self {
-        let whole = text(&key["description"]);
-        let opening = whole.strip_prefix("For ").filter(|rest| rest.starts_with('`'));
-        let (kinds, rest) = opening.and_then(|rest| rest.split_once(": ")).unzip();
-        let rest = rest.unwrap_or(whole);
+        let (kinds, rest) = keys::split_description(key);
         let (meaning, default) = match (rest.split_once(" Default: "), &key["default"]) {
             (Some((meaning, default)), _) => (meaning, default.trim_end_matches('.').to_owned()),
             (None, Value::Null) => (rest, String::new()),

@@ -67,8 +67,8 @@ impl Flags {
     pub fn run_flags(&self) -> Result<Vec<OsString>, Failure> {
         let pace = self.checkpoint_every.iter().map(|wall| format!("--checkpoint-every={wall}").into());
         let flags = Vec::from_iter(pace.chain(self.run_flags.iter().cloned()));
-        let ours =
-            ["warpsim", "run", "scenario", "--json", "--out=folder", "--workers=1"].map(OsString::from);
+        let ours = ["warpsim", "run", "scenario", "--json", "--lenient", "--out=folder", "--workers=1"]
+            .map(OsString::from);
         match Arguments::try_parse_from(ours.iter().chain(&flags)).map(|parsed| parsed.command) {
             Ok(Command::Run(run))
                 if run.work.source.overrides.is_empty()

@@ -12,6 +12,7 @@ mod plan;
 mod standing;
 mod table;
 mod trial;
+mod validation;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
 
 use miette::miette;
@@ -12,9 +13,10 @@ use warpsim_runtime::Job;
 
 use super::axis::combinations;
 use super::flags::Flags;
+use super::validation;
 use crate::arguments::Source;
 use crate::failure::Failure;
-use crate::scenario::{ModelKind, Scenario};
+use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario};
 use crate::{directory, display};
 
 const RUNS: &str = "runs";
@@ -44,6 +46,10 @@ pub(super) struct Point {
     pub lps: usize,
     pub footprint: Bytes,
     pub expected_end: Option<Time>,
+    pub ignored: Vec<IgnoredKey>,
+    pub warnings: Vec<Finding>,
+    /// A hash of the settings that apply.
+    pub effective: u64,
 }
 
 impl Plan {
@@ -60,16 +66,21 @@ impl Plan {
         }
 
         let mut plan = Self { out: flags.out(), scenario: flags.scenario_name(), keys, points: Vec::new() };
-        let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
         for values in combinations(&flags.axes) {
-            let mut point = Point::new(&flags.source, &plan.keys, values, models)?;
+            plan.points.push(Point::new(&flags.source, &plan.keys, values, models)?);
+        }
+        validation::refuse_axes_without_effect(&plan)?;
+        let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
+        for point in &mut plan.points {
             let mark = mark_of(&point.job);
             if let Some(twin) = labels.insert(mark.clone(), point.label.clone()) {
                 return refuse(format!("{twin} and {} are the same scenario", point.label));
             }
-            point.folder = earlier.remove(&mark).unwrap_or(point.folder);
-            plan.points.push(point);
+            if let Some(folder) = earlier.remove(&mark) {
+                point.folder = folder;
+            }
         }
+        validation::print_warnings(&plan);
         Ok(plan)
     }
 
@@ -118,8 +129,9 @@ impl Point {
         let settings = Vec::from_iter(keys.iter().zip(&values).map(|(key, value)| format!("{key}={value}")));
         let varied = settings.iter().map(|setting| setting.parse().expect("the key was parsed before"));
         let overrides = base.overrides.iter().cloned().chain(varied).collect();
-        let (source, label) = (Source { scenario: base.scenario.clone(), overrides }, settings.join(" "));
-        let scenario = Scenario::load(&source, models)
+        let (source, label) =
+            (Source { scenario: base.scenario.clone(), overrides, lenient: true }, settings.join(" "));
+        let scenario = Scenario::read(&source, models)
             .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
             .inspect_err(|_| display::warn(&format!("Nothing was run, because of {label}:")))?;
 
@@ -133,6 +145,9 @@ impl Point {
             lps: count_lps(&scenario.simulation.layout()) as usize,
             footprint: scenario.footprint(),
             expected_end: scenario.simulation.expected_end(),
+            warnings: scenario.warnings(),
+            effective: BuildHasherDefault::<DefaultHasher>::new().hash_one(scenario.effective_settings()),
+            ignored: scenario.ignored,
             job: scenario.job,
             values,
             label,

@@ -58,7 +58,7 @@ impl Trial {
         command.arg0(std::env::args_os().next().unwrap_or_default());
         command.arg("run").arg(&point.source.scenario).arg("--out").arg(folder);
         command.args(point.source.overrides.iter().map(|setting| format!("--set={setting}")));
-        command.args(["--json", &format!("--workers={}", room.cores)]).args(flags);
+        command.args(["--json", "--lenient", &format!("--workers={}", room.cores)]).args(flags);
         Allocation::hide_from(&mut command);
         let log = File::create(folder.join(LOG)).while_("opening its log")?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);

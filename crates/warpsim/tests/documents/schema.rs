@@ -88,10 +88,25 @@ fn every_key_is_described() {
 }
 
 #[test]
+fn a_key_is_only_said_to_be_for_kinds_that_exist() {
+    let schema = serde_json::from_str(&read("schemas/network.json")).unwrap();
+    let all = keys(&schema, "", 1);
+    for (path, key) in &all {
+        let opening = key["description"].as_str().unwrap().strip_prefix("For `");
+        let Some((kinds, _)) = opening.and_then(|rest| rest.split_once("`: ")) else { continue };
+        let beside = format!("{}.kind", path.rsplit_once('.').unwrap().0);
+        let choices = all.iter().find(|(path, _)| *path == beside).unwrap().1["oneOf"].as_array().unwrap();
+        for kind in kinds.split("`, `") {
+            assert!(choices.iter().any(|choice| choice["const"] == kind), "{path} is for {kind}");
+        }
+    }
+}
+
+#[test]
 fn spelling_out_the_defaults_changes_nothing() {
     let path = "crates/warpsim/tests/fixtures/defaults.toml";
     let schema = serde_json::from_str(&read("schemas/network.json")).unwrap();
-    let mut settings = String::from("--sequential");
+    let mut settings = String::from("--sequential --lenient");
     for (path, key) in keys(&schema, "", 3).iter().filter(|(_, key)| !key["default"].is_null()) {
         settings += &format!(" --set {path}={}", key["default"]);
     }

@@ -68,9 +68,10 @@ fn a_list_of_endpoints_is_not_taken_for_a_first_and_a_count() {
 fn another_models_keys_are_ignored_unless_they_are_misspelt() {
     let phold = Program::phold("lps=10 end=5us");
     let foreign = "--set topology.kind=mesh --set traffic.0.load=0.5 --set output.sample_every=1us";
-    let run = phold.run(&format!("--sequential {foreign}"));
+    let run = phold.run(&format!("--sequential --lenient {foreign}"));
     assert_eq!(run.result(), phold.run("--sequential").result());
     assert!(run.stderr.contains("topology: this is ignored"), "{}", run.stderr);
+    assert_refused(&phold.run(foreign), &["no effect", "--set output.sample_every"]);
     assert_refused(&phold.run("--set traffic.0.lode=0.5"), &["no such key"]);
     assert_refused(&run_edited("model = \"phold\"", ""), &["model = \"phold\""]);
 }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod exactness;
+mod messages;
 mod processes;
 mod program;
 mod suspension;

@@ -120,15 +120,19 @@ fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Schedule, 
     let blame =
         |Flaw { line, problem, fix }| keys.invalid("file", format!("{path}, line {line}: {problem}"), fix);
     let extension = Path::new(path).extension().map(|extension| extension.to_ascii_lowercase());
-    let draft = match extension.as_ref().and_then(|extension| extension.to_str()) {
+    let extension = extension.as_ref().and_then(|extension| extension.to_str());
+    if given.eager_limit.is_some() && extension != Some("goal") {
+        inputs.ignore(&format!("{}.eager_limit", keys.0), &format!("{path} is not a GOAL schedule"));
+    }
+    let draft = match extension {
         Some("goal") => goal::parse(&text, &terms(time_unit.unwrap_or(Time::from_ns(1)))),
         Some("cm") => matrix::parse(&text, &terms(time_unit.unwrap_or(Time(1)))).map(|(draft, warning)| {
             warning.into_iter().for_each(|warning| inputs.warn(blame(warning)));
             draft
         }),
         _ => {
-            if time_unit.is_some_and(|unit| unit != Time(1)) {
-                inputs.warn(keys.invalid("time_unit", "the times of CSV are in picoseconds", "leave it out"));
+            if time_unit.is_some() {
+                inputs.ignore(&format!("{}.time_unit", keys.0), "the times of CSV are in picoseconds");
             }
             csv::parse(&text, &terms(Time(1)))
         }

@@ -18,13 +18,13 @@ pub(super) fn from_serde(error: serde_path_to_error::Error<toml::de::Error>, sch
     let quoted: Vec<_> = message.split('`').skip(1).step_by(2).collect();
 
     let key = keys::at(schema, &path);
-    let words = keys::words(key);
+    let words = keys::choices(key);
 
     let (problem, fix) = match (message.split(" `").next(), quoted.as_slice()) {
         (Some("unknown field"), [name, known @ ..]) => {
-            let fix = match keys::homes(schema, name).as_slice() {
+            let fix = match keys::paths_named(schema, name).as_slice() {
                 [] => suggest(name, known),
-                homes => format!("{}; or is this `{}`?", suggest(name, known), homes.join("` or `")),
+                paths => format!("{}; or is this `{}`?", suggest(name, known), paths.join("` or `")),
             };
             ("there is no such key".to_owned(), fix)
         }
@@ -62,11 +62,11 @@ fn in_plain_words(expected: &str, key: &Value) -> String {
         "u8" => up_to(u8::MAX.into()),
         "i64" => "a whole number".to_owned(),
         "f32" | "f64" => "a number, such as 0.5".to_owned(),
-        "a sequence" => match keys::words(keys::item(key)).first() {
+        "a sequence" => match keys::choices(keys::item(key)).first() {
             Some(word) => format!("a list, such as [\"{word}\"]"),
             None => "a list, such as [1, 2]".to_owned(),
         },
-        _ if keys::is_table(key) => format!("a table: {}", keys::sketch(key)),
+        _ if keys::is_table(key) => format!("a table: {}", keys::template(key)),
         _ if expected.starts_with("struct ") => "a table of keys and values".to_owned(),
         _ => expected.to_owned(),
     }

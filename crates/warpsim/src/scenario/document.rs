@@ -1,14 +1,14 @@
-//! Errors that point at the line, or the flag, that is at fault, and suggest the fix.
+//! A scenario's text and overrides, and which line or flag of them is responsible for a key.
 
 use std::ops::Range;
 
-use miette::{LabeledSpan, NamedSource, Report, Severity, miette};
+use miette::{NamedSource, Severity, miette};
 use toml::de::{DeTable, DeValue};
 use warpsim_model::Invalid;
 
-use super::Override;
+use super::ignored::is_within;
+use super::{Finding, Override};
 use crate::arguments::Source;
-use crate::display;
 use crate::failure::Failure;
 
 /// A scenario as the user wrote it.
@@ -41,11 +41,10 @@ impl Document {
     /// The scenario's values, with the overrides applied.
     pub fn parse(&self) -> Result<toml::Table, Failure> {
         let mut table = self.text.parse().map_err(|error: toml::de::Error| {
-            let labels = Vec::from_iter(error.span().map(|span| LabeledSpan::at(span, error.message())));
-            let help =
-                "write each `key = value` once, with words and quantities in quotes: delay = \"100ns\"";
-            let report = miette!(labels = labels, help = help, "this is not valid TOML");
-            Failure::BadInput(report.with_source_code(NamedSource::new(&self.name, self.text.clone())))
+            let problem = format!("this is not valid TOML: {}", error.message());
+            let fix = "write each `key = value` once, with words and quantities in quotes: delay = \"100ns\"";
+            let finding = self.finding(Severity::Error, "syntax", Invalid::new("", problem, fix));
+            Failure::BadInput(Finding { span: error.span(), ..finding }.into())
         })?;
         for value in &self.overrides {
             value.apply(&mut table).map_err(|invalid| self.refuse(&invalid))?;
@@ -54,21 +53,17 @@ impl Document {
     }
 
     pub fn refuse(&self, invalid: &Invalid) -> Failure {
-        Failure::BadInput(self.blame(invalid, Severity::Error))
+        Failure::BadInput(self.finding(Severity::Error, "invalid", invalid.clone()).into())
     }
 
-    pub fn warn(&self, warning: &Invalid) {
-        display::warn(&format!("{:?}", self.blame(warning, Severity::Warning)));
-    }
-
-    /// Points at the last override that has a hand in the key, or else at the file.
-    fn blame(&self, Invalid { key, problem, fix }: &Invalid, severity: Severity) -> Report {
-        let within = |outer: &str, inner: &str| format!("{inner}.").starts_with(&format!("{outer}."));
+    /// Points at the last override that affects the key, or else at the file.
+    pub fn finding(&self, severity: Severity, code: &'static str, invalid: Invalid) -> Finding {
+        let key = &invalid.key;
         let (span, is_exact) = locate(&self.text, key);
         // A key may be missing from a table that only an override made.
         let made = key.rsplit_once('.').map(|(table, _)| table).filter(|table| !locate(&self.text, table).1);
         let is_cause = |value: &&Override| {
-            within(&value.key, key) || (!is_exact && within(made.unwrap_or(key), &value.key))
+            is_within(key, &value.key) || (!is_exact && is_within(&value.key, made.unwrap_or(key)))
         };
         let (source, span) = match self.overrides.iter().rfind(is_cause) {
             Some(value) => {
@@ -77,10 +72,7 @@ impl Document {
             }
             None => (NamedSource::new(&self.name, self.text.clone()), span),
         };
-        let place = if span.is_some() { String::new() } else { format!("{}: ", self.name) };
-        let labels = Vec::from_iter(span.map(LabeledSpan::underline));
-        miette!(severity = severity, labels = labels, help = fix, "{place}{key}: {problem}")
-            .with_source_code(source)
+        Finding { severity, code, invalid, source, span }
     }
 }
 

@@ -1,0 +1,71 @@
+//! An error or a warning about a scenario, which a terminal shows in its place and a script reads as JSON.
+
+use std::fmt::{self, Display};
+use std::ops::Range;
+
+use miette::{Diagnostic, LabeledSpan, NamedSource, Severity, SourceCode};
+use serde_json::{Value, json};
+use warpsim_model::Invalid;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Finding {
+    pub severity: Severity,
+    /// What sort of finding it is, for scripts.
+    pub code: &'static str,
+    /// Its key is empty if the scenario could not be parsed.
+    pub invalid: Invalid,
+    /// The file or the flag that is at fault.
+    pub source: NamedSource<String>,
+    pub span: Option<Range<usize>>,
+}
+
+impl Finding {
+    pub fn json(&self) -> Value {
+        let Invalid { key, problem, fix } = &self.invalid;
+        let before = self.span.as_ref().and_then(|span| self.source.inner().get(..span.start));
+        json!({
+            "code": self.code,
+            "text": self.to_string(),
+            "key": (!key.is_empty()).then_some(key),
+            "problem": problem,
+            "fix": fix,
+            "source": self.source.name(),
+            "line": before.map(|text| text.matches('\n').count() + 1),
+        })
+    }
+
+    /// As a terminal shows it.
+    pub fn render(&self) -> String {
+        format!("{:?}", miette::Report::new(self.clone()))
+    }
+}
+
+impl Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Invalid { key, problem, .. } = &self.invalid;
+        if self.span.is_none() {
+            write!(f, "{}: ", self.source.name())?;
+        }
+        if key.is_empty() { f.write_str(problem) } else { write!(f, "{key}: {problem}") }
+    }
+}
+
+impl std::error::Error for Finding {}
+
+impl Diagnostic for Finding {
+    fn severity(&self) -> Option<Severity> {
+        Some(self.severity)
+    }
+
+    fn help(&self) -> Option<Box<dyn Display + '_>> {
+        Some(Box::new(&self.invalid.fix))
+    }
+
+    fn source_code(&self) -> Option<&dyn SourceCode> {
+        Some(&self.source)
+    }
+
+    fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan>>> {
+        Some(Box::new(self.span.clone().map(LabeledSpan::underline).into_iter()))
+    }
+}

@@ -1,0 +1,142 @@
+//! What the program tells its user about keys that don't apply, about folders, and about results.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A folder with `design.toml` in it, in which commands are typed.
+struct Terminal(TempDir);
+
+const DESIGN: &str = r#"
+topology = { kind = "torus", dimensions = [8], endpoints_per_router = 2 }
+links = { bandwidth = "100Gbps", latency = { endpoint = "10ns", local = "50ns" } }
+router = { delay = "30ns", buffer = "16KiB" }
+transport = { kind = "none" }
+traffic = [{ kind = "shift", by = 6, messages = 50, size = "4KiB", load = 1.0 }]
+"#;
+
+impl Terminal {
+    fn new() -> Self {
+        let terminal = Self(TempDir::new().unwrap());
+        terminal.write("design.toml", DESIGN);
+        terminal
+    }
+
+    fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.path().join(name), text).unwrap();
+    }
+
+    /// Standard output and standard error, from a command that must end with `status`.
+    #[track_caller]
+    fn streams(&self, status: i32, line: &str) -> [String; 2] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_warpsim"));
+        command.args(line.split_whitespace()).current_dir(self.path()).env_remove("SLURM_JOB_ID");
+        let output = command.output().unwrap();
+        let streams = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert_eq!(output.status.code(), Some(status), "{line}: {streams:?}");
+        streams
+    }
+
+    /// Checks that a command prints all the `phrases`, however its lines are wrapped. Returns its words.
+    #[track_caller]
+    fn expect(&self, status: i32, line: &str, phrases: &[&str]) -> String {
+        let text = self.streams(status, line).concat();
+        let text =
+            Vec::from_iter(text.split_whitespace().filter(|word| !["│", "|"].contains(word))).join(" ");
+        phrases.iter().for_each(|phrase| assert!(text.contains(phrase), "{line} lacks {phrase:?}: {text}"));
+        text
+    }
+
+    #[track_caller]
+    fn json(&self, status: i32, line: &str) -> Value {
+        serde_json::from_str(self.streams(status, line)[0].lines().last().unwrap()).unwrap()
+    }
+}
+
+#[test]
+fn a_key_that_does_not_apply_gets_a_warning_in_a_file_and_an_error_after_set() {
+    let terminal = Terminal::new();
+    terminal.write("wires.csv", "0,1,5ns\n0,e0\n0,e1\n1,e2\n1,e3\n");
+    terminal.write("trace.csv", "0,0,1,100\n");
+    let graph = "--set topology={kind='graph',file='wires.csv'} --set links.latency={endpoint='1ns'}";
+    let trace = "--set traffic=[{kind='trace',file='trace.csv'}]";
+    let lone_group = "--set topology={kind='dragonfly',groups=1,routers_per_group=4,endpoints_per_router=2}";
+    for (base, key, value) in [
+        ("", "topology.radix", "4"),
+        ("", "links.latency.global", "1us"),
+        ("", "routing.bias", "1KiB"),
+        ("", "transport.window", "1MiB"),
+        ("", "traffic.0.think_time", "1us"),
+        ("", "traffic.0.servers.count", "1"),
+        ("", "phold.lps", "1"),
+        ("--set faults=[{kind='router-down',at='1us',router=1}]", "faults.0.endpoint", "1"),
+        (lone_group, "topology.global_links_per_router", "1"),
+        (graph, "topology.cycle", "1ns"),
+        (graph, "topology.endpoints_per_router", "2"),
+        (graph, "links.latency.local", "1ns"),
+        (trace, "traffic.0.time_unit", "us"),
+        (trace, "traffic.0.eager_limit", "1B"),
+    ] {
+        let base = format!("check design.toml {base}");
+        assert_eq!(terminal.streams(0, &base)[1], "");
+        terminal.expect(2, &format!("{base} --set {key}={value}"), &["no effect", key]);
+        terminal.expect(0, &format!("{base} --set {key}={value} --lenient"), &["is ignored", key]);
+    }
+    terminal.write("design.toml", &DESIGN.replace("by = 6", "by = 6, exponent = 2.0"));
+    terminal.expect(
+        0,
+        "run design.toml --sequential",
+        &["traffic.0.exponent: this is ignored", "design.toml:6"],
+    );
+}
+
+#[test]
+fn varying_a_key_that_applies_in_none_of_the_runs_is_refused() {
+    let terminal = Terminal::new();
+    terminal.expect(2, "sweep design.toml --vary routing.bias=1KiB,2KiB", &["none of the runs", "`ugal`"]);
+    let tables = "sweep design.toml --vary routing={bias='1KiB'},{bias='2KiB'} --vary seed=1,2";
+    terminal.expect(2, tables, &["none of the runs", "routing.bias"]);
+    assert!(!terminal.path().join("design-sweep").exists());
+
+    let some =
+        "sweep design.toml --vary transport.kind=none,reliable --vary transport.window=4KiB,1MiB --workers 1";
+    let text = terminal.expect(0, some, &["(in 2 of the 4 runs)"]);
+    assert_eq!(text.matches("this is ignored").count(), 1);
+}
+
+#[test]
+fn check_gives_scripts_its_warnings_and_errors_as_json() {
+    let terminal = Terminal::new();
+    let valid =
+        terminal.json(0, "check design.toml --json --set topology.kind=mesh --set traffic.0.kind=uniform");
+    assert_eq!((&valid["valid"], &valid["logical_processes"]), (&true.into(), &24.into()));
+    assert_eq!(
+        (&valid["warnings"][0]["key"], &valid["warnings"][0]["line"]),
+        (&"traffic.0.by".into(), &6.into())
+    );
+
+    let invalid = terminal.json(2, "check design.toml --json --set traffic.0.load=7");
+    assert_eq!((&invalid["valid"], &invalid["errors"][0]["key"]), (&false.into(), &"traffic.0.load".into()));
+    terminal.write("torn.toml", "seed = 1\nseed =");
+    assert_eq!(terminal.json(2, "check torn.toml --json")["errors"][0]["line"], 2);
+    assert_eq!(terminal.json(2, "check nowhere.toml --json")["errors"][0]["code"], "unreadable");
+}
+
+#[test]
+fn a_changed_design_is_refused_by_the_keys_that_differ_and_its_folder_is_never_to_be_removed() {
+    let terminal = Terminal::new();
+    let changes = ["router.delay was \"30ns\", and is now \"40ns\"", "seed was not given, and is now 2"];
+    for (out, may_remove) in [("out", true), (".", false)] {
+        let run = format!("run design.toml --workers 1 --out {out}");
+        terminal.expect(0, &run, &[]);
+        let text = terminal.expect(2, &format!("{run} --set router.delay=40ns --set seed=2"), &changes);
+        assert_eq!(text.contains("remove"), may_remove, "{text}");
+    }
+}
