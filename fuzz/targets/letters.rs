@@ -7,8 +7,8 @@ use std::time::Duration;
 use warpsim_fuzz::sow;
 use warpsim_model::Time;
 use warpsim_recovery::{
-    Action, CheckpointId, Config, HostId, Input, Letter, Node, Pids, Ports, Registry, Round, Stock, Timing,
-    Trouble, Verdict,
+    Action, CheckpointId, Config, HostId, Input, Letter, Node, Pids, PieceRange, Ports, Registry, Round,
+    Stock, Timing, Trouble, Verdict,
 };
 
 const HOSTS: u32 = 3;
@@ -88,7 +88,9 @@ impl Host {
         let time = Time(self.steps.into());
         match (self.steps, self.me.0) {
             (16, 2) => Input::Trouble(round, Trouble::Runaway { time, diagnostic: Vec::new() }),
-            (steps, _) if steps % 4 == 0 => Input::Stored(CheckpointId { time, round }, Default::default()),
+            (steps, _) if steps % 4 == 0 => {
+                Input::Stored(CheckpointId { time, round }, Default::default(), PieceRange::empty(round, 0))
+            }
             _ => Input::Tick,
         }
     }

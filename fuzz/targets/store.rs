@@ -52,7 +52,8 @@ async fn run(input: &[u8]) {
 fn seeds() -> Vec<Vec<u8>> {
     let shards = recording().cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
     let parcel = Parcel::pack(LABEL, shards).file().to_vec();
-    let commit = Commit { checkpoint: CHECKPOINT, totals: Default::default(), run: Round(7) };
+    let commit =
+        Commit { checkpoint: CHECKPOINT, totals: Default::default(), run: Round(7), rows: Vec::new() };
     let record = [&parcel[..HEADER], &postcard::to_stdvec(&commit).unwrap()].concat();
     let files = [(format!("{STEM}-0-1-0-8"), true, parcel), (STEM.into(), true, record)];
     files.iter().map(|file| postcard::to_stdvec(file).unwrap()).collect()

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_recovery::{HostId, Label, Round, Trouble};
-use warpsim_store::Parcel;
+use warpsim_recovery::{HostId, Label, PieceId, Round, Trouble};
+use warpsim_store::{Parcel, Piece};
 use warpsim_transport::{Channel, Link};
 
 use crate::context::{Context, Event, offload};
-use crate::{Publication, parcels};
+use crate::{Publication, parcels, rows};
 
 /// How long to wait for a link. A host that is lost is noticed sooner, by its heartbeats.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -23,6 +23,10 @@ pub(crate) enum Request {
     Keep(Label),
     /// Send me this parcel's shards of these LPs.
     Fetch(Label, Range<u32>),
+    /// Sync this piece to your disk.
+    KeepPiece(PieceId),
+    /// Send me this piece.
+    FetchPiece(PieceId),
     /// Here is what my workers have left.
     Harvest(Round),
     /// Publish these files.
@@ -66,7 +70,13 @@ async fn fulfil(
         Request::Keep(label) => {
             let parcel = offload(move || Parcel::check(label, cargo.into())).await;
             context.check_write(context.disk.put(&parcel.map_err(|error| error.to_string())?).await)?;
+            rows::check_disk(context).await?;
         }
+        Request::KeepPiece(id) => {
+            let piece = offload(move || Piece::check(id, cargo.into())).await;
+            context.check_write(context.disk.put_piece(&piece.map_err(|error| error.to_string())?).await)?;
+        }
+        Request::FetchPiece(id) => return Ok(rows::read(context, &context.disk, id).await?.file().to_vec()),
         Request::Fetch(label, lps) => {
             let parcel = parcels::read(context, &context.disk, label).await?;
             return offload(move || parcel.excerpt(&lps).map(Vec::from))

@@ -7,6 +7,7 @@ use futures_util::FutureExt;
 use tokio::task::JoinHandle;
 use warpsim_model::Segment;
 use warpsim_recovery::{Announcement, HostId, Input, Round};
+use warpsim_rows::Sorter;
 use warpsim_runtime::Simulation;
 use warpsim_store::Store;
 use warpsim_transport::{DialError, Network, PendingLinks};
@@ -20,6 +21,8 @@ pub(crate) enum Event {
     Input(Input),
     Undeliverable(HostId, DialError),
     Harvest(Round, HostId, Box<Harvest>),
+    /// All the rows of the run that this epoch has ended.
+    Gathered(Round, Sorter),
     Show(Item),
     Fatal(Error),
 }

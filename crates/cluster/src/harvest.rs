@@ -5,21 +5,24 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tokio::task::JoinSet;
 use warpsim_engine::Diagnostic;
-use warpsim_recovery::{HostId, Plan, Trouble};
+use warpsim_recovery::{HostId, Input, PieceLocation, PieceRange, Plan, Trouble};
+use warpsim_rows::Sorter;
 use warpsim_runtime::{Effort, Ending, Usage};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
-use crate::{Error, Item, Publication, Tidings};
+use crate::{Error, Item, Publication, Tidings, rows};
 
 /// Writes the files of an outcome into the run's folder.
 pub type Publisher = dyn Fn(Outcome, Tally) -> Result<(), String> + Send + Sync;
 
 /// How the workers ended.
 pub enum Outcome {
-    /// With the last real event; the [`Tally`] has the ledgers.
-    Ended,
+    /// With the last real event. These are the rows of the tables, and the [`Tally`] has the ledgers.
+    Ended(Sorter),
     /// With a real bug.
     Halted(Diagnostic),
     /// At the time that they were to stop at.
@@ -57,16 +60,31 @@ pub(crate) struct Harvest {
     earlier: Effort,
     diagnostic: Option<Diagnostic>,
     traffic: (u64, u64),
+    /// The pieces that it has stored in this epoch.
+    pieces: PieceRange,
+    /// The rows that its workers still held, packed.
+    last_rows: Option<ByteBuf>,
 }
 
 impl Harvest {
-    pub fn new(context: &Context, mut ending: Ending, diagnostic: Option<Diagnostic>) -> Self {
+    pub async fn new(
+        context: &Context,
+        mut ending: Ending,
+        diagnostic: Option<Diagnostic>,
+        pieces: PieceRange,
+    ) -> Self {
+        let last_rows = match std::mem::take(&mut ending.rows) {
+            rows if rows.cell_count() == 0 => None,
+            rows => Some(rows::pack(context, rows).await.into()),
+        };
         ending.usage.cpu += Usage::own().cpu + Usage::of_past_children();
         Self {
             ending,
             earlier: context.career.record().effort,
             diagnostic,
             traffic: context.network.as_ref().map_or((0, 0), |network| network.sent()),
+            pieces,
+            last_rows,
         }
     }
 
@@ -86,11 +104,13 @@ pub(crate) struct Barn {
     /// Earlier epochs processed at least so many events, though a host that is now relieved can't tell its part.
     kept_events: u64,
     harvests: BTreeMap<HostId, Harvest>,
+    /// The task that collects the rows, which ends with the epoch, since a host that it waits for may be lost.
+    gathering: JoinSet<()>,
 }
 
 impl Barn {
     pub fn new(plan: Arc<Plan>, kept_events: u64) -> Self {
-        Self { plan, kept_events, harvests: BTreeMap::new() }
+        Self { plan, kept_events, harvests: BTreeMap::new(), gathering: JoinSet::new() }
     }
 
     pub fn bring_in(&mut self, host: HostId, harvest: Harvest) {
@@ -103,9 +123,31 @@ impl Barn {
         self.harvests.len() == self.plan.crews().count() && self.harvests.values().any(is_final)
     }
 
+    /// The real bug that the workers have met, if any.
+    pub fn diagnostic(&self) -> Option<Diagnostic> {
+        self.harvests.values().find_map(|harvest| harvest.diagnostic.clone())
+    }
+
+    /// Starts to collect all the rows of a run that has ended well. If some are lost, the epoch fails.
+    pub fn gather_rows(&mut self, context: Arc<Context>) {
+        let (mut locations, mut last_rows) = (self.plan.inherited_rows().to_vec(), Vec::new());
+        for (&host, harvest) in &mut self.harvests {
+            let (holders, is_in_store) =
+                (rows::first_holders(&context, &self.plan, host), context.shared.is_some());
+            locations.push(PieceLocation { pieces: harvest.pieces, holders, is_in_store });
+            last_rows.extend(harvest.last_rows.take());
+        }
+        let round = self.plan.round;
+        self.gathering.spawn(async move {
+            match rows::gather(&context, &locations, last_rows).await {
+                Ok(sorter) => context.raise(Event::Gathered(round, sorter)),
+                Err(trouble) => context.tell(Input::Trouble(round, trouble)),
+            }
+        });
+    }
+
     /// Takes the harvests out, and adds them up.
-    pub fn tally(&mut self, checkpoints: u64, launch: Option<Instant>) -> (Outcome, Tally) {
-        let mut outcome = if self.holds_an_ending() { Outcome::Ended } else { Outcome::Reached };
+    pub fn tally(&mut self, checkpoints: u64, launch: Option<Instant>) -> Tally {
         let mut tally = Tally {
             hosts: self.plan.crews().count(),
             workers: self.plan.members.iter().map(|share| share.workers as usize).sum(),
@@ -118,15 +160,14 @@ impl Barn {
         };
         let mut before = Effort::default();
         for (host, harvest) in std::mem::take(&mut self.harvests) {
-            let Harvest { ending, earlier, diagnostic, traffic: (bytes, messages) } = harvest;
-            outcome = diagnostic.map_or(outcome, Outcome::Halted);
+            let Harvest { ending, earlier, traffic: (bytes, messages), .. } = harvest;
             tally.ending.merge(ending);
             before.merge(earlier);
             tally.traffic.push((host, bytes, messages));
         }
         before.activity.processed = before.activity.processed.max(self.kept_events);
         tally.ending.effort.append(before);
-        (outcome, tally)
+        tally
     }
 }
 

@@ -229,8 +229,16 @@ impl Supervisor {
                 if let Some(barn) = self.barn.as_mut().filter(|barn| barn.plan.round == round) {
                     barn.bring_in(host, *harvest);
                     if barn.holds_an_ending() {
-                        self.publish(None);
+                        match barn.diagnostic() {
+                            Some(bug) => self.publish(Outcome::Halted(bug)),
+                            None => barn.gather_rows(self.context.clone()),
+                        }
                     }
+                }
+            }
+            Event::Gathered(round, rows) => {
+                if self.barn.as_ref().is_some_and(|barn| barn.plan.round == round) {
+                    self.publish(Outcome::Ended(rows));
                 }
             }
         }
@@ -261,7 +269,7 @@ impl Supervisor {
                 if self.context.settings.is_leashed_at(last) => {}
             (Action::Cut { .. }, _) => self.shift.iter().for_each(Shift::cut),
             (Action::Convict(diagnostic), _) => {
-                self.publish(Some(Outcome::Halted(postcard::from_bytes(&diagnostic).map_err(Error::other)?)));
+                self.publish(Outcome::Halted(postcard::from_bytes(&diagnostic).map_err(Error::other)?));
             }
             (Action::Collect(informant, bytes), _) => {
                 self.is_publishing = true;
@@ -274,7 +282,7 @@ impl Supervisor {
                 if let (Ending::Reached(commit), Some(barn)) = (&ending, &mut self.barn)
                     && barn.plan.round == commit.checkpoint.round
                 {
-                    (self.publisher)(Outcome::Reached, barn.tally(self.checkpoints, self.launch).1)
+                    (self.publisher)(Outcome::Reached, barn.tally(self.checkpoints, self.launch))
                         .map_err(Error::Other)?;
                 }
                 self.ending = Some(ending);
@@ -302,13 +310,12 @@ impl Supervisor {
         self.shift = Some(Shift::start(self.context.clone(), plan, silence));
     }
 
-    /// Publishes what the barn holds, or else this outcome. Whatever fails from here on, it is right.
-    fn publish(&mut self, outcome: Option<Outcome>) {
+    /// Publishes this outcome, with what the barn holds. Whatever fails from here on, it is right.
+    fn publish(&mut self, outcome: Outcome) {
         let Some(barn) = self.barn.as_mut().filter(|_| !self.is_publishing) else { return };
         self.is_publishing = true;
-        let ((harvested, tally), publisher) =
-            (barn.tally(self.checkpoints, self.launch), self.publisher.clone());
-        let write = move || publisher(outcome.unwrap_or(harvested), tally);
+        let (tally, publisher) = (barn.tally(self.checkpoints, self.launch), self.publisher.clone());
+        let write = move || publisher(outcome, tally);
         self.context.spawn(harvest::publish(self.context.clone(), barn.plan.clone(), write));
     }
 

@@ -7,6 +7,7 @@
 //! | the protocol asks to | module |
 //! | --- | --- |
 //! | start an epoch: link up, load, run the workers, store their cuts | `shift`, `parcels` |
+//! | store the rows of tables, and collect them at the end | `rows` |
 //! | send a letter | `peers` |
 //! | list, record and prune | `clerk` |
 //! | register an epoch or a commit | `etcd` |
@@ -26,6 +27,7 @@ mod host;
 mod parcels;
 mod peers;
 mod publication;
+mod rows;
 mod settings;
 mod shift;
 mod tidings;

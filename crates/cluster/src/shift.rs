@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
+use warpsim_engine::Diagnostic;
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::worker::{Checkpoint, Optimism};
-use warpsim_recovery::{CheckpointId, Input, Label, Pids, Plan, Trouble};
-use warpsim_runtime::{Ailment, Assignment, Crew, Inlet, News};
+use warpsim_recovery::{CheckpointId, Input, Label, Pids, PieceRange, Plan, Trouble};
+use warpsim_runtime::{Ailment, Assignment, Crew, Ending, Inlet, News};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::context::{Context, Event, offload};
 use crate::harvest::Harvest;
+use crate::rows::{self, Entry};
 use crate::{Item, parcels};
 
 /// How often the workers are checked for being stopped or stuck.
@@ -55,6 +57,12 @@ impl Drop for Shift {
     }
 }
 
+/// What waits for the rows before it to be stored.
+enum Marker {
+    Cut(Checkpoint),
+    Done(Box<Ending>, Option<Diagnostic>),
+}
+
 struct Work {
     context: Arc<Context>,
     plan: Arc<Plan>,
@@ -85,11 +93,38 @@ impl Work {
         let crew = crew.map_err(|error| Trouble::Fault(format!("it can't start workers: {error}")))?;
         inlet.send_replace(Some(crew.inlet()));
         let reported = self.report_start(crew.pids());
-        let (cuts, to_store) = mpsc::unbounded_channel();
-        self.errands.spawn(store_cuts(context.clone(), plan.clone(), self.rank, lps, to_store));
+        let log = self.start_storing(lps, reported.clone(), silence);
 
         self.crew = Some(crew);
-        self.attend(news, cuts, reported, silence).await
+        self.attend(news, log, reported).await
+    }
+
+    /// Starts the tasks that store rows and cuts, and deliver the ending. Returns where to send those.
+    fn start_storing(
+        &mut self,
+        lps: std::ops::Range<u32>,
+        mut reported: watch::Receiver<bool>,
+        silence: Duration,
+    ) -> mpsc::UnboundedSender<Entry<Marker>> {
+        let (context, plan, rank) = (self.context.clone(), self.plan.clone(), self.rank);
+        let (cuts, to_store) = mpsc::unbounded_channel();
+        self.errands.spawn(store_cuts(context.clone(), plan.clone(), rank, lps, to_store));
+        let ((log, entries), (endings, mut ended)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let pass_on = move |marker, pieces| match marker {
+            Marker::Cut(cut) => _ = cuts.send((cut, pieces)),
+            Marker::Done(ending, diagnostic) => _ = endings.send((ending, diagnostic, pieces)),
+        };
+        self.errands
+            .spawn(async move { rows::write_log(&context, &plan, rank as u32, entries, pass_on).await });
+        let (context, plan) = (self.context.clone(), self.plan.clone());
+        self.errands.spawn(async move {
+            let Some((ending, diagnostic, pieces)) = ended.recv().await else { return Ok(()) };
+            let harvest = Harvest::new(&context, *ending, diagnostic, pieces).await;
+            // A short run is to have its `started` line too, unless the disk hangs.
+            _ = tokio::time::timeout(silence, reported.wait_for(|&is_made| is_made)).await;
+            harvest.deliver(context, plan).await
+        });
+        log
     }
 
     /// A host that is seen to work must remember it after a power cut, to go on alone if need be. So this
@@ -113,9 +148,8 @@ impl Work {
     async fn attend(
         &mut self,
         mut news: mpsc::UnboundedReceiver<News>,
-        cuts: mpsc::UnboundedSender<Checkpoint>,
+        log: mpsc::UnboundedSender<Entry<Marker>>,
         reported: watch::Receiver<bool>,
-        silence: Duration,
     ) -> Result<Infallible, Trouble> {
         let Self { context, plan, errands, cut_wanted, crew, .. } = self;
         let crew = crew.as_mut().expect("the workers have been started");
@@ -138,17 +172,11 @@ impl Work {
                     News::Starved(state) => {
                         context.tell(Input::Starved(plan.round, state.is_strained().then_some(state.debt)));
                     }
-                    News::Cut(cut) => _ = cuts.send(cut),
+                    News::Rows(batch) => _ = log.send(Entry::Rows(batch)),
+                    News::Cut(cut) => _ = log.send(Entry::Marker(Marker::Cut(cut))),
                     News::Halted(found) => diagnostic = Some(found),
                     News::Done(ending) => {
-                        let harvest = Harvest::new(context, ending, diagnostic.take());
-                        let delivery = harvest.deliver(context.clone(), plan.clone());
-                        let mut reported = reported.clone();
-                        errands.spawn(async move {
-                            // A short run is to have its `started` line too, unless the disk hangs.
-                            _ = tokio::time::timeout(silence, reported.wait_for(|&is_made| is_made)).await;
-                            delivery.await
-                        });
+                        _ = log.send(Entry::Marker(Marker::Done(Box::new(ending), diagnostic.take())));
                     }
                     News::Failed { worker: Some(worker), .. } => {
                         return Err(diagnose(context, tokio::task::block_in_place(|| crew.post_mortem(worker))));
@@ -227,18 +255,21 @@ async fn store_cuts(
     plan: Arc<Plan>,
     rank: usize,
     lps: std::ops::Range<u32>,
-    mut cuts: mpsc::UnboundedReceiver<Checkpoint>,
+    mut cuts: mpsc::UnboundedReceiver<(Checkpoint, PieceRange)>,
 ) -> Result<(), Trouble> {
     parcels::repair(&context, &plan).await;
+    rows::repair(&context, &plan).await?;
     let (mut latest, stop) = (plan.start(), plan.stop(context.settings.options.until));
-    while let Some(Checkpoint { time, shards }) = cuts.recv().await {
+    while let Some((Checkpoint { time, shards }, pieces)) = cuts.recv().await {
         // A cut that gains nothing is dropped, unless the run is to stop at it.
         if std::mem::replace(&mut latest, time) < time || stop == Some(time) {
             let checkpoint = CheckpointId { time, round: plan.round };
             let (rank, of) = (rank as u32, plan.crews().count() as u32);
             let label = Label { checkpoint, rank, of, first_lp: lps.start, end_lp: lps.end };
             context.tell(Input::Storing(checkpoint));
-            context.tell(Input::Stored(checkpoint, parcels::save(&context, &plan, label, shards).await?));
+            let totals = parcels::save(&context, &plan, label, shards).await?;
+            rows::check_disk(&context).await.map_err(Trouble::Mishap)?;
+            context.tell(Input::Stored(checkpoint, totals, pieces));
         }
     }
     Ok(())

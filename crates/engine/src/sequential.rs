@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use warpsim_model::{Effects, Envelope, Event, Impossible, Key, LpId, Model, Time};
+use warpsim_model::{Effects, Envelope, Event, Impossible, Key, LpId, Model, Rows, Time};
 
 use crate::execution::{Process, count_lps, silence_handler_panics};
 use crate::fetch::fetch_ahead;
@@ -108,6 +108,11 @@ impl<'m, M: Model> Sequential<'m, M> {
     /// The events that have happened so far.
     pub fn totals(&self) -> Totals {
         self.ledger.totals
+    }
+
+    /// Takes out the rows of tables that have been recorded since the last call.
+    pub fn take_rows(&mut self) -> Rows {
+        self.ledger.output.take_rows()
     }
 
     /// The ledger of a run that has ended.

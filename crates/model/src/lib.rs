@@ -79,6 +79,7 @@ mod output;
 mod packed;
 mod prefetch;
 mod random;
+mod rows;
 mod scenario;
 mod schema;
 mod units;
@@ -92,6 +93,7 @@ pub use output::{Cell, Column, ColumnKind, Output, Statistics, Summary, Table, T
 pub use packed::Packed;
 pub use prefetch::{prefetch, prefetch_one};
 pub use random::{Random, mix};
+pub use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, Warning};
 pub use schema::schema_of;
 pub use schemars::Schema;

@@ -3,6 +3,8 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::{Rows, TableSize};
+
 /// Totals that come out the same however they are split up and merged: integer sums, minima,
 /// maxima, [histograms](crate::Histogram) and sets, but no floating-point sums.
 pub trait Statistics: Default + Serialize + DeserializeOwned + Send {
@@ -19,43 +21,50 @@ impl Statistics for () {
 pub struct Output<S> {
     /// The model's own totals.
     pub statistics: S,
-    /// Each table's cells, in the pieces that were merged. There may be too many to copy in good time.
-    tables: Vec<Vec<Vec<Cell>>>,
+    /// The rows that have not been taken out. They are stored once, apart from the checkpoints.
+    #[serde(skip)]
+    rows: Rows,
+    /// What each table has been given, whether or not it has been taken out.
+    sizes: Vec<TableSize>,
 }
 
 impl<S: Statistics> Output<S> {
     /// Adds a row, with a cell for each of the table's columns. Rows are sorted when published.
     pub fn record(&mut self, table: TableId, row: &[Cell]) {
-        let pieces = self.pieces_mut(table);
-        match pieces.last_mut() {
-            Some(cells) => cells.extend_from_slice(row),
-            None => pieces.push(row.to_vec()),
-        }
+        self.rows.push(table, row);
+        self.size_mut(table).merge(TableSize::of_row(row));
     }
 
-    /// A copy of a table's cells, row after row.
-    pub fn cells(&self, table: TableId) -> Vec<Cell> {
-        self.tables.get(table.0).map_or(Vec::new(), |pieces| pieces.concat())
+    /// For engines only: the rows that have not been taken out.
+    #[doc(hidden)]
+    pub fn rows(&self) -> &Rows {
+        &self.rows
     }
 
-    /// Takes a table's cells out, in pieces of whole rows.
-    pub fn take_cells(&mut self, table: TableId) -> Vec<Vec<Cell>> {
-        std::mem::take(self.pieces_mut(table))
+    /// For engines only: takes the rows out, to be stored.
+    #[doc(hidden)]
+    pub fn take_rows(&mut self) -> Rows {
+        std::mem::take(&mut self.rows)
+    }
+
+    /// For engines only: what a table has been given, including the rows that have been taken out.
+    #[doc(hidden)]
+    pub fn size(&self, table: TableId) -> TableSize {
+        self.sizes.get(table.0).copied().unwrap_or_default()
     }
 
     /// Adds another part of the run.
     pub fn merge(&mut self, other: Self) {
         self.statistics.merge(other.statistics);
-        for (table, pieces) in other.tables.into_iter().enumerate() {
-            self.pieces_mut(TableId(table)).extend(pieces);
-        }
+        self.rows.extend(&other.rows);
+        (0..).zip(other.sizes).for_each(|(table, size)| self.size_mut(TableId(table)).merge(size));
     }
 
-    fn pieces_mut(&mut self, table: TableId) -> &mut Vec<Vec<Cell>> {
-        if self.tables.len() <= table.0 {
-            self.tables.resize_with(table.0 + 1, Vec::new);
+    fn size_mut(&mut self, table: TableId) -> &mut TableSize {
+        if self.sizes.len() <= table.0 {
+            self.sizes.resize(table.0 + 1, TableSize::default());
         }
-        &mut self.tables[table.0]
+        &mut self.sizes[table.0]
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 
-use crate::Round;
+use crate::{PieceRange, Round};
 
 /// One checkpoint. Two of the same time hold the same state, but may divide it differently, so the
 /// parcels of different rounds are never mixed.
@@ -19,7 +19,7 @@ pub struct CheckpointId {
 }
 
 /// The record that a checkpoint was stored whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     /// Which checkpoint.
     pub checkpoint: CheckpointId,
@@ -27,6 +27,8 @@ pub struct Commit {
     pub totals: Totals,
     /// The run's first round, which tells it from other runs of the same scenario.
     pub run: Round,
+    /// The pieces that hold the rows of tables that those events have produced.
+    pub rows: Vec<PieceRange>,
 }
 
 impl Commit {
@@ -63,6 +65,8 @@ impl Label {
 pub struct Stock {
     /// Its parcels.
     pub parcels: Vec<Label>,
+    /// Its pieces.
+    pub rows: Vec<PieceRange>,
     /// Its commit records.
     pub commits: Vec<Commit>,
     /// The latest time that a record is named for, even one that can't be read.

@@ -8,7 +8,8 @@ use warpsim_engine::{Load, Totals};
 use warpsim_model::Time;
 
 use crate::{
-    CheckpointId, Commit, Council, Entry, HostId, Letter, Pids, Plan, Retention, Round, Stock, Verdict,
+    CheckpointId, Commit, Council, Entry, HostId, Letter, Pids, PieceRange, Plan, Retention, Round, Stock,
+    Verdict,
 };
 
 /// Something that happened. One that names a past round is ignored.
@@ -34,8 +35,9 @@ pub enum Input {
     Starved(Round, Option<Duration>),
     /// The workers have cut a checkpoint, and this host is storing its parcel.
     Storing(CheckpointId),
-    /// The parcel, with these totals, is synced here and on all [`Plan::replicas`].
-    Stored(CheckpointId, Totals),
+    /// The parcel, with these totals, and this host's pieces up to it are synced here and on all
+    /// [`Plan::replicas`]. So are the copies that [`Plan::rows_to_repair`] asks for.
+    Stored(CheckpointId, Totals, PieceRange),
     /// Answers [`Action::Record`]: the record is synced.
     Recorded(CheckpointId),
     /// Answers [`Action::Register`].

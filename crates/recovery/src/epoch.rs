@@ -90,7 +90,7 @@ impl Running {
         Duty::Work {
             plan: work.is_none().then(|| self.plan.clone()),
             roster: self.roster.clone().filter(|_| work.is_some_and(|work| !work.has_roster)),
-            record: self.pending,
+            record: self.pending.clone(),
         }
     }
 
@@ -158,7 +158,7 @@ impl Running {
                 Some(Arc::new(hosts.zip(works.iter().flat_map(|work| work.pids.clone())).collect()));
             return Step::Changed;
         }
-        let Some(commit) = self.pending else { return self.propose(works, config) };
+        let Some(commit) = self.pending.clone() else { return self.propose(works, config) };
         let recorded = |work: &&&Work| work.recorded == Some(commit.checkpoint);
         let mine = self.plan.rank_of(config.me).map(|rank| &works[rank]);
         let enough = config.majority().max(COPIES).min(works.len());
@@ -169,7 +169,8 @@ impl Running {
         let is_last = Some(commit.time()) == self.plan.stop(config.until);
         let mut announce = self.plan.may_announce(config) && (commit.time() > self.plan.recorded || is_last);
         if announce && config.registry != Registry::None {
-            let registered = self.registered.as_ref().is_some_and(|entry| entry.commit == Some(commit));
+            let registered =
+                self.registered.as_ref().is_some_and(|entry| entry.commit.as_ref() == Some(&commit));
             let may_retry = !self.skip_etcd || is_last && self.etcd_failures < LAST_COMMIT_TRIES;
             if !registered && may_retry {
                 self.register(Some(commit), out);
@@ -186,11 +187,13 @@ impl Running {
         let mut spare = Vec::from_iter(self.previous.replace(commit.checkpoint));
         if !announce {
             spare.extend(self.plan.origin.as_ref().map(|origin| origin.commit.checkpoint));
-            spare.extend(self.registered.as_ref().and_then(|entry| entry.commit).map(|last| last.checkpoint));
+            spare.extend(
+                self.registered.as_ref().and_then(|entry| entry.commit.as_ref()).map(|last| last.checkpoint),
+            );
         }
         (self.pending, self.skip_etcd) = (None, false);
         self.departure.note_checkpoint(now, self.asked_to_cut);
-        Step::Settled(Settled { commit, announce, retention: Retention { from: commit.time(), spare } })
+        Step::Settled(Settled { retention: Retention { from: commit.time(), spare }, commit, announce })
     }
 
     /// Begins to record the next checkpoint, if every crew has stored its parcel.
@@ -204,11 +207,15 @@ impl Running {
             return Step::None;
         }
         let mut totals = Totals::default();
+        let mut rows = self.plan.origin.as_ref().map_or(Vec::new(), |origin| origin.commit.rows.clone());
         for work in crews {
-            let Some(&part) = work.stored.get(&time) else { return Step::None };
+            let Some(&(part, log)) = work.stored.get(&time) else { return Step::None };
             totals.merge(part);
+            rows.extend((!log.is_empty()).then_some(log));
         }
-        if let Some(lost) = self.plan.latest.filter(|lost| lost.time() == time && lost.totals != totals) {
+        if let Some(lost) =
+            self.plan.latest.as_ref().filter(|lost| lost.time() == time && lost.totals != totals)
+        {
             return Step::Failed(format!(
                 "the checkpoint at {time} was computed again, and its digest is {} where {} was recorded: \
                  the model is not deterministic (try --check-handlers)",
@@ -219,7 +226,7 @@ impl Running {
             return Step::Stranded;
         }
         let checkpoint = CheckpointId { time, round: self.plan.round };
-        self.pending = Some(Commit { checkpoint, totals, run: self.plan.run });
+        self.pending = Some(Commit { checkpoint, totals, run: self.plan.run, rows });
         Step::Changed
     }
 
@@ -236,7 +243,7 @@ impl Running {
             if self.council.is_none() {
                 self.found_council(config, out);
             }
-            self.register(self.plan.latest, out);
+            self.register(self.plan.latest.clone(), out);
         }
     }
 

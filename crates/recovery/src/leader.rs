@@ -224,7 +224,7 @@ impl Leader {
             }
             Step::Failed(why) => return Some(Ending::Failed(why)),
             Step::Settled(settled) => {
-                let commit = settled.commit;
+                let commit = settled.commit.clone();
                 self.note_commit(now, settled);
                 if Some(commit.time()) == plan.stop(config.until) {
                     return Some(Ending::Reached(commit));

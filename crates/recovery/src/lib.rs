@@ -38,6 +38,7 @@ mod plan;
 mod registry;
 mod relief;
 mod roll_call;
+mod rows;
 mod vetting;
 
 pub use checkpoint::{CheckpointId, Commit, Label, Retention, Stock};
@@ -47,4 +48,5 @@ pub use message::{Letter, Pids};
 pub use node::Node;
 pub use plan::{Caution, Origin, Plan, Round, Share};
 pub use registry::{Council, Entry, Epoch, Ports, Registry, Seat, Verdict};
+pub use rows::{PieceId, PieceLocation, PieceRange, locate_rows};
 pub use warpsim_engine::HostId;

@@ -93,7 +93,7 @@ impl Member {
                 if shift.plan.round == orders.round =>
             {
                 roster.into_iter().for_each(|roster| self.announce_start(roster, out));
-                record.into_iter().for_each(|commit| self.record(commit, out));
+                record.iter().for_each(|commit| self.record(commit, out));
             }
             (Duty::StandBy | Duty::Work { .. }, _) => self.stand_down(out),
         }
@@ -106,8 +106,8 @@ impl Member {
             Input::Started(round, pids) => self.update(round, |work| work.pids = Some(pids)),
             Input::Loads(round, loads) => self.update(round, |work| work.loads = Some(loads)),
             Input::Starved(round, lost) => self.update(round, |work| work.lag = Lag::of(lost)),
-            Input::Stored(id, totals) => {
-                self.update(id.round, |work| _ = work.stored.insert(id.time, totals))
+            Input::Stored(id, totals, rows) => {
+                self.update(id.round, |work| _ = work.stored.insert(id.time, (totals, rows)))
             }
             Input::Recorded(id) => self.update(id.round, |work| work.recorded = Some(id)),
             Input::Trouble(round, trouble) => {
@@ -129,11 +129,11 @@ impl Member {
         if !matches!(self.state, State::TakingStock(asked) if asked == round) {
             return;
         }
-        self.book.extend(stock.commits.iter().map(|commit| (commit.checkpoint, *commit)));
+        self.book.extend(stock.commits.iter().map(|commit| (commit.checkpoint, commit.clone())));
         // A long run has thousands of commits. Only the last, and those that can be loaded, matter.
         let mut wanted: BTreeSet<_> = stock.parcels.iter().map(|label| label.checkpoint).collect();
         wanted.extend(self.book.keys().next_back());
-        stock.commits = wanted.iter().filter_map(|id| self.book.get(id)).copied().collect();
+        stock.commits = wanted.iter().filter_map(|id| self.book.get(id)).cloned().collect();
         self.recorded = self.recorded.max(stock.recorded);
         stock.recorded = self.recorded;
         let report = Report {
@@ -150,7 +150,7 @@ impl Member {
     fn begin(&mut self, plan: Arc<Plan>, config: &Config, out: &mut Outbox) {
         // It may have served another leader since the report that this plan rests on.
         let latest = self.book.keys().next_back().map(|id| id.time);
-        if latest > plan.latest.map(|commit| commit.time()) || self.recorded > plan.recorded {
+        if latest > plan.latest.as_ref().map(|commit| commit.time()) || self.recorded > plan.recorded {
             return self.stand_down(out);
         }
         self.last_epoch = Some(Past::of(&plan));
@@ -159,8 +159,8 @@ impl Member {
         self.setbacks += 1;
         // Work starts first, so that the records count as this plan's.
         out.act(Action::Start(plan.clone(), self.silence(config) * 2));
-        let origin = plan.origin.as_ref().map(|origin| origin.commit);
-        origin.into_iter().chain(plan.latest).for_each(|commit| self.record(commit, out));
+        let origin = plan.origin.as_ref().map(|origin| &origin.commit);
+        origin.into_iter().chain(&plan.latest).for_each(|commit| self.record(commit, out));
         self.state = State::Working(Box::new(Shift { settled: None, plan, work: Work::default() }));
     }
 
@@ -183,9 +183,9 @@ impl Member {
         }
     }
 
-    fn record(&mut self, commit: Commit, out: &mut Outbox) {
-        if self.book.insert(commit.checkpoint, commit).is_none() {
-            out.act(Action::Record(commit));
+    fn record(&mut self, commit: &Commit, out: &mut Outbox) {
+        if self.book.insert(commit.checkpoint, commit.clone()).is_none() {
+            out.act(Action::Record(commit.clone()));
         }
     }
 
@@ -203,7 +203,7 @@ impl Member {
         shift.settled = Some(time);
         shift.work.stored.retain(|&stored, _| stored > time);
         self.setbacks = 0;
-        self.record(commit, out);
+        self.record(&commit, out);
         if announce {
             self.announce(commit, out);
         }

@@ -10,8 +10,8 @@ use warpsim_model::Time;
 
 use crate::relief::{Lag, Legacy};
 use crate::{
-    Action, Announcement, CheckpointId, Commit, Council, Ending, Epoch, HostId, Plan, Ports, Retention,
-    Round, Stock, Trouble,
+    Action, Announcement, CheckpointId, Commit, Council, Ending, Epoch, HostId, PieceRange, Plan, Ports,
+    Retention, Round, Stock, Trouble,
 };
 
 /// A message, numbered so that one that was overtaken can be dropped.
@@ -97,7 +97,7 @@ pub(crate) struct Work {
     pub pids: Option<Pids>,
     pub has_roster: bool,
     /// Parcels that are durable, of checkpoints that are not yet settled.
-    pub stored: BTreeMap<Time, Totals>,
+    pub stored: BTreeMap<Time, (Totals, PieceRange)>,
     pub recorded: Option<CheckpointId>,
     pub trouble: Option<Trouble>,
     pub lag: Lag,

@@ -252,8 +252,8 @@ impl Node {
         for host in self.followers() {
             parting.tell(self.now, host, &self.config.timing, &mut self.out);
         }
-        if let Ending::Reached(commit) = ending {
-            self.member.announce(commit, &mut self.out);
+        if let Ending::Reached(commit) = &ending {
+            self.member.announce(commit.clone(), &mut self.out);
         }
         self.out.act(Action::End(ending));
         self.member.stand_down(&mut self.out);

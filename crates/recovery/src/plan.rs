@@ -8,7 +8,7 @@ use warpsim_engine::Profile;
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_model::{Segment, Time};
 
-use crate::{Commit, Config, Epoch, HostId, Label, Stock};
+use crate::{Commit, Config, Epoch, HostId, Label, PieceLocation, Stock, locate_rows};
 
 /// On how many machines a parcel is kept.
 pub(crate) const COPIES: usize = 3;
@@ -74,6 +74,8 @@ pub struct Origin {
     pub commit: Commit,
     /// Its parcels by rank, each with those who hold it. The shared store is not listed.
     pub parcels: Vec<(Label, Vec<HostId>)>,
+    /// Where the pieces are that its record lists.
+    pub rows: Vec<PieceLocation>,
 }
 
 /// Work without speculation, and stop at a checkpoint.
@@ -84,21 +86,23 @@ pub struct Caution {
 }
 
 impl Origin {
-    /// The latest recorded checkpoint of which every parcel is somewhere.
+    /// The latest recorded checkpoint of which every parcel and every piece is somewhere.
     pub(crate) fn latest_whole(stocks: &[(Option<HostId>, &Stock)]) -> Option<Self> {
         let mut holders: BTreeMap<_, BTreeMap<Label, Vec<HostId>>> = BTreeMap::new();
         let mut commits = BTreeMap::new();
         for (host, stock) in stocks {
-            commits.extend(stock.commits.iter().map(|commit| (commit.checkpoint, *commit)));
+            commits.extend(stock.commits.iter().map(|commit| (commit.checkpoint, commit)));
             for label in &stock.parcels {
                 holders.entry(label.checkpoint).or_default().entry(*label).or_default().extend(host);
             }
         }
+        let pieces = Vec::from_iter(stocks.iter().map(|(host, stock)| (*host, stock.rows.as_slice())));
         commits.into_values().rev().find_map(|commit| {
             let parcels: Vec<_> = holders.remove(&commit.checkpoint)?.into_iter().collect();
             let count = parcels.len() as u32;
             let whole = (0..).zip(&parcels).all(|(rank, (label, _))| label.rank == rank && label.of == count);
-            whole.then_some(Self { commit, parcels })
+            let rows = locate_rows(&commit.rows, &pieces)?;
+            whole.then_some(Self { commit: commit.clone(), parcels, rows })
         })
     }
 }
@@ -189,7 +193,7 @@ impl Plan {
     }
 
     /// The members next in line after the first holder, on other machines as far as there are any.
-    fn further_holders(&self, holders: &[HostId]) -> Vec<HostId> {
+    pub fn further_holders(&self, holders: &[HostId]) -> Vec<HostId> {
         let ranks = holders.iter().filter_map(|&host| self.rank_of(host));
         let mut chosen: Vec<Share> = ranks.map(|rank| self.members[rank]).collect();
         let given = chosen.len();

@@ -72,7 +72,7 @@ impl Entry {
     /// Whether this may replace `current`, in one transaction. It shuts out a leader that has been
     /// replaced, and one that has missed a commit.
     pub fn may_follow(&self, current: &Entry) -> bool {
-        let time = |entry: &Entry| entry.commit.map(|commit| commit.time());
+        let time = |entry: &Entry| entry.commit.as_ref().map(|commit| commit.time());
         (self.epoch > current.epoch || self.round == current.round) && time(self) >= time(current)
     }
 }

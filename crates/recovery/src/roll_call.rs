@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::message::{Outbox, Past, Report};
-use crate::{Action, Commit, Config, Council, Entry, Epoch, HostId, Origin, Plan, Round, Share, Stock};
+use crate::{Action, Config, Council, Entry, Epoch, HostId, Origin, Plan, Round, Share, Stock};
 
 pub(crate) struct RollCall {
     pub round: Round,
@@ -96,8 +96,10 @@ impl RollCall {
 
     fn plan(&self, here: &Attendance, stocks: &[(Option<HostId>, &Stock)], config: &Config) -> Plan {
         let (last, quorate) = (here.last_epoch(), here.is_quorum(config));
-        let commits = stocks.iter().flat_map(|(_, stock)| stock.commits.iter().copied());
-        let latest = commits.chain(here.registered.and_then(|entry| entry.commit)).max_by_key(Commit::time);
+        let commits = stocks.iter().flat_map(|(_, stock)| stock.commits.iter());
+        let latest = commits
+            .chain(here.registered.and_then(|entry| entry.commit.as_ref()))
+            .max_by_key(|commit| commit.time());
         let recorded = stocks.iter().map(|(_, stock)| stock.recorded).chain(latest.map(|last| last.time()));
         let epoch = last.map(|last| last.epoch).max(here.registered.map(|entry| entry.epoch));
         let share = |(&host, report): (&HostId, &&Arc<Report>)| Share {
@@ -115,7 +117,7 @@ impl RollCall {
             is_informed: quorate || here.caught_up() + config.majority() > config.hosts(),
             is_cold: here.is_cold() && !quorate,
             origin: Origin::latest_whole(stocks),
-            latest,
+            latest: latest.cloned(),
             recorded: recorded.max().unwrap_or_default(),
             caution: None,
             recoveries: last

@@ -35,6 +35,7 @@ fn can_work_in(plan: &Plan, config: &Config) -> bool {
     let members = plan.members.iter().map(|share| share.host);
     let parcels = plan.origin.iter().flat_map(|origin| &origin.parcels);
     let holders = parcels.flat_map(|(_, holders)| holders.iter().copied());
+    let holders = holders.chain(plan.inherited_rows().iter().flat_map(|rows| rows.holders.iter().copied()));
     members.clone().is_sorted_by(|a, b| a < b)
         && exist(members.chain(holders).chain([plan.leader]), config)
         && plan.crews().any(|share| share.host == plan.leader)

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Options};
 use warpsim_engine::{Diagnostic, Load};
+use warpsim_model::Rows;
 
 use crate::{Effort, Ending, Job, Leash, Progress};
 
@@ -34,6 +35,8 @@ pub(crate) enum Dispatch {
     Load(Load),
     /// All that it has done so far. It comes before each load and each cut.
     Effort(Effort),
+    /// Committed rows of tables. All that belong to a cut come before it.
+    Rows(Rows),
     Cut(Checkpoint),
     Halted(Diagnostic),
     /// Its last word.

@@ -180,6 +180,7 @@ impl Drop for Crew {
     fn drop(&mut self) {
         self.shared.doorstep.dismissed.store(true, Relaxed);
         self.shared.wake_gateway();
+        self.desk.close();
         // Both fail only for a worker that is gone already.
         self.workers.iter_mut().for_each(|worker| drop(worker.kill()));
         self.workers.iter_mut().for_each(|worker| drop(worker.wait()));

@@ -1,14 +1,14 @@
 //! Where the workers' dispatches are put together into news.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 
 use warpsim_engine::Load;
 use warpsim_engine::worker::{Checkpoint, Shard};
-use warpsim_model::Time;
+use warpsim_model::{Rows, Time};
 
 use crate::control::Dispatch;
-use crate::{Effort, Ending, News};
+use crate::{Effort, Ending, News, RowBatch};
 
 /// All of a crew's threads share one, and it tells one piece of news at a time.
 pub(crate) struct Desk(Mutex<Tally>);
@@ -21,6 +21,10 @@ struct Tally {
     /// What has come so far, and from how many workers.
     cuts: BTreeMap<Time, (usize, Vec<Shard>)>,
     done: Option<(usize, Ending)>,
+    /// Which workers have handed in their part of a cut that others have yet to.
+    is_past_cut: Vec<bool>,
+    /// Their later rows, which must not be taken for that cut's.
+    held_rows: Vec<RowBatch>,
 }
 
 impl Desk {
@@ -33,6 +37,8 @@ impl Desk {
             efforts,
             cuts: BTreeMap::new(),
             done: None,
+            is_past_cut: vec![false; workers],
+            held_rows: Vec::new(),
         }))
     }
 
@@ -46,9 +52,25 @@ impl Desk {
             Dispatch::Halted(diagnostic) => self.tell(News::Halted(diagnostic)),
             Dispatch::Load(load) => self.tally().add_load(worker, load),
             Dispatch::Effort(effort) => self.tally().efforts[worker] = effort,
-            Dispatch::Cut(part) => self.tally().add_cut(part),
+            Dispatch::Rows(rows) => self.pass_rows_on(worker, rows),
+            Dispatch::Cut(part) => self.tally().add_cut(worker, part),
             Dispatch::Done(ending) => self.tally().add_ending(ending),
         }
+    }
+
+    /// Returns once the host has taken the rows, so that a worker can't outrun the disk.
+    fn pass_rows_on(&self, worker: usize, rows: Rows) {
+        let (release, released) = mpsc::channel();
+        self.tally().add_rows(worker, RowBatch { rows, _release: release });
+        _ = released.recv();
+    }
+
+    /// Tells no more news, and releases the threads that wait with rows.
+    pub fn close(&self) {
+        let mut tally = self.tally();
+        tally.tell = Box::new(drop);
+        tally.is_past_cut.clear();
+        tally.held_rows.clear();
     }
 
     pub fn effort(&self) -> Effort {
@@ -74,7 +96,16 @@ impl Tally {
         }
     }
 
-    fn add_cut(&mut self, Checkpoint { time, shards: part }: Checkpoint) {
+    fn add_rows(&mut self, worker: usize, batch: RowBatch) {
+        if self.is_past_cut.get(worker) == Some(&true) {
+            self.held_rows.push(batch);
+        } else {
+            (self.tell)(News::Rows(batch));
+        }
+    }
+
+    fn add_cut(&mut self, worker: usize, Checkpoint { time, shards: part }: Checkpoint) {
+        self.is_past_cut.get_mut(worker).into_iter().for_each(|is_past| *is_past = true);
         let (heard, shards) = self.cuts.entry(time).or_default();
         *heard += 1;
         shards.extend(part);
@@ -83,6 +114,8 @@ impl Tally {
             shards.sort_by_key(|shard| shard.lps.start);
             self.cuts.remove(&time);
             (self.tell)(News::Cut(Checkpoint { time, shards }));
+            self.is_past_cut.fill(false);
+            self.held_rows.drain(..).for_each(|batch| (self.tell)(News::Rows(batch)));
         }
     }
 

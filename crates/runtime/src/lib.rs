@@ -30,7 +30,7 @@ pub use effort::Effort;
 pub use guard::guard;
 pub use job::Job;
 pub use leash::Leash;
-pub use news::{Ending, News, Progress};
+pub use news::{Ending, News, Progress, RowBatch};
 pub use simulation::{Conclusion, Replay, Simulation};
 pub use starvation::Starvation;
 pub use timesheet::Timesheet;

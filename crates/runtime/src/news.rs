@@ -1,11 +1,13 @@
 //! What a crew tells its host.
 
+use std::sync::mpsc;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::Checkpoint;
 use warpsim_engine::{Diagnostic, Load};
-use warpsim_model::Time;
+use warpsim_model::{Rows, Time};
 
 use crate::{Effort, Starvation, Usage};
 
@@ -18,6 +20,8 @@ pub enum News {
     Loads(Vec<Load>),
     /// This machine has begun or ceased to keep its workers from running.
     Starved(Starvation),
+    /// Rows of tables. Those that come before a cut are exactly those of the events before its time.
+    Rows(RowBatch),
     /// This host's shards of a cut that all hosts have taken.
     Cut(Checkpoint),
     /// The run has met a real bug, at an LP of this host.
@@ -32,6 +36,14 @@ pub enum News {
         /// What is known.
         reason: String,
     },
+}
+
+/// Rows that one worker has committed. Nothing more is read from that worker until this is dropped.
+#[derive(Debug)]
+pub struct RowBatch {
+    /// The rows.
+    pub rows: Rows,
+    pub(crate) _release: mpsc::Sender<()>,
 }
 
 /// How far a run has got.
@@ -60,6 +72,8 @@ pub struct Ending {
     /// Their ledgers, for [`Simulation::conclude`](crate::Simulation::conclude). There are none unless
     /// the run ended well.
     pub ledgers: Vec<ByteBuf>,
+    /// The rows of tables that they still held.
+    pub rows: Rows,
     /// What they did.
     pub effort: Effort,
     /// What they used.
@@ -70,6 +84,7 @@ impl Ending {
     /// Adds what other workers left.
     pub fn merge(&mut self, other: Self) {
         self.ledgers.extend(other.ledgers);
+        self.rows.extend(&other.rows);
         self.effort.merge(other.effort);
         self.usage.merge(other.usage);
     }

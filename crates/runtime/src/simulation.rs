@@ -7,7 +7,7 @@ use warpsim_engine::breadcrumb::Call;
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::{Diagnostic, Ledger, Totals, count_lps};
-use warpsim_model::{Cell, Model, Segment, Summary, Table, TableId, Time};
+use warpsim_model::{Model, Rows, Segment, Summary, Table, TableId, TableSize, Time};
 
 use crate::Enlistment;
 
@@ -18,6 +18,9 @@ pub trait Simulation: Send + Sync {
 
     /// See [`Model::expected_end`].
     fn expected_end(&self) -> Option<Time>;
+
+    /// See [`Model::tables`].
+    fn tables(&self) -> Vec<Table>;
 
     /// Starts a sequential run, in the check mode if `checked`.
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_>;
@@ -40,6 +43,9 @@ pub trait Replay {
     /// The events that have happened so far.
     fn totals(&self) -> Totals;
 
+    /// See [`Sequential::take_rows`].
+    fn take_rows(&mut self) -> Rows;
+
     /// Draws the conclusions from a run that has ended.
     fn conclude(self: Box<Self>) -> Conclusion;
 }
@@ -52,16 +58,17 @@ pub struct Conclusion {
     pub totals: Totals,
     /// What the model makes of them.
     pub summary: Summary,
-    /// Each table and its cells, in pieces of whole rows. The rows are in no order.
-    pub tables: Vec<(Table, Vec<Vec<Cell>>)>,
+    /// The rows of tables that had not been taken out before.
+    pub last_rows: Rows,
+    /// What each table has been given in the whole run.
+    pub table_sizes: Vec<TableSize>,
 }
 
 impl Conclusion {
     fn new<M: Model>(model: &M, Ledger { totals, mut output }: Ledger<M::Statistics>) -> Self {
         let summary = model.conclude(totals.end, &mut output);
-        let tables =
-            (0..).zip(model.tables()).map(|(id, table)| (table, output.take_cells(TableId(id)))).collect();
-        Self { lps: count_lps(&model.layout()), totals, summary, tables }
+        let table_sizes = (0..model.tables().len()).map(|id| output.size(TableId(id))).collect();
+        Self { lps: count_lps(&model.layout()), totals, summary, last_rows: output.take_rows(), table_sizes }
     }
 }
 
@@ -72,6 +79,10 @@ impl<M: Model> Simulation for M {
 
     fn expected_end(&self) -> Option<Time> {
         Model::expected_end(self)
+    }
+
+    fn tables(&self) -> Vec<Table> {
+        Model::tables(self)
     }
 
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_> {
@@ -116,6 +127,10 @@ impl<M: Model> Replay for Reference<'_, M> {
 
     fn totals(&self) -> Totals {
         self.run.totals()
+    }
+
+    fn take_rows(&mut self) -> Rows {
+        self.run.take_rows()
     }
 
     fn conclude(self: Box<Self>) -> Conclusion {

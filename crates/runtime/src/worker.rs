@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, set_parent_process_death_signal};
-use serde_bytes::ByteBuf;
+use warpsim_engine::Ledger;
 use warpsim_engine::gvt::{Report, Round};
 use warpsim_engine::worker::{Outcome, Worker};
 use warpsim_model::Model;
@@ -25,6 +25,11 @@ use crate::{Effort, Ending, Job, Progress, Usage};
 pub const WORKER_COMMAND: &str = "worker";
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+/// Rows go to the host once they have this many cells. So few fit in the socket, and the worker need not wait.
+const CELLS_IN_A_BATCH: usize = 1 << 15;
+
+/// A worker's part of the ledger, if the run ended well.
+type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
 
 /// A worker process's link to its host, and what it was told.
 pub struct Enlistment {
@@ -70,8 +75,12 @@ impl Enlistment {
             stopwatch,
             time: Timesheet::default(),
         };
-        let ledgers = service.run()?.into_iter().collect();
-        let ending = Ending { ledgers, effort: service.effort(), usage: Usage::own() };
+        let mut ending = Ending::default();
+        if let Some(mut ledger) = service.run()? {
+            ending.rows = ledger.output.take_rows();
+            ending.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
+        }
+        (ending.effort, ending.usage) = (service.effort(), Usage::own());
         // The process is about to end, which frees millions of allocations faster than dropping them.
         std::mem::forget(service);
         control::write(&self.host, &Dispatch::Done(ending))
@@ -93,7 +102,7 @@ struct Service<'a, M: Model> {
 
 impl<M: Model> Service<'_, M> {
     /// Runs until the run is over, and returns the ledger if it ended well.
-    fn run(&mut self) -> io::Result<Option<ByteBuf>> {
+    fn run(&mut self) -> io::Result<FinalLedger<M>> {
         self.time.start += self.stopwatch.lap();
         self.worker.set_clock(Instant::now);
         loop {
@@ -120,6 +129,7 @@ impl<M: Model> Service<'_, M> {
 
             let task = self.worker.next_task();
             let is_busy = self.worker.advance();
+            self.send_rows(CELLS_IN_A_BATCH)?;
             let saving = self.worker.take_saving_time();
             self.time.state_saving += saving;
             *self.time.of_task(task) += self.stopwatch.lap().saturating_sub(saving);
@@ -141,18 +151,22 @@ impl<M: Model> Service<'_, M> {
         Effort { activity: self.worker.activity(), time: self.time }
     }
 
-    fn hand_over(&self, outcome: Outcome<M::Statistics>) -> io::Result<ControlFlow<Option<ByteBuf>>> {
+    fn send_rows(&mut self, least_cells: usize) -> io::Result<()> {
+        let rows = self.worker.take_rows(least_cells);
+        rows.map_or(Ok(()), |rows| control::write(&self.enlistment.host, &Dispatch::Rows(rows)))
+    }
+
+    fn hand_over(&mut self, outcome: Outcome<M::Statistics>) -> io::Result<ControlFlow<FinalLedger<M>>> {
         let Enlistment { host, orders } = self.enlistment;
         match outcome {
             Outcome::Cut(checkpoint) => {
                 let is_last = orders.options.until.is_some_and(|until| checkpoint.time >= until);
                 control::write(host, &Dispatch::Effort(self.effort()))?;
+                self.send_rows(1)?;
                 control::write(host, &Dispatch::Cut(checkpoint))?;
                 Ok(if is_last { Break(None) } else { Continue(()) })
             }
-            Outcome::Ended(ledger) => {
-                Ok(Break(Some(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into())))
-            }
+            Outcome::Ended(ledger) => Ok(Break(Some(ledger))),
             Outcome::Halted(diagnostic) => {
                 diagnostic
                     .map_or(Ok(()), |diagnostic| control::write(host, &Dispatch::Halted(diagnostic)))?;

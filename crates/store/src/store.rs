@@ -1,8 +1,8 @@
 //! Reading, writing and listing. A host's own disk and a shared store go through the same code.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
-use warpsim_recovery::{CheckpointId, Commit, Label, Retention, Stock};
+use warpsim_recovery::{CheckpointId, Commit, Label, PieceId, Retention, Stock};
 
 use crate::folder::make_folder_with;
 use crate::{Damaged, Parcel, name, seal};
@@ -24,6 +24,8 @@ pub struct Store {
     /// How users know it.
     place: Arc<str>,
     has_synced_mark: Arc<AtomicBool>,
+    /// The pieces that others count on this place to have.
+    pub(crate) expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
 }
 
 /// What a store could not do.
@@ -47,15 +49,19 @@ pub enum Error {
 
 impl Store {
     fn new(objects: impl ObjectStore, place: String) -> Self {
-        Self { objects: Arc::new(objects), place: place.into(), has_synced_mark: Arc::default() }
+        Self {
+            objects: Arc::new(objects),
+            place: place.into(),
+            has_synced_mark: Arc::default(),
+            expected_pieces: Arc::default(),
+        }
     }
 
     /// A folder, which is made if need be.
     pub fn folder(folder: &std::path::Path) -> Result<Self, Error> {
         let place = folder.display().to_string();
         // A writer syncs only the folders that it makes, and another may have died half way through that.
-        make_folder_with(folder, &[name::PARCELS, name::COMMITS])
-            .map_err(|error| explain(place.clone(), error.into()))?;
+        make_folder_with(folder, &name::FOLDERS).map_err(|error| explain(place.clone(), error.into()))?;
         match LocalFileSystem::new_with_prefix(folder) {
             Ok(files) => Ok(Self::new(files.with_fsync(true), place)),
             Err(error) => Err(explain(place, error.into())),
@@ -80,7 +86,7 @@ impl Store {
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
     pub fn sweep(folder: &std::path::Path) {
-        let entries = [name::PARCELS, name::COMMITS].map(|part| fs::read_dir(folder.join(part)));
+        let entries = name::FOLDERS.map(|part| fs::read_dir(folder.join(part)));
         for entry in entries.into_iter().flatten().flatten().flatten() {
             if entry.file_name().as_encoded_bytes().contains(&b'#') {
                 _ = fs::remove_file(entry.path());
@@ -90,7 +96,7 @@ impl Store {
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
     pub fn absorb(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
-        for part in [name::PARCELS, name::COMMITS] {
+        for part in name::FOLDERS {
             fs::create_dir_all(into.join(part))?;
             for entry in fs::read_dir(from.join(part)).into_iter().flatten().flatten() {
                 _ = fs::rename(entry.path(), into.join(part).join(entry.file_name()));
@@ -148,9 +154,10 @@ impl Store {
         self.list(name::COMMITS, name::to_checkpoint).await
     }
 
-    /// All parcels, their commit records, and the latest one. Damaged records are reported.
+    /// All parcels and pieces, their commit records, and the latest one. Damaged records are reported.
     pub async fn stock(&self, mut damaged: impl FnMut(Error)) -> Result<Stock, Error> {
         let mut stock = Stock { parcels: self.labels().await?.into_iter().collect(), ..Stock::default() };
+        stock.rows = self.pieces().await?;
         stock.has_joined = self.has_joined().await;
         let loadable: BTreeSet<_> = stock.parcels.iter().map(|label| label.checkpoint).collect();
         for checkpoint in self.checkpoints().await?.into_iter().rev() {
@@ -166,7 +173,7 @@ impl Store {
         Ok(stock)
     }
 
-    /// Removes the parcels that are no longer wanted. Commit records stay, for `warpsim verify`.
+    /// Removes the parcels that are no longer wanted. Pieces stay, and so do commit records, for `warpsim verify`.
     pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
         let old = self.labels().await?.into_iter().filter(|label| !retention.keeps(label.checkpoint));
         self.remove(old).await;
@@ -175,21 +182,33 @@ impl Store {
 
     /// Removes parcels as far as it can. One that stays does no harm.
     pub async fn remove(&self, labels: impl IntoIterator<Item = Label>) {
-        let paths: Vec<_> = labels.into_iter().map(|label| Ok(name::of_parcel(label))).collect();
+        self.remove_files(labels.into_iter().map(name::of_parcel)).await;
+    }
+
+    pub(crate) async fn remove_files(&self, paths: impl IntoIterator<Item = Path>) {
+        let paths: Vec<_> = paths.into_iter().map(Ok).collect();
         self.objects.delete_stream(stream::iter(paths).boxed()).count().await;
     }
 
-    async fn write(&self, path: &Path, file: Bytes) -> Result<(), Error> {
+    pub(crate) async fn write(&self, path: &Path, file: Bytes) -> Result<(), Error> {
         self.objects.put(path, file.into()).await.map(drop).map_err(|error| self.failure(path, error))
     }
 
-    async fn read<T>(&self, path: &Path, open: impl FnOnce(Bytes) -> Result<T, Damaged>) -> Result<T, Error> {
+    pub(crate) async fn read<T>(
+        &self,
+        path: &Path,
+        open: impl FnOnce(Bytes) -> Result<T, Damaged>,
+    ) -> Result<T, Error> {
         let file = async { self.objects.get(path).await?.bytes().await };
         let file = file.await.map_err(|error| self.failure(path, error))?;
         open(file).map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
     }
 
-    async fn list<T: Ord>(&self, part: &str, parse: fn(&Path) -> Option<T>) -> Result<BTreeSet<T>, Error> {
+    pub(crate) async fn list<T: Ord>(
+        &self,
+        part: &str,
+        parse: fn(&Path) -> Option<T>,
+    ) -> Result<BTreeSet<T>, Error> {
         let part = Path::from(part);
         let listing: Result<Vec<_>, _> = self.objects.list(Some(&part)).try_collect().await;
         let listing = listing.map_err(|error| self.failure(&part, error))?;
@@ -229,7 +248,12 @@ mod tests {
     }
 
     fn commit(time: u64) -> Commit {
-        Commit { checkpoint: parcel(time).label().checkpoint, totals: Default::default(), run: Round(7) }
+        Commit {
+            checkpoint: parcel(time).label().checkpoint,
+            totals: Default::default(),
+            run: Round(7),
+            rows: Vec::new(),
+        }
     }
 
     #[test]
@@ -279,7 +303,7 @@ mod tests {
     fn no_folder_is_left_for_a_writer_to_make_who_may_die_before_it_is_synced() {
         let folder = tempfile::tempdir().unwrap();
         Store::folder(folder.path()).unwrap();
-        assert!([name::PARCELS, name::COMMITS].iter().all(|part| folder.path().join(part).is_dir()));
+        assert!(name::FOLDERS.iter().all(|part| folder.path().join(part).is_dir()));
     }
 
     #[tokio::test]

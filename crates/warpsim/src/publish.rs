@@ -9,6 +9,7 @@ use warpsim_cluster::{Outcome, Tally};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
+use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
 use crate::directory::{pretty, write};
@@ -102,9 +103,9 @@ pub(crate) fn outcome(
         ..Account::new(tally.workers, effort.activity, ending.usage)
     };
     match outcome {
-        Outcome::Ended => {
+        Outcome::Ended(rows) => {
             let ledgers: Vec<_> = ending.ledgers.iter().map(|ledger| ledger.as_slice()).collect();
-            result(out, &simulation.conclude(&ledgers).while_("adding up ledgers")?, run, launch)
+            result(out, &simulation.conclude(&ledgers).while_("adding up ledgers")?, rows, run, launch)
         }
         Outcome::Halted(bug) => diagnostic(out, &bug, run, launch),
         Outcome::Reached => account(out, run, launch),
@@ -115,10 +116,11 @@ pub(crate) fn outcome(
 pub(crate) fn result(
     out: &Path,
     conclusion: &Conclusion,
+    rows: Sorter,
     account: Account,
     launch: Instant,
 ) -> Result<(), Failure> {
-    tables::write(out, &conclusion.tables).while_(format_args!("writing tables in {}", out.display()))?;
+    tables::write(out, conclusion, rows).while_(format_args!("writing tables in {}", out.display()))?;
     write(out, "summary.txt", &conclusion.summary.text)?;
     self::account(out, account, launch)?;
     write(out, "result.json", result_json(conclusion))

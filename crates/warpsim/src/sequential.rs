@@ -9,6 +9,7 @@ use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
+use warpsim_rows::Sorter;
 use warpsim_runtime::{Progress, Usage};
 
 use crate::arguments;
@@ -34,8 +35,11 @@ pub(crate) fn run(
     display.started(HostId(0), &me, &me);
     let (out, until) = (arguments.work.out(), arguments.work.until.unwrap_or(Time::MAX));
     let mut replay = scenario.simulation.replay(arguments.check_handlers);
+    let storing = format!("storing the rows of tables in {}", out.display());
+    let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     loop {
         let pause = replay.run(until, STRETCH);
+        rows.add_rows(&replay.take_rows()).while_(&storing)?;
         let processed = replay.totals().events();
         match pause {
             Ok(Pause::Spent(time)) => {
@@ -49,7 +53,7 @@ pub(crate) fn run(
                 return if is_over { Ok(()) } else { publish::account(&out, account(processed), launch) };
             }
             Ok(Pause::Ended) => {
-                publish::result(&out, &replay.conclude(), account(processed), launch)?;
+                publish::result(&out, &replay.conclude(), rows, account(processed), launch)?;
                 return display.verdict(&out);
             }
             Err(check::Failure::Impossible(diagnostic)) => {

@@ -9,39 +9,47 @@ use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, LogicalType, Repetition, Type as Physical};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
-use parquet::errors::Result;
+use parquet::errors::{ParquetError, Result};
 use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 use warpsim_cluster::{Publication, draft_of};
-use warpsim_model::{Cell, ColumnKind, Table};
+use warpsim_model::{Cell, ColumnKind, TableSize};
+use warpsim_rows::{SortedTable, Sorter};
+use warpsim_runtime::Conclusion;
 
 use crate::directory::TABLES;
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
-/// So many are encoded side by side, in memory.
-const GROUPS_AT_ONCE: usize = 16;
 
 /// Writes `out/tables`, which appears with all its files at once.
-pub(crate) fn write(out: &Path, tables: &[(Table, Vec<Vec<Cell>>)]) -> Result<()> {
-    if tables.is_empty() {
+pub(crate) fn write(out: &Path, conclusion: &Conclusion, rows: Sorter) -> Result<()> {
+    if conclusion.table_sizes.is_empty() {
         return Ok(());
     }
     let draft = draft_of(out, TABLES);
     fs::create_dir_all(&draft)?;
-    tables.par_iter().try_for_each(|(table, pieces)| write_table(&draft, table, pieces))?;
+    write_into(&draft, conclusion, rows).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
     File::open(&draft)?.sync_all()?;
     Ok(Publication::reveal_tables(&draft, out)?)
 }
 
-fn write_table(folder: &Path, table: &Table, pieces: &[Vec<Cell>]) -> Result<()> {
-    // A worker's rows are often in order already, and follow another's, which the stable sort exploits.
-    let mut pieces: Vec<_> = pieces.iter().collect();
-    pieces.sort();
-    let mut rows: Vec<_> = pieces.iter().flat_map(|cells| cells.chunks_exact(table.columns.len())).collect();
-    rows.par_sort();
+/// Writes each table into a folder. `rows` has those that were taken out of the run before its conclusion.
+pub(crate) fn write_into(folder: &Path, conclusion: &Conclusion, mut rows: Sorter) -> Result<()> {
+    rows.add_rows(&conclusion.last_rows)?;
+    let tables = rows.finish()?.into_par_iter().zip(&conclusion.table_sizes);
+    tables.try_for_each(|(rows, &size)| write_table(folder, rows, size))
+}
 
+fn write_table(folder: &Path, rows: SortedTable, size: TableSize) -> Result<()> {
+    let table = rows.table.clone();
+    let (name, columns) = (table.name, table.columns.len());
+    if let Some(width) = size.wrong_width(columns) {
+        return Err(ParquetError::General(format!(
+            "the model recorded a row of {width} cells in `{name}`, which has {columns} columns"
+        )));
+    }
     let fields = table
         .columns
         .iter()
@@ -68,14 +76,22 @@ fn write_table(folder: &Path, table: &Table, pieces: &[Vec<Cell>]) -> Result<()>
             })
             .collect()
     };
-    for rows in rows.chunks(ROWS_IN_A_GROUP * GROUPS_AT_ONCE) {
+    let mut write_groups = |rows: &[&[Cell]]| -> Result<()> {
         for columns in rows.par_chunks(ROWS_IN_A_GROUP).map(encode_group).collect::<Result<Vec<_>>>()? {
             let mut group = writer.next_row_group()?;
             columns.into_iter().try_for_each(|(pages, summary)| group.append_column(&pages, summary))?;
             group.close()?;
         }
+        Ok(())
+    };
+    rows.read(ROWS_IN_A_GROUP, |rows| Ok(write_groups(rows)?))?;
+    let written = writer.close()?.file_metadata().num_rows();
+    if written as u64 != size.rows {
+        return Err(ParquetError::General(format!(
+            "`{name}` has {written} rows, but the run recorded {}",
+            size.rows
+        )));
     }
-    writer.close()?;
     Ok(file.sync_all()?)
 }
 

@@ -94,6 +94,7 @@ impl Client {
         }
         let listed = entry
             .commit
+            .as_ref()
             .map(|commit| put(key(entry.run, &format!("/commits/{:020}", commit.time().0)), &commit));
         let revision = current["mod_revision"].as_str().unwrap_or("0");
         let transaction = json!({

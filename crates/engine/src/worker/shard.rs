@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Envelope, Event, Key, LpId, Model, Output, Time};
+use warpsim_model::{Envelope, Event, Key, LpId, Model, Output, Rows, Time};
 
 use super::{Lp, Options, Place, Worker};
 use crate::execution::{Process, attempt};
@@ -66,6 +66,13 @@ impl<'m, M: Model> Worker<'m, M> {
             }
         });
         Checkpoint { time, shards: shards.collect() }
+    }
+
+    /// Takes out the rows of tables that have been committed, if they have at least so many cells. Shards hold
+    /// no rows, so whoever stores a cut must take all of them out before the worker goes on.
+    pub fn take_rows(&mut self, least_cells: usize) -> Option<Rows> {
+        let output = &mut self.ledger.output;
+        (output.rows().cell_count() >= least_cells).then(|| output.take_rows())
     }
 
     /// The host's worker number `me`, at a checkpoint that has at least the shards that overlap its LPs.

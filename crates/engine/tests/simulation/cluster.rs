@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use warpsim_engine::partition::Partition;
 use warpsim_engine::worker::{Activity, Checkpoint, Outcome};
 use warpsim_engine::{Diagnostic, Ledger};
-use warpsim_model::{LpId, Model, Random, Time};
+use warpsim_model::{LpId, Model, Random, Rows, Time};
 
 use crate::dice::Dice;
 use crate::host::Host;
@@ -30,6 +30,8 @@ pub struct Cluster<'m> {
     cuts: BTreeMap<Time, Vec<Checkpoint>>,
     ledgers: Vec<Ledger<()>>,
     diagnostics: Vec<Option<Diagnostic>>,
+    /// The rows that the workers have committed, as of their last cuts.
+    pub rows: Rows,
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +84,7 @@ impl<'m> Cluster<'m> {
             cuts: BTreeMap::new(),
             ledgers: Vec::new(),
             diagnostics: Vec::new(),
+            rows: Rows::default(),
         }
     }
 
@@ -114,6 +117,7 @@ impl<'m> Cluster<'m> {
         match actor {
             Actor::Worker { host, port } => {
                 let outcome = self.hosts[host].step_worker(port, &mut self.progress, random)?;
+                self.rows.extend(&self.hosts[host].take_rows(port));
                 return self.collect(outcome);
             }
             Actor::Courier { host, port } => self.hosts[host].step_courier(port, random),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use warpsim_engine::gvt::Gateway;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Activity, Checkpoint, Outcome, Worker};
-use warpsim_model::{Random, Time};
+use warpsim_model::{Random, Rows, Time};
 
 use crate::dice::Dice;
 use crate::progress::Progress;
@@ -70,6 +70,10 @@ impl<'m> Host<'m> {
 
     pub fn activities(&self) -> impl Iterator<Item = Activity> {
         self.workers.iter().map(|process| process.worker.activity())
+    }
+
+    pub fn take_rows(&mut self, worker: usize) -> Rows {
+        self.workers[worker].worker.take_rows(1).unwrap_or_default()
     }
 
     pub fn step_worker(

@@ -3,7 +3,7 @@
 use warpsim_engine::sequential::{self, Pause, Sequential};
 use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_engine::{Diagnostic, Ledger, Totals, count_lps};
-use warpsim_model::{LpId, Model, Random, TableId, Time};
+use warpsim_model::{LpId, Model, Random, Rows, TableId, Time};
 
 use crate::cluster::{Cluster, Milestone};
 use crate::coverage::{Coverage, Situation};
@@ -20,7 +20,8 @@ struct Trial {
     expected: Result<Ledger<()>, Box<Diagnostic>>,
     /// The time of the last real event, or of the real bug.
     end: Time,
-    checkpoints: Vec<Checkpoint>,
+    /// Each with the rows that were committed before it.
+    checkpoints: Vec<(Checkpoint, Rows)>,
     coverage: Coverage,
 }
 
@@ -42,7 +43,7 @@ impl Trial {
         setup.options.until.take_if(|_| !may_stop);
         // Mostly the latest, but copies of a checkpoint can be lost.
         let age = if self.random.chance(0.8) { 0 } else { self.random.index(self.checkpoints.len() + 1) };
-        let from = self.checkpoints.iter().rev().nth(age).cloned();
+        let (from, inherited_rows) = self.checkpoints.iter().rev().nth(age).cloned().unzip();
         let start = from.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.time);
         self.coverage.note(Situation::Resume, from.is_some());
 
@@ -57,6 +58,7 @@ impl Trial {
         }
         self.coverage.note(Situation::DividedByLoad, setup.profile.is_some());
         let mut cluster = Cluster::new(&model, &setup, from.as_ref(), self.end);
+        cluster.rows = inherited_rows.unwrap_or_default();
         let is_over = loop {
             match cluster.run(&mut self.random) {
                 Milestone::Cut(checkpoint) => {
@@ -66,15 +68,16 @@ impl Trial {
                     self.coverage.note(Situation::PlannedCut, planned.contains(&time));
                     self.coverage.note(Situation::RequestedCut, !planned.contains(&time));
                     planned.retain(|&cut| cut != time);
-                    self.checkpoints.push(checkpoint);
+                    self.checkpoints.push((checkpoint, cluster.rows.clone()));
                     if until == Some(time) || (may_stop && self.random.chance(0.15)) {
                         break false;
                     }
                 }
                 Milestone::Ended(ledger) => {
-                    self.check_ledger(&ledger, &model.witness());
+                    cluster.rows.extend(ledger.output.rows());
+                    self.check_ledger(&ledger, &cluster.rows, &model.witness());
                     let is_relayed = |row: &Row| cluster.relays(LpId(row[1].0 as u32), LpId(row[2].0 as u32));
-                    let relayed = from.is_none() && rows(&ledger, EVENTS).iter().any(is_relayed);
+                    let relayed = from.is_none() && rows(&cluster.rows, EVENTS).iter().any(is_relayed);
                     self.coverage.note(Situation::Relay, relayed);
                     break true;
                 }
@@ -94,10 +97,11 @@ impl Trial {
         is_over
     }
 
-    fn check_ledger(&mut self, ledger: &Ledger<()>, witness: &Witness) {
+    fn check_ledger(&mut self, ledger: &Ledger<()>, all_rows: &Rows, witness: &Witness) {
         let expected = self.expected.as_ref().unwrap_or_else(|bug| panic!("the run went past {bug:?}"));
         for table in [EVENTS, STATES] {
-            let (found, expected) = (rows(ledger, table), rows(expected, table));
+            let (found, expected) = (rows(all_rows, table), rows(expected.output.rows(), table));
+            assert_eq!(ledger.output.size(table).rows, expected.len() as u64);
             for row in 0..found.len().max(expected.len()) {
                 assert_eq!(found.get(row), expected.get(row), "row {row} of {table:?} differs");
             }
@@ -127,8 +131,8 @@ fn check_cut(checkpoint: &Checkpoint, reference: &mut Sequential<Tangle>) {
     assert_eq!(totals, reference.totals(), "the cut at {time} differs");
 }
 
-fn rows(ledger: &Ledger<()>, table: TableId) -> Vec<Row> {
-    let mut rows = ledger.output.cells(table).as_chunks().0.to_vec();
+fn rows(all_rows: &Rows, table: TableId) -> Vec<Row> {
+    let mut rows = all_rows.cells(table).as_chunks().0.to_vec();
     rows.sort_unstable();
     rows
 }

@@ -139,7 +139,7 @@ impl Study {
         let mut summary = network.conclude(ledger.totals.end, &mut ledger.output);
         let tables = network.tables().into_iter().enumerate().map(|(id, table)| {
             let names: Vec<_> = table.columns.iter().map(|column| column.name).collect();
-            let cells = ledger.output.cells(TableId(id));
+            let cells = ledger.output.rows().cells(TableId(id));
             assert_eq!(cells.len() % names.len(), 0);
             (table.name, names, cells.iter().map(|cell| cell.0).collect())
         });

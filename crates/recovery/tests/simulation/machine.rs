@@ -66,15 +66,16 @@ impl Disk {
             Chore::List(round) => {
                 let stock = Stock {
                     parcels: self.parcels.keys().copied().collect(),
-                    commits: self.commits.values().flatten().copied().collect(),
+                    commits: self.commits.values().flatten().cloned().collect(),
                     recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),
                     has_joined: self.has_joined,
+                    rows: Vec::new(),
                 };
                 return Some(Input::Stock(round, stock));
             }
             Chore::Write(label) => _ = self.parcels.insert(label, true),
             Chore::Record(commit) => {
-                self.commits.insert(commit.checkpoint, Some(commit));
+                self.commits.insert(commit.checkpoint, Some(commit.clone()));
                 return Some(Input::Recorded(commit.checkpoint));
             }
             Chore::Prune(retention) => self.parcels.retain(|label, _| retention.keeps(label.checkpoint)),

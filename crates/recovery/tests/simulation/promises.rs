@@ -47,7 +47,7 @@ impl Promises {
         rounds.filter_map(|round| self.by_epoch.get(&round).copied()).max().unwrap_or(Time::ZERO)
     }
 
-    fn check_copies(&self, commit: Commit) {
+    fn check_copies(&self, commit: &Commit) {
         let (seed, time) = (self.seed, commit.time());
         let plan = self.plans.iter().find(|plan| plan.round == commit.checkpoint.round).unwrap();
         for rank in 0..plan.crews().count() as u32 {
@@ -61,7 +61,7 @@ impl Promises {
         let (seed, time) = (self.seed, commit.time());
         assert_eq!(Some(time), until.map(|until| until.max(self.announced)), "seed {seed}");
         assert_eq!(commit.totals, totals(time, 0, 1), "seed {seed}: wrong totals");
-        self.check_copies(commit);
+        self.check_copies(&commit);
         let records = self.recorded.get(&commit.checkpoint).map_or(0, BTreeSet::len);
         assert!(records >= self.hosts.min(3), "seed {seed}: {time} has {records} records");
         self.announced = time;
@@ -71,7 +71,7 @@ impl Promises {
         let seed = self.seed;
         let floor = if self.amnesia { Time::ZERO } else { self.floors[&plan.round] };
         match *announcement {
-            Announcement::Commit(commit) => {
+            Announcement::Commit(ref commit) => {
                 let time = commit.time();
                 assert_eq!(commit.totals, totals(time, 0, 1), "seed {seed}: wrong totals");
                 assert!(time > floor, "seed {seed}: {host} announced {time} after {floor} was");

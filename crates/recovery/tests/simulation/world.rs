@@ -8,7 +8,7 @@ use std::time::Duration;
 use warpsim_model::{Random, Segment, Time};
 use warpsim_recovery::{
     Action, Announcement, CheckpointId, Config, Council, Ending, Entry, HostId, Input, Label, Node, Pids,
-    Plan, Ports, Registry, Round, Timing, Trouble, Verdict,
+    PieceRange, Plan, Ports, Registry, Round, Timing, Trouble, Verdict,
 };
 
 use crate::machine::{Chore, Machine, Process, Progress, Shift};
@@ -356,7 +356,14 @@ impl World {
             }
         } else if let Some(Label { checkpoint, rank, of, .. }) = stored {
             shift.copying.pop_front();
-            self.tell(host, Input::Stored(checkpoint, totals(checkpoint.time, rank, of)));
+            self.tell(
+                host,
+                Input::Stored(
+                    checkpoint,
+                    totals(checkpoint.time, rank, of),
+                    PieceRange::empty(checkpoint.round, rank),
+                ),
+            );
         } else if host == plan.leader {
             self.simulate(&plan);
         }

@@ -163,8 +163,8 @@ impl Launcher<'_> {
                 // Without the files, hosts are started again until one that has them sends them.
                 Some(Dispatch::Ended(Ok(Ending::Published(_)))) if !Publication::is_in(self.out) => {}
                 Some(Dispatch::Ended(Ok(ending))) => {
-                    if let Ending::Reached(commit) = ending {
-                        self.announce(commit);
+                    if let Ending::Reached(commit) = &ending {
+                        self.announce(commit.clone());
                     }
                     return Ok(Some(ending));
                 }

@@ -15,6 +15,11 @@ pub fn parcels_in(folder: &Path) -> Vec<PathBuf> {
     part_of_stores(folder, "parcels")
 }
 
+/// The files that hold rows of tables.
+pub fn pieces_in(folder: &Path) -> Vec<PathBuf> {
+    part_of_stores(folder, "rows")
+}
+
 /// The records of commits.
 pub fn records_in(folder: &Path) -> Vec<PathBuf> {
     part_of_stores(folder, "commits")

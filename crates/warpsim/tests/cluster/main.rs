@@ -13,6 +13,7 @@ mod neighbours;
 mod one_machine;
 mod partitions;
 mod promises;
+mod rows;
 mod runaways;
 mod site;
 mod strangers;

@@ -49,11 +49,12 @@ pub fn check_lines(lines: &[Line]) {
 }
 
 /// Every folder has the sequential result and tables.
-pub fn check_files(outs: &[PathBuf]) {
+pub fn check_files(outs: &[PathBuf], overrides: &[&str]) {
     let reference = TempDir::new().unwrap();
     Command::new(WARPSIM)
         .args(["run", SCENARIO, "--sequential", "--out"])
         .arg(reference.path())
+        .args(overrides.iter().flat_map(|change| ["--set", change]))
         .output()
         .unwrap();
     let result = |out: &Path| fs::read_to_string(out.join("result.json")).unwrap();

@@ -36,6 +36,8 @@ pub struct Site {
     pub wiring: Wiring,
     /// Further flags, for every process.
     pub flags: String,
+    /// Changes to the scenario that leave its events alone, each as `KEY=VALUE`.
+    pub overrides: Vec<&'static str>,
     pub checkpoint_every: &'static str,
     root: TempDir,
 }
@@ -59,6 +61,7 @@ impl Site {
             read: 0,
             wiring,
             flags: String::new(),
+            overrides: Vec::new(),
             checkpoint_every: "200ms",
             root,
         };
@@ -119,6 +122,7 @@ impl Site {
     pub fn spawn(&mut self, mut command: Command, out: PathBuf) {
         let errors = File::options().create(true).append(true).open(self.path("stderr")).unwrap();
         command.args(PACE.split(' ')).args(self.flags.split_whitespace()).arg("--out").arg(&out);
+        command.args(self.overrides.iter().flat_map(|change| ["--set", change]));
         command.args(["--checkpoint-every", self.checkpoint_every, "--leash"]).arg(self.path("leash"));
         command.env("HOME", self.root.path()).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(errors);
         let mut child = command.spawn().unwrap();
@@ -317,7 +321,7 @@ impl Site {
             assert_eq!(self.reap(0), Some(0));
         }
         promises::check_lines(&self.lines());
-        promises::check_files(&outs);
+        promises::check_files(&outs, &self.overrides);
         self.assert_no_process_is_left();
     }
 

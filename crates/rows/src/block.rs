@@ -1,0 +1,98 @@
+//! The format of a sorted run: a sequence of blocks, each of which can be read by itself.
+//!
+//! A block has a header, with its number of rows, the length of its body and its first row. The body holds
+//! one column after another, as the differences between neighbouring cells in varints, compressed with LZ4.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use rayon::prelude::*;
+use warpsim_model::Cell;
+
+/// A merge may hold one block of each run, so blocks are small.
+pub(crate) const ROWS_IN_A_BLOCK: usize = 1024;
+const WORD: usize = size_of::<u64>();
+const LONGEST_VARINT: usize = 10;
+
+/// A block in a file. Blocks are ordered by their first rows.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Block {
+    pub first_row: Vec<Cell>,
+    pub rows: usize,
+    body_start: u64,
+    body_length: usize,
+}
+
+/// Encodes sorted rows as blocks.
+pub(crate) fn encode_all(rows: &[&[Cell]]) -> Vec<u8> {
+    rows.par_chunks(ROWS_IN_A_BLOCK).map(encode).collect::<Vec<_>>().concat()
+}
+
+fn encode(rows: &[&[Cell]]) -> Vec<u8> {
+    let width = rows[0].len();
+    let mut differences = Vec::with_capacity(rows.len() * width);
+    for column in 0..width {
+        let mut previous = 0;
+        for Cell(value) in rows.iter().map(|row| row[column]) {
+            differences.push(value.wrapping_sub(previous) as i64);
+            previous = value;
+        }
+    }
+    let mut varints = vec![0; longest_body(differences.len())];
+    let varints = postcard::to_slice(&differences, &mut varints).expect("there is room for the longest");
+    let body = lz4_flex::block::compress(varints);
+    let header = [rows.len() as u64, body.len() as u64].into_iter().chain(rows[0].iter().map(|cell| cell.0));
+    let mut block = Vec::from_iter(header.flat_map(u64::to_le_bytes));
+    block.extend(body);
+    block
+}
+
+impl Block {
+    /// Reads the header of the block at `offset`, in a table of `width` columns.
+    pub fn at(file: &File, offset: u64, width: usize) -> io::Result<Self> {
+        let mut header = vec![0; (2 + width) * WORD];
+        file.read_exact_at(&mut header, offset)?;
+        let words = Vec::from_iter(header.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)));
+        let (rows, body_length) = (words[0] as usize, words[1] as usize);
+        if !(1..=ROWS_IN_A_BLOCK).contains(&rows) || body_length > 2 * longest_body(rows * width) {
+            return Err(damaged());
+        }
+        let first_row = words[2..].iter().copied().map(Cell).collect();
+        Ok(Self { first_row, rows, body_start: offset + header.len() as u64, body_length })
+    }
+
+    /// The offset just past it.
+    pub fn end(&self) -> u64 {
+        self.body_start + self.body_length as u64
+    }
+
+    /// Reads its cells, row after row.
+    pub fn read(&self, file: &File) -> io::Result<Vec<Cell>> {
+        let (width, mut body) = (self.first_row.len(), vec![0; self.body_length]);
+        file.read_exact_at(&mut body, self.body_start)?;
+        let mut cells = vec![Cell(0); self.rows * width];
+        let varints = lz4_flex::block::decompress(&body, longest_body(cells.len())).map_err(|_| damaged())?;
+        let differences: Vec<i64> = postcard::from_bytes(&varints).map_err(|_| damaged())?;
+        if differences.len() != cells.len() {
+            return Err(damaged());
+        }
+        for (column, differences) in differences.chunks_exact(self.rows).enumerate() {
+            let mut value = 0u64;
+            for (row, &difference) in cells.chunks_exact_mut(width).zip(differences) {
+                value = value.wrapping_add_signed(difference);
+                row[column] = Cell(value);
+            }
+        }
+        Ok(cells)
+    }
+}
+
+/// The most bytes that so many cells take before compression, with the count that precedes them.
+fn longest_body(cells: usize) -> usize {
+    (cells + 1) * LONGEST_VARINT
+}
+
+pub(crate) fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "stored rows are damaged")
+}

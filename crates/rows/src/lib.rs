@@ -1,0 +1,33 @@
+//! An external merge sort for the rows of tables, so that memory does not grow with a run's length.
+//!
+//! ```text
+//! rows as they      pack     pieces: one sorted       Sorter      each table's rows in order,
+//! are committed   ───────►   run for each table     ──────────►   a batch at a time
+//! ```
+//!
+//! A host [`pack`]s its workers' rows into pieces, which it stores as it does its checkpoints. Whoever
+//! publishes gives all the pieces to a [`Sorter`]. A sequential run gives its rows to one directly.
+
+mod block;
+mod merge;
+mod sorter;
+
+use rayon::prelude::*;
+use serde_bytes::ByteBuf;
+use warpsim_model::{Rows, Table, TableId};
+
+pub use sorter::{SortedTable, Sorter};
+
+/// Rows are packed into a piece once they have this many cells, which take 32 MiB.
+pub const CELLS_IN_A_PIECE: usize = 4 << 20;
+
+/// Sorts and compresses some rows of these tables into a piece.
+pub fn pack(tables: &[Table], rows: &Rows) -> Vec<u8> {
+    let sorted_run = |(id, table): (usize, &Table)| {
+        let mut sorted = Vec::from_iter(rows.cells(TableId(id)).chunks_exact(table.columns.len()));
+        sorted.par_sort();
+        ByteBuf::from(block::encode_all(&sorted))
+    };
+    let runs: Vec<_> = tables.par_iter().enumerate().map(sorted_run).collect();
+    postcard::to_stdvec(&runs).expect("bytes can be serialised")
+}

@@ -1,0 +1,68 @@
+//! Collecting all of a run's rows in scratch files, to read each table's back in order.
+
+use std::io;
+use std::path::Path;
+
+use serde_bytes::Bytes;
+use warpsim_model::{Cell, Rows, Table};
+
+use crate::block::damaged;
+use crate::merge::{Limits, Runs};
+use crate::{CELLS_IN_A_PIECE, pack};
+
+/// Takes any number of rows, in any order. Its files have no names, so a crash leaves nothing behind.
+pub struct Sorter {
+    tables: Vec<Table>,
+    runs: Vec<Runs>,
+    /// Rows that are too few for a piece.
+    unpacked: Rows,
+}
+
+/// All the rows of one table.
+pub struct SortedTable {
+    /// The table's name and columns.
+    pub table: Table,
+    runs: Runs,
+}
+
+impl Sorter {
+    /// A sorter for these tables, whose scratch files take room on the disk of `folder`.
+    pub fn new(tables: Vec<Table>, folder: &Path) -> io::Result<Self> {
+        let empty = |table: &Table| Ok(Runs::new(tempfile::tempfile_in(folder)?, table.columns.len()));
+        let runs = tables.iter().map(empty).collect::<io::Result<_>>()?;
+        Ok(Self { tables, runs, unpacked: Rows::default() })
+    }
+
+    /// Adds rows.
+    pub fn add_rows(&mut self, rows: &Rows) -> io::Result<()> {
+        self.unpacked.extend(rows);
+        if self.unpacked.cell_count() >= CELLS_IN_A_PIECE { self.flush() } else { Ok(()) }
+    }
+
+    /// Adds the rows of a piece that [`pack`] has made.
+    pub fn add_piece(&mut self, piece: &[u8]) -> io::Result<()> {
+        let parts: Vec<&Bytes> = postcard::from_bytes(piece).map_err(|_| damaged())?;
+        if parts.len() != self.runs.len() {
+            return Err(damaged());
+        }
+        self.runs.iter_mut().zip(parts).try_for_each(|(runs, run)| runs.add(run))
+    }
+
+    /// The tables, in the order in which they were given.
+    pub fn finish(mut self) -> io::Result<Vec<SortedTable>> {
+        self.flush()?;
+        Ok(self.tables.into_iter().zip(self.runs).map(|(table, runs)| SortedTable { table, runs }).collect())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let piece = pack(&self.tables, &std::mem::take(&mut self.unpacked));
+        self.add_piece(&piece)
+    }
+}
+
+impl SortedTable {
+    /// Passes on all the rows in order, in batches. Each batch but the last is a multiple of `unit` rows.
+    pub fn read(self, unit: usize, emit: impl FnMut(&[&[Cell]]) -> io::Result<()>) -> io::Result<()> {
+        self.runs.merge(Limits::DEFAULT, unit, emit)
+    }
+}

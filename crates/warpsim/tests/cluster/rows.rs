@@ -1,0 +1,135 @@
+//! Runs that record every message and event. Their rows are stored once, and outlive what checkpoints outlive.
+//!
+//! [`Site::finish`] holds each table to the sequential run's, byte for byte.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::files::{flip_a_bit, parcels_in, pieces_in};
+use crate::site::Site;
+use crate::wiring::Wiring;
+
+fn recording_site(hosts: usize) -> Site {
+    let mut site = Site::new(Wiring::loopback(hosts));
+    site.overrides = vec![r#"output.records=["messages","events"]"#];
+    site
+}
+
+/// Hosts that have committed rows several times.
+fn under_way(hosts: usize) -> Site {
+    let mut site = recording_site(hosts);
+    site.start_all();
+    (0..2).for_each(|_| site.await_commit());
+    site
+}
+
+/// The copies of the first piece that the first host wrote in each epoch.
+fn copies_of_first_piece(site: &Site) -> Vec<PathBuf> {
+    pieces_in(&site.path("")).into_iter().filter(|file| file.to_string_lossy().ends_with("-0-0")).collect()
+}
+
+fn largest(files: Vec<PathBuf>) -> u64 {
+    files.iter().filter_map(|file| fs::metadata(file).ok()).map(|file| file.len()).max().unwrap_or(0)
+}
+
+#[test]
+fn tables_are_whole_after_crashes_and_changes_in_the_number_of_workers() {
+    let mut site = recording_site(1);
+    site.run(&["--workers", "3"]);
+    site.await_commit();
+    site.survive(1, |site| site.kill_worker(1));
+    for workers in ["5", "2"] {
+        site.survive(1, |site| {
+            site.cut_power();
+            site.run(&["--workers", workers]);
+        });
+    }
+    site.finish();
+}
+
+#[test]
+fn checkpoints_do_not_hold_rows() {
+    let largest_parcel = |mut site: Site| {
+        site.unleash();
+        site.checkpoint_every = "1h";
+        site.run(&["--workers", "2", "--until", "300us"]);
+        site.await_exit(0);
+        largest(parcels_in(&site.disk(0)))
+    };
+    let (with, without) = (largest_parcel(recording_site(1)), largest_parcel(Site::new(Wiring::loopback(1))));
+    assert!(0 < with && with < without * 11 / 10, "{with} bytes with records, and {without} without");
+}
+
+#[test]
+fn rows_outlive_the_loss_of_one_disk_after_another() {
+    let mut site = under_way(5);
+    for (lost, left) in [(0, 4), (1, 3)] {
+        site.survive(left, |site| site.destroy(lost));
+    }
+    // Host 2 had the last original copy of what host 0 wrote.
+    site.survive(5, |site| {
+        site.cut_power();
+        fs::remove_dir_all(site.disk(2)).unwrap();
+        (0..5).for_each(|host| site.start(host));
+    });
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn a_piece_that_vanishes_under_a_running_host_is_copied_again() {
+    let mut site = under_way(3);
+    site.survive(3, |site| pieces_in(&site.disk(1)).iter().for_each(|file| drop(fs::remove_file(file))));
+    assert!(copies_of_first_piece(&site).iter().any(|file| file.starts_with(site.disk(1))));
+    site.finish();
+}
+
+#[test]
+fn a_damaged_piece_is_named_and_another_copy_is_used() {
+    let mut site = under_way(3);
+    let copies = copies_of_first_piece(&site).into_iter();
+    copies.filter(|file| !file.starts_with(site.disk(2))).for_each(|file| flip_a_bit(&file));
+    site.finish();
+    assert!(site.stderr().contains("is damaged"));
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn rows_with_no_copy_left_are_computed_again() {
+    let mut site = under_way(3);
+    site.survive(3, |site| {
+        site.cut_power();
+        copies_of_first_piece(site).iter().for_each(|file| fs::remove_file(file).unwrap());
+        (0..3).for_each(|host| site.start(host));
+    });
+    assert!(site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn rows_that_are_found_damaged_only_at_the_end_are_computed_again() {
+    let mut site = recording_site(1);
+    site.run(&["--workers", "3"]);
+    (0..2).for_each(|_| site.await_commit());
+    copies_of_first_piece(&site).iter().for_each(flip_a_bit);
+    site.finish();
+    assert!(site.has_recomputed());
+}
+
+#[test]
+fn rows_move_into_a_shared_store_and_then_outlive_every_machine() {
+    let mut site = under_way(3);
+    site.flags = format!("--store file://{}", site.path("store").display());
+    site.survive(3, |site| {
+        site.cut_power();
+        (0..3).for_each(|host| site.start(host));
+    });
+    site.survive(2, |site| {
+        site.cut_power();
+        (0..3).for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
+        site.list_hosts(2);
+        (0..2).for_each(|host| site.start(host));
+    });
+    assert!(!site.has_recomputed());
+    site.finish();
+}
