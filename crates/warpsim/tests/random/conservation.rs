@@ -1,0 +1,146 @@
+//! What must hold of any run, whatever the scenario: nothing is lost or made up, and the files agree with each other.
+
+use serde_json::Value;
+
+use crate::generator::Scenario;
+use crate::trial::Run;
+
+/// Asserts a comparison, and shows its text and both sides if it fails.
+macro_rules! law {
+    ($left:expr, $relation:tt, $right:expr) => {{
+        let (left, right) = ($left, $right);
+        assert!(left $relation right, "{}, but they are {left:?} and {right:?}", stringify!($left $relation $right));
+    }};
+}
+
+/// The whole number at a path such as `packets/sent`.
+fn count(value: &Value, path: &str) -> u64 {
+    value.pointer(&format!("/{path}")).and_then(Value::as_u64).unwrap_or_else(|| panic!("{path} is missing"))
+}
+
+pub fn check(scenario: &Scenario, run: &Run) {
+    if run.status == Some(3) {
+        assert!(scenario.has_design_bug, "a correct design is called buggy: {}", run.stderr);
+        assert!(run.file("diagnostic.json").is_some() && run.file("result.json").is_none());
+        return law!(run.table_files().len(), ==, 0);
+    }
+    assert_eq!(run.status, Some(0), "{}", run.stderr);
+    assert!(run.file("diagnostic.json").is_none());
+    let result = run.json("result.json").unwrap();
+    let network = &result["network"];
+    law!((count(network, "routers"), count(network, "endpoints")), ==, (scenario.routers, scenario.endpoints));
+    law!(count(network, "completion_time_ps"), <=, count(&result, "end_time_ps"));
+    packets(scenario, network);
+    messages(scenario, network);
+    outcome(scenario, network);
+    latencies(network);
+    totals_of_tables(run, network);
+    utilisations(run, network);
+    message_records(run, network);
+    if let Some(events) = run.table("events") {
+        law!(events.rows as u64, ==, count(&result, "events/real") + count(&result, "events/maintenance"));
+    }
+}
+
+fn packets(scenario: &Scenario, network: &Value) {
+    let packets = |key| count(&network["packets"], key);
+    let accounted_for = packets("delivered") + packets("duplicates") + packets("dropped") + packets("stuck");
+    law!(packets("sent") + packets("retransmitted"), ==, accounted_for);
+    law!(packets("delivered"), <=, packets("sent"));
+    law!(packets("duplicates"), <=, packets("retransmitted"));
+    if !scenario.may_drop {
+        law!(packets("dropped"), ==, 0);
+    }
+    // A duplicate credit can hide behind a deadlock, but never behind a network that drains.
+    if network["deadlocked"] == false {
+        law!((packets("stuck"), count(network, "credits_owed_bytes")), ==, (0, 0));
+    }
+}
+
+fn messages(scenario: &Scenario, network: &Value) {
+    let entries = network["traffic"].as_array().unwrap();
+    law!(entries.len(), ==, scenario.messages.len());
+    for key in ["messages/sent", "messages/delivered", "messages/failed"] {
+        law!(entries.iter().map(|entry| count(entry, key)).sum::<u64>(), ==, count(network, key));
+    }
+    for (entry, &planned) in entries.iter().zip(&scenario.messages) {
+        let sent = count(entry, "messages/sent");
+        law!(sent, ==, count(entry, "messages/delivered") + count(entry, "messages/failed"));
+        law!(sent, <=, planned);
+        if network["outcome"] == "completed" {
+            law!(sent, ==, planned);
+        }
+    }
+}
+
+fn outcome(scenario: &Scenario, network: &Value) {
+    let outcome = network["outcome"].as_str().unwrap();
+    let is_explained = match outcome {
+        "completed" => count(network, "messages/failed") == 0 && !scenario.has_stuck_trace,
+        "deadlocked" => scenario.may_deadlock,
+        "unfinished" => scenario.may_drop || scenario.has_stuck_trace,
+        "lossy" => scenario.may_drop && count(network, "messages/failed") > 0,
+        _ => false,
+    };
+    assert!(is_explained, "nothing explains the outcome {outcome}");
+    law!(&network["deadlocked"], ==, &Value::from(outcome == "deadlocked"));
+}
+
+fn latencies(network: &Value) {
+    let of_entries = network["traffic"].as_array().unwrap().iter().map(|entry| &entry["message_latency_ps"]);
+    for latency in of_entries.chain([&network["packet_latency_ps"], &network["message_latency_ps"]]) {
+        let are_sorted = |keys: &[&str]| keys.iter().map(|&key| latency[key].as_f64()).is_sorted();
+        assert!(
+            are_sorted(&["min", "p50", "p99", "p999", "max"]) && are_sorted(&["min", "mean", "max"]),
+            "{latency}"
+        );
+    }
+}
+
+fn totals_of_tables(run: &Run, network: &Value) {
+    let [endpoints, series] = ["endpoints", "time_series"].map(|name| run.table(name).unwrap());
+    law!(endpoints.rows as u64, ==, count(network, "endpoints"));
+    for (table, column, total) in [
+        (&endpoints, "messages_sent", "messages/sent"),
+        (&endpoints, "messages_received", "messages/delivered"),
+        (&endpoints, "bytes_received", "bytes_delivered"),
+        (&endpoints, "packets_retransmitted", "packets/retransmitted"),
+        (&series, "packets_sent", "packets/sent"),
+        (&series, "packets_retransmitted", "packets/retransmitted"),
+        (&series, "packets_dropped", "packets/dropped"),
+        (&series, "packets_delivered", "packets/delivered"),
+        (&series, "bytes_delivered", "bytes_delivered"),
+    ] {
+        assert_eq!(
+            table.sum(column),
+            count(network, total),
+            "the column {column} does not add up to {total}"
+        );
+    }
+    law!(endpoints.sum("wire_bytes"), >=, count(network, "bytes_delivered"));
+}
+
+fn utilisations(run: &Run, network: &Value) {
+    let [links, endpoints] = ["links", "endpoints"].map(|name| run.table(name).unwrap());
+    for share in links.values("utilisation").chain(endpoints.values("utilisation")) {
+        assert!((0.0..=1.0).contains(&share), "a utilisation is {share}");
+    }
+    let accepted = network["accepted_load"].as_f64().unwrap();
+    assert!((0.0..=1.0).contains(&accepted), "the accepted load is {accepted}");
+}
+
+fn message_records(run: &Run, network: &Value) {
+    let Some(messages) = run.table("messages") else { return };
+    law!(messages.rows as u64, ==, count(network, "messages/sent"));
+    law!(messages.values("delivered_ps").count() as u64, ==, count(network, "messages/delivered"));
+    let [created, delivered, latency, bytes] =
+        ["created_ps", "delivered_ps", "latency_ps", "bytes"].map(|name| messages.column(name));
+    let mut bytes_of_whole_messages = 0;
+    for row in 0..messages.rows {
+        law!(latency[row], ==, delivered[row].map(|delivered| delivered - created[row].unwrap()));
+        law!(delivered[row], <=, network["completion_time_ps"].as_f64());
+        bytes_of_whole_messages += delivered[row].and(bytes[row]).unwrap_or(0.0) as u64;
+    }
+    law!(bytes_of_whole_messages, <=, count(network, "bytes_delivered"));
+    law!(count(network, "bytes_delivered"), <=, messages.sum("bytes"));
+}

@@ -1,0 +1,58 @@
+//! Random ways to run a scenario. Each must leave the very files that the sequential run does.
+
+use crate::dice::Dice;
+use crate::trial::{Run, Trial};
+
+pub fn compare(trial: &Trial, reference: &Run) {
+    let dice = &mut Dice::new(trial.seed, "execution");
+    if dice.chance(0.3) {
+        stop_part_way(dice, trial, reference);
+    }
+    if dice.chance(0.15) {
+        trial.run_and_crash("parallel", &format!("{} --checkpoint-every 2ms", parallel_flags(dice)));
+    }
+    let checkpoints = dice.maybe(0.4, |dice| format!("--checkpoint-every {}ms", dice.number(5..=50)));
+    let flags = format!("{} {}", parallel_flags(dice), checkpoints.unwrap_or_default());
+    assert_same_files(&trial.run("parallel", &flags), reference);
+    if dice.chance(0.1) {
+        let verified = trial.verify("parallel");
+        assert_eq!(verified.status, Some(0), "verify objects: {}", verified.stderr);
+    }
+    if dice.chance(0.05) {
+        assert_same_files(&trial.run("checked", "--check-handlers"), reference);
+    }
+}
+
+fn parallel_flags(dice: &mut Dice) -> String {
+    let optimism = dice.pick(&["auto", "auto", "unbounded", "unbounded", "none", "100ns", "3us"]);
+    let flags = [
+        Some(format!("--workers {} --optimism {optimism}", dice.pick(&[1, 2, 2, 3, 3, 4, 5, 8]))),
+        dice.maybe(0.05, |dice| format!("--hosts {}", dice.number(2..=4))),
+        dice.maybe(0.15, |dice| format!("--delay-messages {}us", dice.number(10..=200))),
+        dice.maybe(0.15, |dice| format!("--memory {}", dice.pick(&["16KiB", "256KiB"]))),
+    ];
+    Vec::from_iter(flags.into_iter().flatten()).join(" ")
+}
+
+/// Stops at a random time before the last event, and leaves a checkpoint for the next run to resume from.
+fn stop_part_way(dice: &mut Dice, trial: &Trial, reference: &Run) {
+    let last_event = match (reference.json("result.json"), reference.json("diagnostic.json")) {
+        (Some(result), _) => result["network"]["completion_time_ps"].as_u64(),
+        (_, diagnostic) => diagnostic.and_then(|diagnostic| diagnostic["time_ps"].as_u64()),
+    };
+    let until = format!("--until {}ps", dice.number(0..=last_event.unwrap()));
+    let sequential = trial.run("sequential-part", &format!("--sequential {until}"));
+    let parallel = trial.run("parallel", &format!("{} {until}", parallel_flags(dice)));
+    assert_eq!((sequential.status, parallel.status), (Some(0), Some(0)), "{}", parallel.stderr);
+    assert_eq!(parallel.last_commit(), sequential.last_commit(), "the commits at {until} differ");
+}
+
+fn assert_same_files(run: &Run, reference: &Run) {
+    assert_eq!(run.status, reference.status, "the exit status differs: {}", run.stderr);
+    assert_eq!(run.table_files(), reference.table_files(), "the tables differ");
+    let tables = run.table_files().into_iter().map(|name| format!("tables/{name}"));
+    for name in ["result.json", "diagnostic.json", "summary.txt"].map(String::from).into_iter().chain(tables)
+    {
+        assert!(run.file(&name) == reference.file(&name), "{name} differs from the sequential run's");
+    }
+}

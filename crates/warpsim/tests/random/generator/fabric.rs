@@ -1,0 +1,65 @@
+//! Links, routers, routing, transport and hellos.
+
+use serde_json::{Value, json};
+
+use super::topology::Topology;
+use super::{Scenario, merge};
+use crate::dice::Dice;
+
+const SHORTEST_PATH_ROUTINGS: &[&str] = &["minimal", "spray", "adaptive", "two-choices"];
+const INDIRECT_ROUTINGS: &[&str] = &["valiant", "ugal"];
+
+pub fn generate(dice: &mut Dice, topology: &Topology, scenario: &mut Scenario) -> Value {
+    let (mtu, header) = (dice.pick(&[256, 1000, 1024, 4096]), dice.pick(&[0, 16, 64, 64]));
+    json!({
+        "links": links(dice, scenario),
+        "router": router(dice, mtu + header, scenario),
+        "routing": routing(dice, topology),
+        "transport": merge(transport(dice, mtu), json!({ "mtu": format!("{mtu}B"), "header": format!("{header}B") })),
+        "hello": dice.maybe(0.4, |dice| json!({ "every": dice.time(1000..=8000), "dead_after": dice.number(1..=3) })),
+    })
+}
+
+fn links(dice: &mut Dice, scenario: &mut Scenario) -> Value {
+    let loss = dice.maybe(0.25, |dice| dice.pick(&[0.001, 0.01, 0.05, 0.3]));
+    scenario.may_drop |= loss.is_some();
+    // A link of no length leaves no lookahead.
+    let mut latency = |most| if dice.chance(0.05) { "0ns".into() } else { dice.time(1..=most) };
+    json!({
+        "latency": { "endpoint": latency(100), "local": latency(300), "global": latency(1000) },
+        "bandwidth": format!("{}Gbps", dice.pick(&[25, 56, 100, 200, 400])),
+        "loss": loss,
+    })
+}
+
+fn router(dice: &mut Dice, packet: u64, scenario: &mut Scenario) -> Value {
+    let virtual_channels = dice.maybe(0.3, |dice| dice.pick(&[1, 1, 1, 2, 4, 12]));
+    scenario.may_deadlock |= virtual_channels.is_some();
+    let buffer = packet * dice.pick(&[1, 1, 2, 4, 16]) + dice.pick(&[0, 0, 100]);
+    json!({
+        "delay": dice.time(0..=200),
+        "buffer": format!("{buffer}B"),
+        "queueing": dice.maybe(0.7, |dice| dice.pick(&["voq", "fifo"])),
+        "virtual_channels": virtual_channels,
+    })
+}
+
+fn routing(dice: &mut Dice, topology: &Topology) -> Value {
+    let is_indirect = topology.has_indirect_routes && dice.chance(0.5);
+    let kind = dice.pick(if is_indirect { INDIRECT_ROUTINGS } else { SHORTEST_PATH_ROUTINGS });
+    let bias = dice.maybe(0.6, |dice| format!("{}B", dice.number(0..=4000))).filter(|_| kind == "ugal");
+    json!({ "kind": kind, "bias": bias })
+}
+
+/// Timeouts are short and retries few, since hellos go on for as long as any timer does.
+fn transport(dice: &mut Dice, mtu: u64) -> Value {
+    if dice.chance(0.3) {
+        return json!({ "kind": "none" });
+    }
+    json!({
+        "kind": dice.maybe(0.5, |_| "reliable"),
+        "window": dice.maybe(0.6, |dice| format!("{}B", dice.number(mtu..=8 * mtu))),
+        "retransmit_after": dice.time(2000..=50_000),
+        "max_retries": dice.number(0..=4),
+    })
+}

@@ -1,0 +1,65 @@
+//! Connected graphs, written as an edge list or as a BookSim `anynet` file.
+
+use serde_json::json;
+
+use super::Scenario;
+use super::topology::Topology;
+use crate::dice::Dice;
+
+pub fn generate(dice: &mut Dice, scenario: &mut Scenario) -> Topology {
+    let routers = dice.number(2..=12);
+    let links = links(dice, routers);
+    // The router of each endpoint. Some routers have none.
+    let mut homes = Vec::from_iter((0..dice.number(2..=24)).map(|_| dice.index(routers)));
+    if dice.chance(0.7) {
+        homes.sort();
+    }
+    let (mut keys, mut endpoints) = (json!({ "kind": "graph" }), homes.len() as u64);
+    keys["file"] = json!(if dice.chance(0.3) {
+        keys["cycle"] = json!(dice.maybe(0.5, |dice| dice.time(1..=5)));
+        scenario.add_file("anynet", anynet(dice, &links, &homes))
+    } else {
+        if dice.chance(0.3) {
+            let per_router = dice.number(1..=3);
+            (keys["endpoints_per_router"], endpoints) = (json!(per_router), routers * per_router);
+            homes.clear();
+        }
+        scenario.add_file("csv", edge_list(dice, &links, &homes))
+    });
+    scenario.has_scattered_endpoints = !homes.is_sorted();
+    Topology { keys, routers, endpoints, neighbours: Some(links[0]), has_indirect_routes: false }
+}
+
+/// A random spanning tree and some more links, which may be parallel.
+fn links(dice: &mut Dice, routers: u64) -> Vec<[u64; 2]> {
+    let mut order = Vec::from_iter(0..routers);
+    dice.shuffle(&mut order);
+    let mut links = Vec::from_iter((1..order.len()).map(|next| [order[next], dice.pick(&order[..next])]));
+    let extra = (0..dice.number(0..=routers)).map(|_| [dice.index(routers), dice.index(routers)]);
+    links.extend(extra.filter(|[a, b]| a != b));
+    links
+}
+
+fn edge_list(dice: &mut Dice, links: &[[u64; 2]], homes: &[u64]) -> Vec<String> {
+    let between_routers = links.iter().map(|[a, b]| format!("{a},{b}"));
+    let to_endpoints = homes.iter().enumerate().map(|(endpoint, router)| format!("{router},e{endpoint}"));
+    let with_properties = |ends: String| match dice.index(4) {
+        0 => format!("{ends},{}", dice.time(10..=800)),
+        1 => format!("{ends},{},{}Gbps", dice.time(10..=800), dice.pick(&[25, 100, 400])),
+        _ => ends,
+    };
+    between_routers.chain(to_endpoints).map(with_properties).collect()
+}
+
+fn anynet(dice: &mut Dice, links: &[[u64; 2]], homes: &[u64]) -> Vec<String> {
+    let mut pairs = Vec::from_iter(links.iter().map(|&[a, b]| [a.min(b), a.max(b)]));
+    pairs.sort();
+    pairs.dedup();
+    let between_routers = pairs.iter().map(|[a, b]| {
+        let cycles = dice.maybe(0.5, |dice| dice.number(5..=200).to_string());
+        format!("router {a} router {b} {}", cycles.unwrap_or_default())
+    });
+    let to_endpoints =
+        homes.iter().enumerate().map(|(endpoint, router)| format!("router {router} node {endpoint}"));
+    between_routers.chain(to_endpoints).collect()
+}

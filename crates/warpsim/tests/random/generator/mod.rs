@@ -1,0 +1,94 @@
+//! Makes a small valid scenario from a seed.
+//!
+//! To add a kind of topology, traffic or fault, write a function that returns its keys, and list it in
+//! that file's `KINDS`. Kinds of routing, router and transport are in `fabric.rs`. A test fails for as
+//! long as the schema has a key or a kind that is never generated.
+
+mod fabric;
+mod faults;
+mod graph;
+mod topology;
+mod traces;
+mod traffic;
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+
+use crate::dice::Dice;
+
+/// A scenario, and what its run is known to give.
+#[derive(Default)]
+pub struct Scenario {
+    /// The contents of the TOML file.
+    pub keys: Value,
+    /// The files that it names.
+    pub files: BTreeMap<String, String>,
+    pub routers: u64,
+    pub endpoints: u64,
+    /// For each traffic entry, the messages that it sends if it runs to its end.
+    pub messages: Vec<u64>,
+    /// Whether links corrupt packets, or fail.
+    pub may_drop: bool,
+    /// Whether there may be fewer virtual channels than the routing needs.
+    pub may_deadlock: bool,
+    /// Whether a trace waits for something that never happens.
+    pub has_stuck_trace: bool,
+    pub has_design_bug: bool,
+    /// Whether a graph's endpoints are numbered otherwise than router by router.
+    pub has_scattered_endpoints: bool,
+}
+
+impl Scenario {
+    /// Adds a file, and returns its name.
+    fn add_file(&mut self, extension: &str, lines: Vec<String>) -> String {
+        let name = format!("input-{}.{extension}", self.files.len());
+        self.files.insert(name.clone(), lines.join("\n") + "\n");
+        name
+    }
+}
+
+pub fn generate(seed: u64) -> Scenario {
+    let (mut scenario, dice) = (Scenario::default(), |purpose| Dice::new(seed, purpose));
+    let topology = topology::generate(&mut dice("topology"), &mut scenario);
+    (scenario.routers, scenario.endpoints) = (topology.routers, topology.endpoints);
+    let mut keys = fabric::generate(&mut dice("fabric"), &topology, &mut scenario);
+    keys["model"] = json!(dice("model").maybe(0.1, |_| "network"));
+    keys["seed"] = json!(seed);
+    keys["traffic"] = traffic::generate(&mut dice("traffic"), &mut scenario);
+    keys["faults"] = faults::generate(&mut dice("faults"), &topology, &keys, &mut scenario);
+    keys["output"] = output(&mut dice("output"));
+    keys["topology"] = topology.keys;
+    remove_nulls(&mut keys);
+    Scenario { keys, ..scenario }
+}
+
+fn output(dice: &mut Dice) -> Value {
+    let records = [dice.maybe(0.6, |_| "messages"), dice.maybe(0.15, |_| "events")];
+    json!({
+        "records": Vec::from_iter(records.into_iter().flatten()),
+        "sample_every": dice.maybe(0.5, |dice| dice.time(200..=20_000)),
+        "measure": dice.maybe(0.4, |dice| json!({
+            "from": dice.maybe(0.7, |dice| dice.time(0..=4000)),
+            "to": dice.maybe(0.7, |dice| dice.time(4001..=30_000)),
+        })),
+    })
+}
+
+/// Adds the keys of one table to another's.
+fn merge(mut table: Value, more: Value) -> Value {
+    let Value::Object(more) = more else { panic!("{more} is not a table") };
+    table.as_object_mut().expect("it is a table").extend(more);
+    table
+}
+
+fn remove_nulls(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(remove_nulls),
+        Value::Object(table) => {
+            table.retain(|_, item| !item.is_null());
+            table.values_mut().for_each(remove_nulls);
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,120 @@
+//! Random scenarios through the real program. A seed decides the scenario and the flags of its runs.
+//!
+//! ```sh
+//! cargo test -p warpsim --test random                            # the first 400 seeds
+//! WARPSIM_SEEDS=400..10000 cargo test -p warpsim --test random   # more
+//! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
+//! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --nocapture
+//! ```
+//!
+//! The folder of a seed that fails is kept, with the scenario and a `commands` file that repeats its runs.
+//! To add a kind of topology, traffic or the like, see [`generator`].
+
+mod conservation;
+mod dice;
+mod execution;
+mod generator;
+mod other_build;
+mod table;
+mod trial;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Mutex;
+use std::{env, thread};
+
+use serde_json::Value;
+use trial::Trial;
+
+const DEFAULT_SEEDS: Range<u64> = 0..400;
+/// No more seeds are begun after this many have failed.
+const MAX_FAILURES: usize = 10;
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = env::var("WARPSIM_SEEDS") else { return DEFAULT_SEEDS };
+    let (first, end) = text.split_once("..").unwrap_or(("0", &text));
+    let number = |text: &str| text.parse().expect("WARPSIM_SEEDS is a count, or a range such as 100..200");
+    number(first)..number(end)
+}
+
+/// Runs `check` on every seed, side by side, and prints how often it returned each label.
+fn for_each_seed(check: impl Fn(&Trial) -> String + Sync) -> BTreeMap<String, u32> {
+    let (seeds, labels, failures) =
+        (Mutex::new(seeds()), Mutex::new(BTreeMap::new()), Mutex::new(Vec::new()));
+    let next_seed = || seeds.lock().unwrap().next().filter(|_| failures.lock().unwrap().len() < MAX_FAILURES);
+    let work = || {
+        while let Some(seed) = next_seed() {
+            match Trial::attempt(seed, &check) {
+                Ok(label) => *labels.lock().unwrap().entry(label).or_insert(0) += 1,
+                Err(failure) => failures.lock().unwrap().push(failure),
+            }
+        }
+    };
+    // Each run has several processes.
+    let threads = thread::available_parallelism().map_or(1, usize::from).div_ceil(3).max(2);
+    thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    let (labels, failures) = (labels.into_inner().unwrap(), failures.into_inner().unwrap());
+    println!("{labels:?}");
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+    labels
+}
+
+#[test]
+fn parallel_runs_equal_sequential_runs_and_nothing_is_lost_or_made_up() {
+    let outcomes = for_each_seed(|trial| {
+        let reference = trial.run("sequential", "--sequential");
+        conservation::check(&trial.scenario, &reference);
+        execution::compare(trial, &reference);
+        reference.outcome()
+    });
+    if seeds() == DEFAULT_SEEDS {
+        for outcome in ["completed", "deadlocked", "unfinished", "lossy", "design bug"] {
+            assert!(outcomes.contains_key(outcome), "no scenario's outcome is {outcome}");
+        }
+    }
+}
+
+/// For work that is meant to change how the simulator computes, but not what.
+#[test]
+fn packets_do_what_they_do_in_another_build() {
+    let Some(program) = env::var_os("WARPSIM_OTHER_BUILD") else { return };
+    let verdicts = for_each_seed(|trial| other_build::compare(trial, Path::new(&program)).into());
+    assert!(verdicts.contains_key(other_build::SAME), "no scenario could be compared");
+}
+
+#[test]
+fn the_default_seeds_use_every_key_and_every_kind_in_the_schema() {
+    let mut used = BTreeSet::new();
+    for seed in DEFAULT_SEEDS {
+        words_in_scenario(&generator::generate(seed).keys, &mut used);
+    }
+    let mut known = BTreeSet::new();
+    words_in_schema(
+        &serde_json::from_str(include_str!("../../../../schemas/network.json")).unwrap(),
+        &mut known,
+    );
+    assert!(known.contains("dragonfly") && known.contains("think_time"));
+    assert_eq!(Vec::from_iter(known.difference(&used)), [""; 0], "add these to the generator");
+}
+
+fn words_in_scenario(value: &Value, words: &mut BTreeSet<String>) {
+    match value {
+        Value::String(word) => _ = words.insert(word.clone()),
+        Value::Array(items) => items.iter().for_each(|item| words_in_scenario(item, words)),
+        Value::Object(table) => {
+            words.extend(table.keys().cloned());
+            table.values().for_each(|item| words_in_scenario(item, words));
+        }
+        _ => {}
+    }
+}
+
+/// Collects the names of properties, and the values of enumerations.
+fn words_in_schema(schema: &Value, words: &mut BTreeSet<String>) {
+    words.extend(schema["properties"].as_object().into_iter().flat_map(|table| table.keys().cloned()));
+    let values = schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]);
+    words.extend(values.filter_map(Value::as_str).map(String::from));
+    let parts = schema.as_object().into_iter().flat_map(|table| table.values());
+    parts.chain(schema.as_array().into_iter().flatten()).for_each(|part| words_in_schema(part, words));
+}

@@ -1,0 +1,136 @@
+//! One seed's folder, and the runs of the program in it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::generator::{Scenario, generate};
+use crate::table::Table;
+
+const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
+/// Only a hang takes this long.
+const DEADLINE: Duration = Duration::from_secs(300);
+
+pub struct Trial {
+    pub seed: u64,
+    pub scenario: Scenario,
+    folder: TempDir,
+}
+
+/// A run that has ended.
+pub struct Run {
+    pub status: Option<i32>,
+    pub out: PathBuf,
+    pub stderr: String,
+    stdout: String,
+}
+
+impl Trial {
+    /// Runs `check` on a seed's scenario. If it panics, the folder is kept, and the error says where.
+    pub fn attempt<T>(seed: u64, check: impl Fn(&Self) -> T) -> Result<T, String> {
+        let folder = TempDir::with_prefix(format!("warpsim-seed-{seed}-")).unwrap();
+        let scenario = generate(seed);
+        fs::write(folder.path().join("scenario.toml"), toml::to_string(&scenario.keys).unwrap()).unwrap();
+        scenario.files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
+        let trial = Self { seed, scenario, folder };
+        catch_unwind(AssertUnwindSafe(|| check(&trial))).map_err(|panic| {
+            let why = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            format!("seed {seed}, in {}: {}", trial.folder.keep().display(), why.unwrap_or_default())
+        })
+    }
+
+    /// Runs the scenario, with the subfolder `out` for its results.
+    pub fn run(&self, out: &str, flags: &str) -> Run {
+        self.run_with(WARPSIM.as_ref(), out, flags)
+    }
+
+    pub fn run_with(&self, program: &Path, out: &str, flags: &str) -> Run {
+        self.finish(self.start(program, &run_arguments(out, flags)), out, || false)
+    }
+
+    /// Like [`Self::run`], but kills the program when it announces its first commit.
+    pub fn run_and_crash(&self, out: &str, flags: &str) -> Run {
+        let child = self.start(WARPSIM.as_ref(), &run_arguments(out, flags));
+        self.finish(child, out, || self.read("stdout").contains(r#""type":"commit""#))
+    }
+
+    pub fn verify(&self, out: &str) -> Run {
+        self.finish(self.start(WARPSIM.as_ref(), &format!("verify {out}")), out, || false)
+    }
+
+    fn start(&self, program: &Path, arguments: &str) -> Child {
+        let path = |name| self.folder.path().join(name);
+        let mut log = File::options().create(true).append(true).open(path("commands")).unwrap();
+        writeln!(log, "{} {arguments}", program.display()).unwrap();
+        let mut command = Command::new(program);
+        command.args(arguments.split_whitespace()).current_dir(self.folder.path());
+        command.stdout(File::create(path("stdout")).unwrap()).stderr(File::create(path("stderr")).unwrap());
+        command.spawn().unwrap()
+    }
+
+    fn finish(&self, mut child: Child, out: &str, should_kill: impl Fn() -> bool) -> Run {
+        let began = Instant::now();
+        while child.try_wait().unwrap().is_none() && !should_kill() && began.elapsed() < DEADLINE {
+            sleep(Duration::from_millis(2));
+        }
+        _ = child.kill();
+        let status = child.wait().unwrap().code();
+        assert!(began.elapsed() < DEADLINE, "the last command hangs");
+        Run {
+            status,
+            out: self.folder.path().join(out),
+            stderr: self.read("stderr"),
+            stdout: self.read("stdout"),
+        }
+    }
+
+    fn read(&self, name: &str) -> String {
+        String::from_utf8_lossy(&fs::read(self.folder.path().join(name)).unwrap()).into()
+    }
+}
+
+fn run_arguments(out: &str, flags: &str) -> String {
+    format!("run scenario.toml --json --out {out} {flags}")
+}
+
+impl Run {
+    pub fn file(&self, name: &str) -> Option<Vec<u8>> {
+        fs::read(self.out.join(name)).ok()
+    }
+
+    pub fn json(&self, name: &str) -> Option<Value> {
+        self.file(name).map(|bytes| serde_json::from_slice(&bytes).unwrap())
+    }
+
+    pub fn table(&self, name: &str) -> Option<Table> {
+        Table::read(&self.out.join(format!("tables/{name}.parquet")))
+    }
+
+    /// The names of the files in `tables`, in order.
+    pub fn table_files(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.out.join("tables")).into_iter().flatten();
+        let mut names =
+            Vec::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
+        names.sort();
+        names
+    }
+
+    /// The time, the count of events and the digest in the last `commit` line.
+    pub fn last_commit(&self) -> Option<[Value; 3]> {
+        let mut lines = self.stdout.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        let commit = lines.rfind(|line| line["type"] == "commit")?;
+        Some(["time_ps", "events", "digest"].map(|key| commit[key].clone()))
+    }
+
+    pub fn outcome(&self) -> String {
+        let result = self.json("result.json");
+        result.map_or("design bug".into(), |result| result["network"]["outcome"].as_str().unwrap().into())
+    }
+}
