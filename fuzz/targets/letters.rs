@@ -87,7 +87,7 @@ impl Host {
         let Some(round) = self.round else { return Input::Tick };
         let time = Time(self.steps.into());
         match (self.steps, self.me.0) {
-            (16, 2) => Input::Trouble(round, Trouble::Runaway { time, diagnostic: Vec::new() }),
+            (16, 2) => Input::Trouble(round, Trouble::Runaway { time, why: String::new() }),
             (steps, _) if steps % 4 == 0 => {
                 Input::Stored(CheckpointId { time, round }, Default::default(), PieceRange::empty(round, 0))
             }

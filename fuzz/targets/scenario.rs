@@ -73,7 +73,7 @@ fn run(input: &[u8]) {
     simulation.expected_end();
     let mut replay = simulation.replay(false);
     match replay.run(Time::MAX, EVENTS) {
-        Ok(Pause::Ended) => drop(replay.conclude()),
+        Ok(Pause::Ended) => drop(replay.conclude().expect("the model failed at its end")),
         Ok(_) => {}
         Err(Failure::Impossible(bug) | Failure::Handler(bug)) => {
             let is_planted = ["duplicate-", "stale-hello"].iter().any(|kind| text.contains(kind));

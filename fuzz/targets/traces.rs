@@ -53,8 +53,8 @@ fn run(input: &[u8]) {
     // A rare size of a distribution may be far above the mean.
     let has_a_tail = traffic.contains("cdf") && text.split(u8::is_ascii_whitespace).any(is_large);
     if size.rsplit(' ').nth(1).unwrap().parse::<f64>().unwrap() <= PACKETS && !has_a_tail {
-        let mut ledger = sequential::simulate(&network).expect("a sound design halted");
-        network.conclude(ledger.totals.end, &mut ledger.output);
+        let ledger = sequential::simulate(&network).expect("a sound design halted");
+        ledger.conclude(&network).expect("a sound design failed at its end");
     }
 }
 

@@ -268,9 +268,6 @@ impl Supervisor {
             (Action::Cut { is_awaited: false, after: Some(last) }, _)
                 if self.context.settings.is_leashed_at(last) => {}
             (Action::Cut { .. }, _) => self.shift.iter().for_each(Shift::cut),
-            (Action::Convict(diagnostic), _) => {
-                self.publish(Outcome::Halted(postcard::from_bytes(&diagnostic).map_err(Error::other)?));
-            }
             (Action::Collect(informant, bytes), _) => {
                 self.is_publishing = true;
                 let tidings = Tidings::from_bytes(&bytes).map_err(Error::other)?;

@@ -10,8 +10,9 @@ use tokio::task::{JoinHandle, JoinSet};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::worker::{Checkpoint, Optimism};
+use warpsim_model::Time;
 use warpsim_recovery::{CheckpointId, Input, Label, Pids, PieceRange, Plan, Trouble};
-use warpsim_runtime::{Ailment, Assignment, Crew, Ending, Inlet, News};
+use warpsim_runtime::{Ailment, Assignment, Crew, Ending, Inlet, News, explain_end_of_time};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::context::{Context, Event, offload};
@@ -161,7 +162,7 @@ impl Work {
                 () = cut_wanted.notified() => crew.request_cut(),
                 _ = watch.tick() => {
                     if let Some(ailment) = crew.examine(context.settings.limits) {
-                        return Err(diagnose(context, ailment));
+                        return Err(diagnose(context, plan, ailment));
                     }
                 }
                 Some(errand) = errands.join_next() => errand.map_err(|panic| Trouble::Fault(panic.to_string()))??,
@@ -174,12 +175,15 @@ impl Work {
                     }
                     News::Rows(batch) => _ = log.send(Entry::Rows(batch)),
                     News::Cut(cut) => _ = log.send(Entry::Marker(Marker::Cut(cut))),
+                    News::Halted(found) if found.is_out_of_time() => {
+                        return Err(Trouble::Fatal(explain_end_of_time(&found)));
+                    }
                     News::Halted(found) => diagnostic = Some(found),
                     News::Done(ending) => {
                         _ = log.send(Entry::Marker(Marker::Done(Box::new(ending), diagnostic.take())));
                     }
                     News::Failed { worker: Some(worker), .. } => {
-                        return Err(diagnose(context, tokio::task::block_in_place(|| crew.post_mortem(worker))));
+                        return Err(diagnose(context, plan, tokio::task::block_in_place(|| crew.post_mortem(worker))));
                     }
                     News::Failed { worker: None, reason } => return Err(Trouble::Fault(reason)),
                 },
@@ -227,10 +231,16 @@ impl Work {
             options.until = Some(options.until.map_or(caution.until, |until| until.min(caution.until)));
         }
         let partition = plan.partition(&self.context.layout);
+        let mut host_plan = partition.plan(self.rank, options.tuning.block_weight);
+        if plan.caution.is_some_and(|caution| caution.until == plan.start() + Time(1)) {
+            // A handler that hangs now ends the run. With no lookahead the events of this picosecond run in
+            // order, so it is not called if the run ends or halts at an earlier one.
+            (host_plan.near, host_plan.far) = (Time::ZERO, Time::ZERO);
+        }
         let neighbours = crews.iter().filter(|share| share.machine == crews[self.rank].machine);
         Assignment {
             job: settings.job.clone(),
-            plan: partition.plan(self.rank, options.tuning.block_weight),
+            plan: host_plan,
             options,
             delay: settings.delay,
             leash: settings.leash.clone().filter(|_| plan.leader == self.context.me),
@@ -275,13 +285,18 @@ async fn store_cuts(
     Ok(())
 }
 
-fn diagnose(context: &Context, ailment: Ailment) -> Trouble {
+/// A failure inside a handler may be speculation's fault, so its event is tried again without. Running out
+/// of memory even so belongs to no one event.
+fn diagnose(context: &Context, plan: &Plan, ailment: Ailment) -> Trouble {
+    let why = ailment.explain(&*context.simulation);
     match ailment {
-        Ailment::Interfered(why) => Trouble::Killed(why),
-        Ailment::Crashed(why) => Trouble::Fault(why),
-        Ailment::Runaway(call) => {
-            let diagnostic = postcard::to_stdvec(&context.simulation.accuse(call)).expect("it is plain data");
-            Trouble::Runaway { time: call.key.time(), diagnostic }
+        Ailment::Interfered(_) => Trouble::Killed(why),
+        Ailment::OutOfMemory(Some(call)) if plan.caution.is_none() => {
+            Trouble::Runaway { time: call.key.time(), why }
+        }
+        Ailment::Crashed(_) | Ailment::OutOfMemory(_) => Trouble::Fault(why),
+        Ailment::Looping(call, _) | Ailment::Aborted(call) | Ailment::Growing(call) => {
+            Trouble::Runaway { time: call.key.time(), why }
         }
     }
 }

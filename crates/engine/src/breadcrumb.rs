@@ -5,7 +5,7 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use warpsim_model::{Key, LpId};
+use warpsim_model::{Key, LpId, Model};
 
 /// The two halves of an event's key, and then a count of calls beside one more than the event's LP.
 /// Between calls, that LP is zero. A reading is sound only if the writer is stuck or dead.
@@ -15,12 +15,23 @@ pub struct Breadcrumb<'w>(pub &'w [AtomicU64; 3]);
 /// One call of a handler.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call {
-    /// Its event's key.
+    /// Its event's key, or [`Key::ZERO`] if the LP is being started.
     pub key: Key,
     /// Its LP.
     pub lp: LpId,
     /// Tells it from a later call for the same event.
     serial: u32,
+}
+
+impl Call {
+    /// Names the call for the designer.
+    pub fn describe<M: Model>(&self, model: &M) -> String {
+        let (lp, time) = (model.name(self.lp), self.key.time());
+        if self.key == Key::ZERO {
+            return format!("the start of {lp}");
+        }
+        format!("the handler of {lp} at {time}, for an event from {}", model.name(self.key.sender()))
+    }
 }
 
 thread_local! {

@@ -1,15 +1,14 @@
 //! The check mode: a sequential run in which every event is run, undone and run again.
 //!
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
-//! event that does not come back, a handler that is not deterministic, and an event that is faster than
-//! the layout allows.
+//! event that does not come back, and a handler that is not deterministic.
 
 use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
-use warpsim_model::{Effects, Envelope, Event, Impossible, LpId, Model, Time, impossible};
+use warpsim_model::{Effects, Envelope, Event, Impossible, Model, Time, impossible};
 
-use crate::execution::{Process, too_fast};
+use crate::execution::Process;
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, Ledger, wire};
 
@@ -32,23 +31,12 @@ pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Failure> {
 /// Drives a sequential run in the check mode.
 pub struct Checker<'m, M: Model> {
     model: &'m M,
-    /// The first LP after each seam, and the seam's lookahead.
-    seams: Vec<(LpId, Time)>,
-    longest_lookahead: Time,
 }
 
 impl<'m, M: Model> Checker<'m, M> {
     /// A checker of `model`'s handlers.
     pub fn new(model: &'m M) -> Self {
-        let mut end = 0;
-        let mut seams = Vec::new();
-        for segment in model.layout() {
-            end += segment.lps;
-            seams.push((LpId(end), segment.lookahead));
-        }
-        seams.pop();
-        let longest_lookahead = seams.iter().map(|&(_, lookahead)| lookahead).max().unwrap_or_default();
-        Self { model, seams, longest_lookahead }
+        Self { model }
     }
 
     /// As [`Sequential::run`], with every event checked.
@@ -87,7 +75,6 @@ impl<'m, M: Model> Checker<'m, M> {
                 restored.state
             ));
         }
-        effects.sends.iter().try_for_each(|sent| self.check_lookahead(envelope, sent))?;
         effects.sends.iter().try_for_each(|sent| check_travel(&sent.event))?;
         Ok(original.verdict)
     }
@@ -103,23 +90,6 @@ impl<'m, M: Model> Checker<'m, M> {
         effects.sends.iter().for_each(|sent| (sent.key, sent.to, sent.event).hash(&mut hasher));
         effects.observations.iter().for_each(|observation| format!("{observation:?}").hash(&mut hasher));
         Ok(Behaviour { verdict, effects: hasher.finish(), state: save(lp)? })
-    }
-
-    fn check_lookahead(
-        &self,
-        cause: &Envelope<M::Event>,
-        sent: &Envelope<M::Event>,
-    ) -> Result<(), Impossible> {
-        let delay = sent.key.time() - cause.key.time();
-        if delay >= self.longest_lookahead {
-            return Ok(());
-        }
-        let seams_before = |lp| self.seams.partition_point(|&(first, _)| first <= lp);
-        let crossed = &self.seams[seams_before(cause.to.min(sent.to))..seams_before(cause.to.max(sent.to))];
-        match crossed.iter().find(|&&(_, lookahead)| delay < lookahead) {
-            Some(&(_, lookahead)) => Err(too_fast(self.model, sent, delay, lookahead)),
-            None => Ok(()),
-        }
     }
 }
 

@@ -1,15 +1,16 @@
-//! Running one handler, as every engine does it: a panic is one more impossible state.
-
-use std::cell::Cell;
-use std::panic::{self, AssertUnwindSafe};
-use std::sync::Once;
+//! Calling the model, as every engine does it. A panic is one more impossible state.
+//!
+//! An engine runs an event by [`Process::execute`], and by [`Process::handle`] alone only to coast forward.
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Context, Counters, Effects, Envelope, Impossible, Key, LpId, Model, Segment, Time, impossible,
+    Context, Counters, Effects, Envelope, Impossible, Key, LpId, Model, Output, Segment, Time,
 };
 
-use crate::breadcrumb::{Breadcrumb, Call};
+use crate::Diagnostic;
+use crate::breadcrumb::Breadcrumb;
+use crate::lookahead::Lookaheads;
+use crate::panics::catch;
 
 /// One LP's whole state.
 #[derive(Serialize, Deserialize)]
@@ -20,10 +21,25 @@ pub(crate) struct Process<M: Model> {
 }
 
 impl<M: Model> Process<M> {
-    pub fn start(model: &M, id: LpId, effects: &mut Effects<M>) -> Self {
+    /// Builds an LP and tallies what it observes. What it sends is left in `effects`.
+    pub fn start(
+        model: &M,
+        id: LpId,
+        effects: &mut Effects<M>,
+        output: &mut Output<M::Statistics>,
+    ) -> Result<Self, Box<Diagnostic>> {
         let mut counters = Counters::new(model.seed(), id);
-        let state = model.start(&mut Context::new(id, Key::ZERO, &mut counters, effects));
-        Self { counters, state }
+        let start = || model.start(&mut Context::new(id, Key::ZERO, &mut counters, effects));
+        let started = Breadcrumb::around(Key::ZERO, id, || catch("`start`", start))
+            .and_then(|state| tally(model, Key::ZERO, id, &effects.observations, output).map(|()| state));
+        effects.observations.clear();
+        match started {
+            Ok(state) => Ok(Self { counters, state }),
+            Err(reason) => {
+                effects.clear();
+                Err(Box::new(Diagnostic::of_start(model, id, &reason)))
+            }
+        }
     }
 
     /// Appends the model's state to `bytes`, for a rollback. Numbers of fixed width take three times the
@@ -40,6 +56,33 @@ impl<M: Model> Process<M> {
         Ok(())
     }
 
+    /// Runs an event: its handler, and then [`check_and_tally`]. It returns when the first of its sends is due.
+    ///
+    /// `effects` may hold the sends of earlier events, and no observations. If the event fails, it adds no sends.
+    #[inline(always)]
+    pub fn execute(
+        &mut self,
+        model: &M,
+        lookaheads: &Lookaheads,
+        envelope: &Envelope<M::Event>,
+        effects: &mut Effects<M>,
+        output: &mut Output<M::Statistics>,
+    ) -> Result<Time, Impossible> {
+        let earlier = effects.sends.len();
+        self.handle(model, envelope, effects)
+            .and_then(|()| {
+                check_and_tally(
+                    model,
+                    lookaheads,
+                    envelope,
+                    &effects.sends[earlier..],
+                    &effects.observations,
+                    output,
+                )
+            })
+            .inspect_err(|_| effects.sends.truncate(earlier))
+    }
+
     /// Runs the handler. If it fails, the state stays as the handler left it.
     #[inline(always)]
     pub fn handle(
@@ -49,63 +92,62 @@ impl<M: Model> Process<M> {
         effects: &mut Effects<M>,
     ) -> Result<(), Impossible> {
         let mut cx = Context::new(envelope.to, envelope.key, &mut self.counters, effects);
-        IN_HANDLER.set(true);
-        let handler = AssertUnwindSafe(
-            #[inline(always)]
-            || model.handle(&mut self.state, envelope.event, &mut cx),
-        );
-        let result = Breadcrumb::around(
+        Breadcrumb::around(
             envelope.key,
             envelope.to,
             #[inline(always)]
-            || panic::catch_unwind(handler),
-        );
-        IN_HANDLER.set(false);
-        result
-            .unwrap_or_else(|_| Err(LAST_PANIC.take().unwrap_or_else(|| impossible!("the handler panicked"))))
+            || {
+                catch(
+                    "the handler",
+                    #[inline(always)]
+                    || model.handle(&mut self.state, envelope.event, &mut cx),
+                )?
+            },
+        )
     }
 }
 
-thread_local! {
-    static IN_HANDLER: Cell<bool> = const { Cell::new(false) };
-    static LAST_PANIC: Cell<Option<Impossible>> = const { Cell::new(None) };
-}
-
-/// Runs other code of the model's on data that may be unsound. If it panics, there is no value.
-pub(crate) fn attempt<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
-    IN_HANDLER.set(true);
-    let value = panic::catch_unwind(AssertUnwindSafe(call));
-    IN_HANDLER.set(false);
-    LAST_PANIC.take();
-    value.ok().flatten()
-}
-
-/// Keeps handlers' panics off the terminal, since most are speculative. Other panics print as usual.
-pub(crate) fn silence_handler_panics() {
-    static INSTALL: Once = Once::new();
-    INSTALL.call_once(|| {
-        let previous = panic::take_hook();
-        panic::set_hook(Box::new(move |info| {
-            if !IN_HANDLER.get() {
-                return previous(info);
-            }
-            let place =
-                info.location().map(|at| format!(" at {}:{}", at.file(), at.line())).unwrap_or_default();
-            let message = info.payload_as_str().unwrap_or("no message");
-            LAST_PANIC.set(Some(impossible!("the handler panicked{place}: {message}")));
-        }));
-    });
-}
-
-/// The complaint about an event that crosses a seam faster than the layout promised.
-pub(crate) fn too_fast<M: Model>(
+/// Holds what a handler has sent to the lookahead, and tallies what it has observed. A failure of either is
+/// the event's.
+#[inline(always)]
+pub(crate) fn check_and_tally<M: Model>(
     model: &M,
-    sent: &Envelope<M::Event>,
-    delay: Time,
-    lookahead: Time,
-) -> Impossible {
-    let to = model.name(sent.to);
-    impossible!("{:?} reaches {to} in {delay}, but the model's layout promises {lookahead}", sent.event)
+    lookaheads: &Lookaheads,
+    envelope: &Envelope<M::Event>,
+    sends: &[Envelope<M::Event>],
+    observations: &[M::Observation],
+    output: &mut Output<M::Statistics>,
+) -> Result<Time, Impossible> {
+    let soonest = lookaheads.check(model, envelope, sends)?;
+    tally(model, envelope.key, envelope.to, observations, output)?;
+    Ok(soonest)
+}
+
+/// Adds the observations of `lp`'s event at `key` to `output`.
+///
+/// Statistics can't be read here, so whether this fails depends on the observations alone. An engine that
+/// speculates finds out ahead of time, by tallying into an output that it throws away.
+#[inline(always)]
+fn tally<M: Model>(
+    model: &M,
+    key: Key,
+    lp: LpId,
+    observations: &[M::Observation],
+    output: &mut Output<M::Statistics>,
+) -> Result<(), Impossible> {
+    if observations.is_empty() { Ok(()) } else { tally_some(model, key, lp, observations, output) }
+}
+
+#[inline(never)]
+fn tally_some<M: Model>(
+    model: &M,
+    key: Key,
+    lp: LpId,
+    observations: &[M::Observation],
+    output: &mut Output<M::Statistics>,
+) -> Result<(), Impossible> {
+    let tally_all = || observations.iter().for_each(|&observation| model.tally(observation, output));
+    Breadcrumb::around(key, lp, || catch("`tally`", tally_all))
 }
 
 /// How many LPs a layout has.
@@ -113,52 +155,4 @@ pub fn count_lps(layout: &[Segment]) -> u32 {
     let lps: u64 = layout.iter().map(|segment| u64::from(segment.lps)).sum();
     assert!(lps <= LpId::LIMIT.into(), "a model may have {} LPs at most", LpId::LIMIT);
     lps as u32
-}
-
-/// A real bug: an impossible state that the design reaches without any speculation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Diagnostic {
-    /// Where it happened, by the model's name for the LP.
-    pub lp: String,
-    /// When.
-    pub time_ps: u64,
-    /// The event that the LP could not accept.
-    pub event: String,
-    /// The LP that sent it.
-    pub sender: String,
-    /// The handler's own words.
-    pub reason: String,
-    /// The LP's state at the point where the handler stopped.
-    pub state: String,
-}
-
-impl Diagnostic {
-    /// For a call that never returned. How it failed can vary with the machine, so that is left out.
-    pub fn of_runaway<M: Model>(model: &M, call: Call) -> Self {
-        let lost = "(lost with its process)";
-        Self {
-            lp: model.name(call.lp),
-            time_ps: call.key.time().0,
-            event: lost.into(),
-            sender: model.name(call.key.sender()),
-            reason: "the handler did not return: it looped, aborted or kept allocating".into(),
-            state: lost.into(),
-        }
-    }
-
-    pub(crate) fn new<M: Model>(
-        model: &M,
-        envelope: &Envelope<M::Event>,
-        state: &M::Lp,
-        reason: &Impossible,
-    ) -> Self {
-        Self {
-            lp: model.name(envelope.to),
-            time_ps: envelope.key.time().0,
-            event: format!("{:?}", envelope.event),
-            sender: model.name(envelope.key.sender()),
-            reason: reason.to_string(),
-            state: format!("{state:?}"),
-        }
-    }
 }

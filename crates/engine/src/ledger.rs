@@ -4,7 +4,10 @@ use std::fmt;
 use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Envelope, Event, Output, Statistics, Time};
+use warpsim_model::{Envelope, Event, LpId, Model, Output, Statistics, Summary, Time};
+
+use crate::Diagnostic;
+use crate::panics::{catch, silence_model_panics};
 
 /// Everything that some set of committed events has produced. Ledgers merge in any order.
 #[derive(Default, Serialize, Deserialize)]
@@ -13,6 +16,8 @@ pub struct Ledger<S> {
     pub totals: Totals,
     /// What the model counts.
     pub output: Output<S>,
+    /// The first LP for which [`Model::finish`] panicked.
+    pub(crate) failure: Option<(LpId, Box<Diagnostic>)>,
 }
 
 impl<S: Statistics> Ledger<S> {
@@ -20,6 +25,38 @@ impl<S: Statistics> Ledger<S> {
     pub fn merge(&mut self, other: Self) {
         self.totals.merge(other.totals);
         self.output.merge(other.output);
+        self.failure = self.failure.take().into_iter().chain(other.failure).min_by_key(|&(lp, _)| lp);
+    }
+
+    /// Adds what some LPs know, once the run has ended at `end`. They come in ascending order.
+    pub(crate) fn finish<'a, M: Model<Statistics = S>>(
+        &mut self,
+        model: &M,
+        lps: impl Iterator<Item = (u32, &'a M::Lp)>,
+        end: Time,
+    ) {
+        for (id, state) in lps.map(|(id, state)| (LpId(id), state)) {
+            if let Err(reason) = catch("`finish`", || model.finish(id, state, end, &mut self.output)) {
+                self.failure = Some((id, Box::new(Diagnostic::of_finish(model, id, state, end, &reason))));
+                return;
+            }
+        }
+    }
+
+    /// Draws the conclusions from the ledger of a whole run, unless the model panics in finishing it.
+    pub fn conclude<M: Model<Statistics = S>>(
+        self,
+        model: &M,
+    ) -> Result<(Summary, Output<S::Total>), Box<Diagnostic>> {
+        if let Some((_, diagnostic)) = self.failure {
+            return Err(diagnostic);
+        }
+        silence_model_panics();
+        let (end, mut output) = (self.totals.end, self.output.totalled());
+        match catch("`conclude`", || model.conclude(end, &mut output)) {
+            Ok(summary) => Ok((summary, output)),
+            Err(reason) => Err(Box::new(Diagnostic::of_conclusion(end, &reason))),
+        }
     }
 }
 

@@ -8,19 +8,23 @@
 
 pub mod breadcrumb;
 pub mod check;
+mod diagnostic;
 mod directory;
 mod execution;
 mod fetch;
 pub mod gvt;
 mod host_id;
 mod ledger;
+mod lookahead;
+mod panics;
 pub mod partition;
 mod profile;
 pub mod sequential;
 mod wire;
 pub mod worker;
 
-pub use execution::{Diagnostic, count_lps};
+pub use diagnostic::Diagnostic;
+pub use execution::count_lps;
 pub use host_id::HostId;
 pub use ledger::{Digest, Ledger, Totals};
 pub use profile::{Load, Profile};

@@ -5,14 +5,19 @@ use std::collections::BTreeMap;
 
 use warpsim_model::{Effects, Envelope, Event, Impossible, Key, LpId, Model, Rows, Time};
 
-use crate::execution::{Process, count_lps, silence_handler_panics};
+use crate::execution::{Process, check_and_tally, count_lps};
 use crate::fetch::fetch_ahead;
+use crate::lookahead::Lookaheads;
+use crate::panics::silence_model_panics;
 use crate::{Diagnostic, Ledger, Totals};
 
 /// A sequential run.
 pub struct Sequential<'m, M: Model> {
     model: &'m M,
     lps: Vec<Process<M>>,
+    /// Why the next LP could not be started, if one could not.
+    failed_start: Option<Box<Diagnostic>>,
+    lookaheads: Lookaheads,
     queue: Queue<M::Event>,
     real_events_pending: u64,
     effects: Effects<M>,
@@ -40,11 +45,14 @@ pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Box<Diagno
 impl<'m, M: Model> Sequential<'m, M> {
     /// Starts every LP.
     pub fn new(model: &'m M) -> Self {
-        silence_handler_panics();
-        let lps = count_lps(&model.layout());
+        silence_model_panics();
+        let layout = model.layout();
+        let lps = count_lps(&layout);
         let mut run = Self {
             model,
             lps: Vec::with_capacity(lps as usize),
+            failed_start: None,
+            lookaheads: Lookaheads::new(&layout, 0..lps),
             queue: Queue {
                 nanosecond: 0,
                 sorted: Vec::new(),
@@ -55,10 +63,12 @@ impl<'m, M: Model> Sequential<'m, M> {
             effects: Effects::new(lps),
             ledger: Ledger::default(),
         };
-        for id in 0..lps {
-            run.lps.push(Process::start(model, LpId(id), &mut run.effects));
+        let start = |id| {
+            run.lps.push(Process::start(model, LpId(id), &mut run.effects, &mut run.ledger.output)?);
             run.apply_effects();
-        }
+            Ok(())
+        };
+        run.failed_start = (0..lps).try_for_each(start).err();
         run
     }
 
@@ -75,6 +85,7 @@ impl<'m, M: Model> Sequential<'m, M> {
         mut budget: u64,
         mut handle: impl FnMut(&mut Process<M>, &Envelope<M::Event>, &mut Effects<M>) -> Result<(), Impossible>,
     ) -> Result<Pause, Box<Diagnostic>> {
+        self.failed_start.clone().map_or(Ok(()), Err)?;
         while self.real_events_pending > 0 {
             let envelope = self.queue.pop().expect("a real event is pending");
             let now = envelope.key.time();
@@ -85,9 +96,19 @@ impl<'m, M: Model> Sequential<'m, M> {
             budget -= 1;
             fetch_ahead(self.model, &self.queue.sorted, &self.lps, 0);
             let lp = &mut self.lps[envelope.to.index()];
-            if let Err(reason) = handle(lp, &envelope, &mut self.effects) {
-                return Err(Box::new(Diagnostic::new(self.model, &envelope, &lp.state, &reason)));
-            }
+            let Self { model, lookaheads, effects, ledger, .. } = self;
+            handle(lp, &envelope, effects)
+                .and_then(|()| {
+                    check_and_tally(
+                        *model,
+                        lookaheads,
+                        &envelope,
+                        &effects.sends,
+                        &effects.observations,
+                        &mut ledger.output,
+                    )
+                })
+                .map_err(|reason| Diagnostic::of_event(*model, &envelope, &lp.state, &reason))?;
             self.real_events_pending -= u64::from(!envelope.event.is_maintenance());
             self.ledger.totals.count(&envelope);
             self.apply_effects();
@@ -100,9 +121,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             self.real_events_pending += u64::from(!envelope.event.is_maintenance());
             self.queue.push(envelope);
         }
-        for observation in self.effects.observations.drain(..) {
-            self.model.tally(observation, &mut self.ledger.output);
-        }
+        self.effects.observations.clear();
     }
 
     /// The events that have happened so far.
@@ -117,9 +136,8 @@ impl<'m, M: Model> Sequential<'m, M> {
 
     /// The ledger of a run that has ended.
     pub fn finish(mut self) -> Ledger<M::Statistics> {
-        for (id, lp) in (0..).zip(&self.lps) {
-            self.model.finish(LpId(id), &lp.state, self.ledger.totals.end, &mut self.ledger.output);
-        }
+        let states = (0..).zip(self.lps.iter().map(|lp| &lp.state));
+        self.ledger.finish(self.model, states, self.ledger.totals.end);
         self.ledger
     }
 }

@@ -6,7 +6,7 @@ use warpsim_engine::gvt::{Report, Round};
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{Checkpoint, Options, Shard, Worker};
 use warpsim_model::{
-    Context, Counters, Envelope, Event, Impossible, Key, LpId, Model, Output, Segment, Statistics, Time,
+    Context, Counters, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Segment, Time,
 };
 
 const ANTI: u8 = 0xf0;
@@ -24,20 +24,11 @@ struct Flag(bool);
 
 impl Event for Flag {}
 
-#[derive(Default, Serialize, Deserialize)]
-struct Count(u8);
-
-impl Statistics for Count {
-    fn merge(&mut self, other: Self) {
-        self.0 = self.0.checked_add(other.0).expect("no run counts so far");
-    }
-}
-
 impl Model for Pair {
     type Lp = ();
     type Event = Flag;
     type Observation = ();
-    type Statistics = Count;
+    type Statistics = Distribution;
 
     fn seed(&self) -> u64 {
         0
@@ -125,10 +116,12 @@ fn an_anti_message_for_no_event_is_refused() {
 
 #[test]
 fn shards_whose_statistics_cannot_be_added_up_are_refused() {
-    let can_resume = |count| {
+    let can_resume = |count: u64| {
         let shard = |lp| {
-            let mut output = Output::<Count>::default();
-            output.statistics = Count(count);
+            let mut output = Output::<Distribution>::default();
+            // A histogram's count, sum, least and greatest value, and bins.
+            let histogram = postcard::to_stdvec(&(count, 0_u128, 0_u64, 0_u64, vec![count])).unwrap();
+            output.statistics = postcard::from_bytes(&histogram).unwrap();
             let contents = (vec![Counters::new(0, LpId(lp))], Vec::<Envelope<Flag>>::new(), Some(output));
             Shard {
                 lps: lp..lp + 1,
@@ -140,5 +133,5 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
         let checkpoint = Checkpoint { time: Time(1), shards: vec![shard(0), shard(1)] };
         Worker::resume(&Pair, &plan, 0, Options::default(), &checkpoint).is_ok()
     };
-    assert!(can_resume(100) && !can_resume(200));
+    assert!(can_resume(100) && !can_resume(u64::MAX));
 }

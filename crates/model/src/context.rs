@@ -50,8 +50,8 @@ impl<'a, M: Model> Context<'a, M> {
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
         assert!(to.0 < self.effects.lps, "an event was sent to LP {}, which does not exist", to.0);
-        let key = self.key.successor(delay, self.me, self.counters.sent);
-        self.counters.sent = self.counters.sent.wrapping_add(1);
+        let key = self.key.successor(delay, self.me, self.counters.issued % ONE_PLAN);
+        self.counters.issued += 1;
         self.effects.sends.push(Envelope { key, to, event });
     }
 
@@ -62,10 +62,12 @@ impl<'a, M: Model> Context<'a, M> {
     }
 
     /// As [`Self::schedule`], for an event that may be due after the run has ended, such as a fault.
-    /// It leaves the keys of the LP's other events alone, so that if it never happens, the run is the
-    /// very run that it would have been without it. Each of an LP's plans needs its own `number`.
-    pub fn plan(&mut self, number: u32, delay: Time, event: M::Event) {
-        let key = self.key.successor(delay, self.me, !number);
+    /// It leaves the keys of the events that the LP sends alone, so that if it never happens, the run is the
+    /// very run that it would have been without it.
+    pub fn plan(&mut self, delay: Time, event: M::Event) {
+        let key = self.key.planned_successor(delay, self.me, self.counters.issued / ONE_PLAN);
+        let issued = self.counters.issued.checked_add(ONE_PLAN);
+        self.counters.issued = issued.expect("an LP may plan 16 million events at most: schedule the rest");
         self.effects.sends.push(Envelope { key, to: self.me, event });
     }
 
@@ -80,18 +82,22 @@ impl<'a, M: Model> Context<'a, M> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     random: Random,
-    sent: u32,
+    /// The count of the LP's sends, and above it that of its plans, in units of [`ONE_PLAN`].
+    issued: u64,
 }
+
+/// More than the most events that a [`Key`] lets one LP send.
+const ONE_PLAN: u64 = 1 << 40;
 
 impl Counters {
     /// The counters of an LP that has yet to start.
     pub fn new(seed: u64, lp: LpId) -> Self {
-        Self { random: Random::new(seed, lp.0.into()), sent: 0 }
+        Self { random: Random::new(seed, lp.0.into()), issued: 0 }
     }
 
     /// How many events the LP has sent. The count wraps round.
     pub fn sent(&self) -> u32 {
-        self.sent
+        self.issued as u32
     }
 }
 

@@ -48,6 +48,8 @@ pub trait Event: Copy + Debug + Hash + Serialize + DeserializeOwned + Send + 'st
 }
 
 const COUNT_BITS: u32 = 28;
+/// Sends are counted in this many of those bits.
+const SEND_BITS: u32 = COUNT_BITS - 1;
 const SENDER_BITS: u32 = 24;
 const DEPTH_SHIFT: u32 = COUNT_BITS + SENDER_BITS;
 const MAX_DEPTH: u64 = u64::MAX >> DEPTH_SHIFT;
@@ -56,8 +58,11 @@ const MAX_DEPTH: u64 = u64::MAX >> DEPTH_SHIFT;
 ///
 /// Events are ordered by time; then by zero-delay depth, so that an effect follows its cause; then
 /// by sender, in an order that is shuffled anew at each instant, so that low ids don't always win;
-/// and last by the sender's count of its sends. That count wraps at 2²⁸, so an LP must not aim two
-/// events at the same picosecond with that many of its own sends between them.
+/// and last by the sender's count of its sends.
+///
+/// No two events have the same key. The count has room for 2²⁷ sends, and each time that it wraps round, the
+/// sender's later events get one more level of depth. The upper half of its range numbers the events that
+/// were [planned](crate::Context::plan).
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Key {
     time: u64,
@@ -78,16 +83,29 @@ impl Key {
 
     /// The key of the `count`-th event that `sender` sends, `delay` after the event at this key.
     #[inline(always)]
-    pub(crate) fn successor(self, delay: Time, sender: LpId, count: u32) -> Key {
+    pub(crate) fn successor(self, delay: Time, sender: LpId, count: u64) -> Key {
+        self.follower(delay, sender, count >> SEND_BITS, count % (1 << SEND_BITS))
+    }
+
+    /// The same for the `count`-th event that it plans, where `count` is below 2²⁷.
+    pub(crate) fn planned_successor(self, delay: Time, sender: LpId, count: u64) -> Key {
+        self.follower(delay, sender, 0, (1 << COUNT_BITS) - 1 - count)
+    }
+
+    #[inline(always)]
+    fn follower(self, delay: Time, sender: LpId, mut depth: u64, number: u64) -> Key {
         let time = self.time.saturating_add(delay.0);
-        assert!(time < u64::MAX, "an event was scheduled beyond the end of virtual time");
-        let mut depth = 0;
+        if time == u64::MAX {
+            Time::overflow();
+        }
         if delay == Time::ZERO {
-            depth = (self.order >> DEPTH_SHIFT) + 1;
-            assert!(depth <= MAX_DEPTH, "{MAX_DEPTH} events in a row took no time: a zero-delay loop");
+            depth += (self.order >> DEPTH_SHIFT) + 1;
+        }
+        if depth > MAX_DEPTH {
+            too_deep(delay);
         }
         let rank = u64::from(sender.0 ^ shuffle(time));
-        Key { time, order: depth << DEPTH_SHIFT | rank << COUNT_BITS | u64::from(count % (1 << COUNT_BITS)) }
+        Key { time, order: depth << DEPTH_SHIFT | rank << COUNT_BITS | number }
     }
 
     /// When the event happens.
@@ -131,6 +149,12 @@ impl Key {
     pub const fn from_bits(bits: u128) -> Key {
         Key { time: (bits >> 64) as u64, order: bits as u64 }
     }
+}
+
+#[cold]
+fn too_deep(delay: Time) -> ! {
+    assert!(delay > Time::ZERO, "{MAX_DEPTH} events in a row took no time: a zero-delay loop");
+    panic!("one LP has sent {} events, which is the most that it may", (MAX_DEPTH + 1) << SEND_BITS)
 }
 
 #[inline]
@@ -180,6 +204,20 @@ mod tests {
             let effect = cause.successor(Time::ZERO, LpId(sender), 0);
             assert!(effect > cause);
             assert_eq!((effect.time(), effect.sender()), (Time(7), LpId(sender)));
+        }
+    }
+
+    #[test]
+    fn an_lp_never_gives_two_events_one_key_however_many_it_sends() {
+        let cause = Key::ZERO.successor(Time(7), LpId(1), 0);
+        let mut keys = std::collections::BTreeSet::new();
+        for (cause, delay) in [(Key::ZERO, Time(7)), (cause, Time::ZERO)] {
+            // An LP's events of no delay are sent after its others for the same time.
+            let first = if delay == Time::ZERO { 1 << 33 } else { 0 };
+            for count in [0, (1 << 27) - 1, 1 << 27, (1 << 28) - 1, 1 << 28, 1 << 32] {
+                assert!(keys.insert(cause.successor(delay, LpId(2), first + count)), "{count}");
+            }
+            assert!(keys.insert(cause.planned_successor(delay, LpId(2), 0)));
         }
     }
 

@@ -62,9 +62,13 @@
 //!   no globals, no hash-map order, and `libm` for `ln` and `exp`.
 //! - All of an LP's state survives a trip through `serde`.
 //! - So does every event, and one that is [packed](Event::pack) by hand comes back the same.
-//! - No event crosses a seam of the [layout](Model::layout) faster than the seam's lookahead.
 //!
-//! `warpsim run --check-handlers` tests all four on every event, and names the handler at fault.
+//! `warpsim run --check-handlers` tests all three on every event, and names the handler at fault.
+//!
+//! Other mistakes can't change a result. No two events can have one [key](Key), and [`Statistics`] can't
+//! depend on order. An event that crosses a seam of the [layout](Model::layout) faster than the seam's
+//! lookahead halts every run with the same diagnostic, and so does a panic in `start`, `handle`, `tally`,
+//! `finish` or `conclude`.
 //!
 //! A handler may be shown a state that could never arise, because it is running ahead on a guess.
 //! It need not cope: it returns [`Impossible`], or panics, and the engine works out whether the
@@ -72,7 +76,6 @@
 
 mod context;
 mod event;
-mod histogram;
 mod impossible;
 mod model;
 mod output;
@@ -82,14 +85,14 @@ mod random;
 mod rows;
 mod scenario;
 mod schema;
+mod statistics;
 mod units;
 
 pub use context::{Context, Counters, Effects};
 pub use event::{Envelope, Event, Key, LpId};
-pub use histogram::Histogram;
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
-pub use output::{Cell, Column, ColumnKind, Output, Statistics, Summary, Table, TableId};
+pub use output::{Cell, Column, ColumnKind, Output, Summary, Table, TableId};
 pub use packed::Packed;
 pub use prefetch::{prefetch, prefetch_one};
 pub use random::{Random, mix};
@@ -97,4 +100,7 @@ pub use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, Warning};
 pub use schema::schema_of;
 pub use schemars::Schema;
+pub use statistics::{
+    Distribution, Histogram, Keyed, Max, Min, RealSum, Sealed, Set, Statistics, Sum, Total,
+};
 pub use units::{Bandwidth, Bytes, Time};

@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Context, Event, Impossible, LpId, Output, Statistics, Summary, Table, Time};
+use crate::{Context, Event, Impossible, LpId, Output, Statistics, Summary, Table, Time, Total};
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
 /// worker builds its own copy, so it should hold formulas and not tables of all pairs.
@@ -37,7 +37,8 @@ pub trait Model: Sized + Send + Sync + 'static {
     #[inline]
     fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}
 
-    /// Adds a committed observation to the output. Observations come in no particular order.
+    /// Adds a committed observation to the output. Observations come in no particular order. It may also
+    /// be called on speculation, with an output that is thrown away.
     #[inline]
     fn tally(&self, _observation: Self::Observation, _output: &mut Output<Self::Statistics>) {}
 
@@ -45,7 +46,7 @@ pub trait Model: Sized + Send + Sync + 'static {
     fn finish(&self, _id: LpId, _lp: &Self::Lp, _end: Time, _output: &mut Output<Self::Statistics>) {}
 
     /// Draws the conclusions from the whole run's output. It may still add rows.
-    fn conclude(&self, _end: Time, _output: &mut Output<Self::Statistics>) -> Summary {
+    fn conclude(&self, _end: Time, _output: &mut Output<Total<Self::Statistics>>) -> Summary {
         Summary::default()
     }
 
@@ -76,6 +77,7 @@ pub struct Segment {
     /// Its share of the work, on a scale of about one for each 64 bytes of busy state.
     pub weight: u32,
     /// The least delay of any event that crosses the seam after it, in either direction: that is,
-    /// between an LP up to here and any later LP. Zero is always true; more is faster.
+    /// between an LP up to here and any later LP. Zero is always true; more is faster. An event that
+    /// a handler sends with less delay halts the run with a diagnostic, however the model is cut.
     pub lookahead: Time,
 }

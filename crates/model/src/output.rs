@@ -1,20 +1,8 @@
 //! What a run produces: statistics and the rows of tables.
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Rows, TableSize};
-
-/// Totals that come out the same however they are split up and merged: integer sums, minima,
-/// maxima, [histograms](crate::Histogram) and sets, but no floating-point sums.
-pub trait Statistics: Default + Serialize + DeserializeOwned + Send {
-    /// Adds another part of the run.
-    fn merge(&mut self, other: Self);
-}
-
-impl Statistics for () {
-    fn merge(&mut self, (): ()) {}
-}
+use crate::{Rows, Statistics, TableSize};
 
 /// The statistics and rows of some part of a run.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,6 +17,20 @@ pub struct Output<S> {
 }
 
 impl<S: Statistics> Output<S> {
+    /// Adds another part of the run.
+    pub fn merge(&mut self, other: Self) {
+        self.statistics.merge(other.statistics);
+        self.rows.extend(&other.rows);
+        (0..).zip(other.sizes).for_each(|(table, size)| self.size_mut(TableId(table)).merge(size));
+    }
+
+    /// For engines: the output of a whole run, with statistics that can be read.
+    pub fn totalled(self) -> Output<S::Total> {
+        Output { statistics: self.statistics.total(), rows: self.rows, sizes: self.sizes }
+    }
+}
+
+impl<S> Output<S> {
     /// Adds a row, with a cell for each of the table's columns. Rows are sorted when published.
     pub fn record(&mut self, table: TableId, row: &[Cell]) {
         self.rows.push(table, row);
@@ -51,13 +53,6 @@ impl<S: Statistics> Output<S> {
     #[doc(hidden)]
     pub fn size(&self, table: TableId) -> TableSize {
         self.sizes.get(table.0).copied().unwrap_or_default()
-    }
-
-    /// Adds another part of the run.
-    pub fn merge(&mut self, other: Self) {
-        self.statistics.merge(other.statistics);
-        self.rows.extend(&other.rows);
-        (0..).zip(other.sizes).for_each(|(table, size)| self.size_mut(TableId(table)).merge(size));
     }
 
     fn size_mut(&mut self, table: TableId) -> &mut TableSize {

@@ -80,7 +80,7 @@ impl de::Visitor<'_> for &Units {
 
 /// Defines a quantity: text with a unit in scenarios, and a bare integer in binary formats.
 macro_rules! quantity {
-    ($(#[$doc:meta])* $name:ident, $units:expr) => {
+    ($(#[$doc:meta])* $name:ident, $overflow:literal, $units:expr) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub u64);
@@ -91,6 +91,15 @@ macro_rules! quantity {
             pub const ZERO: Self = Self(0);
             /// The most that can be held.
             pub const MAX: Self = Self(u64::MAX);
+
+            /// The message of the panic when a sum or a product is too large, in any build.
+            pub const OVERFLOW: &str = $overflow;
+
+            #[cold]
+            #[track_caller]
+            pub(crate) fn overflow() -> ! {
+                panic!("{}", Self::OVERFLOW)
+            }
 
             /// The sum, or [`Self::MAX`] if that is less.
             #[inline]
@@ -109,7 +118,7 @@ macro_rules! quantity {
             type Output = Self;
             #[inline]
             fn add(self, other: Self) -> Self {
-                Self(self.0 + other.0)
+                Self(self.0.checked_add(other.0).unwrap_or_else(|| Self::overflow()))
             }
         }
 
@@ -125,14 +134,14 @@ macro_rules! quantity {
             type Output = Self;
             #[inline]
             fn mul(self, factor: u64) -> Self {
-                Self(self.0 * factor)
+                Self(self.0.checked_mul(factor).unwrap_or_else(|| Self::overflow()))
             }
         }
 
         impl AddAssign for $name {
             #[inline]
             fn add_assign(&mut self, other: Self) {
-                self.0 += other.0;
+                *self = *self + other;
             }
         }
 
@@ -197,6 +206,7 @@ const KILO: u64 = 1000;
 quantity! {
     /// An instant or a span of virtual time, in picoseconds.
     Time,
+    "the run needs a time beyond the end of virtual time, which lasts 213 days",
     Units {
         what: "a time",
         example: "500ns",
@@ -207,6 +217,7 @@ quantity! {
 quantity! {
     /// An amount of data.
     Bytes,
+    "a size does not fit in 64 bits",
     Units {
         what: "a size",
         example: "64KiB",
@@ -228,6 +239,7 @@ quantity! {
 quantity! {
     /// A rate of transmission, in bits a second.
     Bandwidth,
+    "a bandwidth does not fit in 64 bits",
     Units {
         what: "a bandwidth",
         example: "200Gbps",

@@ -54,8 +54,8 @@ impl Faults {
     /// Schedules the faults of the LP that is starting.
     pub fn plan(&self, cx: &mut Context) {
         let mine = (cx.me(), Time::ZERO, Fault::Failure)..(cx.me(), HORIZON, Fault::Failure);
-        for (number, &(_, at, fault)) in (0..).zip(self.events.range(mine)) {
-            cx.plan(number, at, Event::Fault(fault));
+        for &(_, at, fault) in self.events.range(mine) {
+            cx.plan(at, Event::Fault(fault));
         }
     }
 

@@ -11,7 +11,7 @@ use crate::event::Event;
 use crate::faults::Faults;
 use crate::link::Links;
 use crate::placement::{Node, Placement};
-use crate::report::{self, Observation, Recording, Totals};
+use crate::report::{self, Observation, Recording, Tally, Totals};
 use crate::router::{Hello, Router, RouterDesign};
 use crate::routing::{Detours, Routing};
 use crate::topology::Topology;
@@ -76,7 +76,7 @@ impl Model for Network {
     type Lp = Device;
     type Event = Event;
     type Observation = Observation;
-    type Statistics = Totals;
+    type Statistics = Tally;
 
     fn seed(&self) -> u64 {
         self.seed
@@ -115,11 +115,11 @@ impl Model for Network {
     }
 
     #[inline]
-    fn tally(&self, observation: Observation, output: &mut Output<Totals>) {
+    fn tally(&self, observation: Observation, output: &mut Output<Tally>) {
         report::tally(observation, self, output);
     }
 
-    fn finish(&self, _: LpId, device: &Device, _: Time, output: &mut Output<Totals>) {
+    fn finish(&self, _: LpId, device: &Device, _: Time, output: &mut Output<Tally>) {
         match device {
             Device::Router(router) => report::finish_router(router, self, output),
             Device::Endpoint(endpoint) => report::finish_endpoint(endpoint, self, output),

@@ -80,8 +80,6 @@ pub enum Action {
     Sit(Option<(Council, usize)>),
     /// Put the entry into this council's etcd, or the site's, if it [may follow](Entry::may_follow).
     Register(Option<Council>, Entry),
-    /// Publish this diagnostic: a handler ran away with no speculation to blame.
-    Convict(Vec<u8>),
     /// That host says that the run is published, with these bytes. Get the files, if this one is to
     /// have them; the other stays up meanwhile.
     Collect(HostId, Vec<u8>),
@@ -146,9 +144,11 @@ pub enum Trouble {
     Runaway {
         /// The time of its event.
         time: Time,
-        /// What to publish, should the bug be real.
-        diagnostic: Vec<u8>,
+        /// What to tell the user, should it happen without speculation too.
+        why: String,
     },
+    /// A failure that every epoch would meet, such as the end of virtual time.
+    Fatal(String),
 }
 
 /// How a run ended.

@@ -22,8 +22,6 @@ pub(crate) enum Finding {
         why: String,
         parties: Vec<HostId>,
     },
-    /// The bug is real, and this is its diagnostic.
-    Convict(Vec<u8>),
     GiveUp(String),
 }
 
@@ -43,7 +41,7 @@ impl Inquest {
             Trouble::Fault(why) => {
                 self.faults += 1;
                 if self.faults == FAULT_LIMIT {
-                    return Finding::GiveUp(format!("{host}: {why}, {FAULT_LIMIT} times running"));
+                    return Finding::GiveUp(format!("{host} has failed {FAULT_LIMIT} times running: {why}"));
                 }
                 (why, vec![host])
             }
@@ -55,9 +53,10 @@ impl Inquest {
                 (why, Vec::new())
             }
             Trouble::Unreachable(peer) => (format!("it can't reach {peer}"), vec![host, peer]),
-            Trouble::Runaway { time, diagnostic } => {
+            Trouble::Fatal(why) => return Finding::GiveUp(why),
+            Trouble::Runaway { time, why } => {
                 if plan.caution.is_some() && time == plan.start() {
-                    return Finding::Convict(diagnostic);
+                    return Finding::GiveUp(why);
                 }
                 self.suspect = Some(Suspect { time, repeated: plan.caution.is_some() });
                 (

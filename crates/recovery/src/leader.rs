@@ -11,7 +11,7 @@ use crate::inquest::{Finding, Inquest};
 use crate::message::{Duty, Orders, Outbox, Settled};
 use crate::relief::{Legacy, Relief};
 use crate::roll_call::{Attendance, Decision, RollCall};
-use crate::{Action, Announcement, Config, Ending, Entry, HostId, Input, Move, Plan, Round, Seat, Trouble};
+use crate::{Action, Announcement, Config, Ending, Entry, HostId, Input, Move, Plan, Seat, Trouble};
 
 pub(crate) struct Leader {
     pub followers: Followers,
@@ -32,8 +32,6 @@ pub(crate) struct Leader {
 enum Phase {
     Calling(RollCall),
     Running(Box<Running>),
-    /// A diagnostic is being published.
-    Convicting(Round),
 }
 
 impl Leader {
@@ -92,7 +90,6 @@ impl Leader {
             Phase::Running(epoch) => {
                 (epoch.plan.round, epoch.duty(host, &self.followers[host].status), epoch.council.clone())
             }
-            Phase::Convicting(round) => (*round, Duty::StandBy, None),
         };
         Orders { round, duty, settled: self.settled.clone(), council }
     }
@@ -124,7 +121,6 @@ impl Leader {
         match self.phase {
             Phase::Calling(_) => self.try_to_plan(now, config, out),
             Phase::Running(_) => self.supervise(now, config, out),
-            Phase::Convicting(_) => None,
         }
     }
 
@@ -259,10 +255,6 @@ impl Leader {
     ) -> Option<Ending> {
         match self.inquest.examine(plan, host, trouble) {
             Finding::GiveUp(why) => return Some(Ending::Failed(why)),
-            Finding::Convict(diagnostic) => {
-                out.act(Action::Convict(diagnostic));
-                self.enter(Phase::Convicting(plan.round));
-            }
             Finding::Recover { why, parties } => {
                 self.followers.judge(now, &parties, config);
                 out.notice(format!("recovering, because of {host}: {why}"));

@@ -11,13 +11,13 @@ use std::time::Duration;
 use std::{io, thread};
 
 use warpsim_engine::partition::HostPlan;
-use warpsim_engine::worker::{Checkpoint, Options};
+use warpsim_engine::worker::{Checkpoint, Optimism, Options};
 
 use crate::control::{self, Dispatch, Orders, Post};
 use crate::desk::Desk;
 use crate::gateway::{self, Doorstep};
 use crate::shared::Region;
-use crate::{Ailment, Effort, Job, Leash, Limits, News, WORKER_COMMAND, Watch, starvation, vigil};
+use crate::{Ailment, Effort, Job, Leash, Limits, News, WORKER_COMMAND, Watch, memory, starvation, vigil};
 
 /// What a crew is to do.
 pub struct Assignment {
@@ -41,6 +41,8 @@ pub struct Assignment {
 pub struct Crew {
     workers: Vec<Child>,
     watches: Vec<Watch>,
+    /// The kernel's count of kills for lack of memory, before the workers started.
+    memory_kills: Option<u64>,
     shared: Arc<Shared>,
     desk: Arc<Desk>,
 }
@@ -88,7 +90,8 @@ impl Crew {
         let orders = Arc::new(Orders { job, plan, options, delay, leash, vigil, region: region.path() });
         let mut crew = Self {
             workers: Vec::new(),
-            watches: (0..workers).map(|_| Watch::default()).collect(),
+            watches: (0..workers).map(|_| Watch::new(orders.options.optimism != Optimism::None)).collect(),
+            memory_kills: memory::kills(),
             shared: Arc::new(Shared { region, doorstep: Doorstep::default() }),
             desk: Arc::new(Desk::new(workers, tell)),
         };
@@ -164,8 +167,9 @@ impl Crew {
                 None
             })
         });
+        let call = self.shared.region.breadcrumb(worker).read();
         match status {
-            Some(status) => Ailment::of_death(worker, status, self.shared.region.breadcrumb(worker).read()),
+            Some(status) => Ailment::of_death(worker, status, call, memory::kills() > self.memory_kills),
             None => Ailment::Crashed(format!("worker {worker} stopped making sense")),
         }
     }

@@ -1,25 +1,31 @@
-//! Catches a runaway handler in a sequential run, which has no host to watch it.
+//! The watchdog of a sequential run, which has no host to watch it.
 #![allow(unsafe_code)]
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, process, thread};
 
 use rustix::process::Signal;
-use warpsim_engine::breadcrumb::{Breadcrumb, Call};
+use warpsim_engine::breadcrumb::Breadcrumb;
 
-use crate::{Ailment, Limits, Watch};
+use crate::procfs::Stat;
+use crate::{Ailment, Limits, Watch, memory};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// The kernel kills without a word, so the run stops itself once it can grow by less than one part in this many.
+const LEAST_HEADROOM: u64 = 32;
 
 static WORDS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
 static ABORTING: AtomicBool = AtomicBool::new(false);
 
-/// Watches the handlers that this thread calls. If one runs away, another thread calls `last_rites`
-/// and ends the process with the status that it returns.
-pub fn guard(limit: Duration, last_rites: impl FnOnce(Call) -> u8 + Send + 'static) -> io::Result<()> {
-    let breadcrumb = Breadcrumb(&WORDS);
+/// Watches the handlers that this thread calls. If one loops or aborts, or memory runs out, `report` is
+/// called, perhaps on another thread, and the process ends with the status that it returns.
+pub fn guard(limit: Duration, report: impl Fn(Ailment) -> u8 + Send + Sync + 'static) -> io::Result<()> {
+    let (breadcrumb, report) = (Breadcrumb(&WORDS), Arc::new(report));
     breadcrumb.install();
+    let report_memory = report.clone();
+    memory::on_out_of_memory(move || report_memory(Ailment::OutOfMemory(breadcrumb.read())));
     let hold_the_abort = move || {
         while breadcrumb.read().is_some() {
             ABORTING.store(true, Relaxed);
@@ -29,18 +35,23 @@ pub fn guard(limit: Duration, last_rites: impl FnOnce(Call) -> u8 + Send + 'stat
     // SAFETY: the signal handler only touches atomics and sleeps, which are async-signal-safe.
     unsafe { signal_hook::low_level::register(Signal::ABORT.as_raw(), hold_the_abort) }?;
     let (mut watch, limits) = (Watch::default(), Limits { handler: limit, pause: Duration::MAX });
-    let mut look = move || {
-        thread::sleep(LOOK_EVERY);
-        let call = breadcrumb.read();
-        let is_stuck = matches!(watch.look(process::id(), call, limits), Some(Ailment::Runaway(_)));
-        call.filter(|_| is_stuck || ABORTING.load(Relaxed))
+    let mut look = move || match breadcrumb.read() {
+        Some(call) if ABORTING.load(Relaxed) => Some(Ailment::Aborted(call)),
+        call if is_nearly_out_of_memory() => Some(Ailment::OutOfMemory(call)),
+        call => watch.look(process::id(), call, limits),
     };
     let watch = move || {
         loop {
-            if let Some(call) = look() {
-                process::exit(last_rites(call).into());
+            thread::sleep(LOOK_EVERY);
+            if let Some(ailment) = look() {
+                process::exit(report(ailment).into());
             }
         }
     };
     thread::Builder::new().name("guard".into()).spawn(watch).map(drop)
+}
+
+fn is_nearly_out_of_memory() -> bool {
+    let resident = Stat::of("self").and_then(|stat| stat.resident()).unwrap_or(0);
+    memory::headroom().is_some_and(|headroom| headroom < resident / LEAST_HEADROOM)
 }

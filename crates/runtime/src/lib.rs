@@ -4,6 +4,7 @@
 //! their [`News`]. If the run has other hosts, it also runs this one's gateway. Nothing here knows what
 //! events mean: a model is seen only as a [`Simulation`].
 
+mod ailment;
 mod control;
 mod crew;
 mod desk;
@@ -12,6 +13,7 @@ mod gateway;
 mod guard;
 mod job;
 mod leash;
+mod memory;
 mod meter;
 mod news;
 mod port;
@@ -25,15 +27,17 @@ mod vigil;
 mod watch;
 mod worker;
 
+pub use ailment::{Ailment, explain_end_of_time};
 pub use crew::{Assignment, Crew, Inlet};
 pub use effort::Effort;
 pub use guard::guard;
 pub use job::Job;
 pub use leash::Leash;
+pub use memory::{Allocator, OUT_OF_MEMORY_STATUS, on_out_of_memory, report_out_of_memory};
 pub use news::{Ending, News, Progress, RowBatch};
-pub use simulation::{Conclusion, Replay, Simulation};
+pub use simulation::{Conclusion, Replay, Simulation, Verdict};
 pub use starvation::Starvation;
 pub use timesheet::Timesheet;
 pub use usage::Usage;
-pub use watch::{Ailment, Limits, Watch};
+pub use watch::{Limits, Watch};
 pub use worker::{Enlistment, WORKER_COMMAND};

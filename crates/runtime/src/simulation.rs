@@ -25,14 +25,14 @@ pub trait Simulation: Send + Sync {
     /// Starts a sequential run, in the check mode if `checked`.
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_>;
 
-    /// See [`Diagnostic::of_runaway`].
-    fn accuse(&self, call: Call) -> Diagnostic;
+    /// See [`Call::describe`].
+    fn describe_call(&self, call: Call) -> String;
 
     /// Does the work of a worker process.
     fn work(&self, enlistment: Enlistment) -> io::Result<()>;
 
     /// Draws the conclusions from the [ledgers](crate::Ending::ledgers) of all of a run's workers.
-    fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Conclusion>;
+    fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict>;
 }
 
 /// A sequential run under way.
@@ -47,8 +47,11 @@ pub trait Replay {
     fn take_rows(&mut self) -> Rows;
 
     /// Draws the conclusions from a run that has ended.
-    fn conclude(self: Box<Self>) -> Conclusion;
+    fn conclude(self: Box<Self>) -> Verdict;
 }
+
+/// What a run that has ended comes to. There is a diagnostic if the model panics in finishing it.
+pub type Verdict = Result<Conclusion, Box<Diagnostic>>;
 
 /// All that is published of a run that ended well.
 pub struct Conclusion {
@@ -65,10 +68,17 @@ pub struct Conclusion {
 }
 
 impl Conclusion {
-    fn new<M: Model>(model: &M, Ledger { totals, mut output }: Ledger<M::Statistics>) -> Self {
-        let summary = model.conclude(totals.end, &mut output);
+    fn new<M: Model>(model: &M, ledger: Ledger<M::Statistics>) -> Verdict {
+        let totals = ledger.totals;
+        let (summary, mut output) = ledger.conclude(model)?;
         let table_sizes = (0..model.tables().len()).map(|id| output.size(TableId(id))).collect();
-        Self { lps: count_lps(&model.layout()), totals, summary, last_rows: output.take_rows(), table_sizes }
+        Ok(Self {
+            lps: count_lps(&model.layout()),
+            totals,
+            summary,
+            last_rows: output.take_rows(),
+            table_sizes,
+        })
     }
 }
 
@@ -93,15 +103,15 @@ impl<M: Model> Simulation for M {
         })
     }
 
-    fn accuse(&self, call: Call) -> Diagnostic {
-        Diagnostic::of_runaway(self, call)
+    fn describe_call(&self, call: Call) -> String {
+        call.describe(self)
     }
 
     fn work(&self, enlistment: Enlistment) -> io::Result<()> {
         enlistment.serve(self)
     }
 
-    fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Conclusion> {
+    fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict> {
         let parts = ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
         let whole = parts.try_reduce(Ledger::default, |mut whole, part| {
             whole.merge(part);
@@ -133,7 +143,7 @@ impl<M: Model> Replay for Reference<'_, M> {
         self.run.take_rows()
     }
 
-    fn conclude(self: Box<Self>) -> Conclusion {
+    fn conclude(self: Box<Self>) -> Verdict {
         Conclusion::new(self.model, self.run.finish())
     }
 }

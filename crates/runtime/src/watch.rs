@@ -1,16 +1,14 @@
 //! Notices a process that is stopped, or stuck inside one call of a handler.
 
-use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::breadcrumb::Call;
 
+use crate::Ailment;
 use crate::procfs::{Stat, ran_and_waited};
 
-/// How much memory one call may be seen to take.
+/// A speculative call that is seen to take so much memory is stopped, before it takes all of the machine's.
 const GROWTH_LIMIT: u64 = 1 << 30;
 
 /// How much a [`Watch`] puts up with.
@@ -22,32 +20,11 @@ pub struct Limits {
     pub pause: Duration,
 }
 
-/// What is wrong with a worker.
-#[derive(Debug)]
-pub enum Ailment {
-    /// It was killed or stopped from outside.
-    Interfered(String),
-    /// It failed outside any handler.
-    Crashed(String),
-    /// This call looped, aborted or kept allocating.
-    Runaway(Call),
-}
-
-impl Ailment {
-    /// Why a worker died, given the call that it was in.
-    pub(crate) fn of_death(worker: usize, status: ExitStatus, call: Option<Call>) -> Self {
-        let own_doing = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::TRAP];
-        let why = format!("worker {worker} died ({status})");
-        if status.signal().is_some_and(|signal| own_doing.iter().all(|own| own.as_raw() != signal)) {
-            return Self::Interfered(why);
-        }
-        call.map_or(Self::Crashed(why), Self::Runaway)
-    }
-}
-
 /// Looks at one process now and then.
 #[derive(Default)]
 pub struct Watch {
+    /// Whether the process may run handlers on speculation.
+    speculates: bool,
     /// The call that was last seen, and the process when it was first seen.
     call: Option<(Call, Vitals)>,
     /// When it was first seen stopped, and for how long it had run by then.
@@ -63,6 +40,10 @@ struct Vitals {
 }
 
 impl Watch {
+    pub(crate) fn new(speculates: bool) -> Self {
+        Self { speculates, ..Self::default() }
+    }
+
     /// Looks at the process, which is in `call`.
     pub fn look(&mut self, pid: u32, call: Option<Call>, limits: Limits) -> Option<Ailment> {
         let now = Vitals::of(pid)?;
@@ -76,9 +57,10 @@ impl Watch {
         }
         self.call = call.map(|call| self.call.filter(|(last, _)| *last == call).unwrap_or((call, now)));
         let (call, first) = self.call?;
-        let is_runaway = now.cpu.saturating_sub(first.cpu) >= limits.handler
-            || now.resident > first.resident + GROWTH_LIMIT;
-        is_runaway.then_some(Ailment::Runaway(call))
+        if now.cpu.saturating_sub(first.cpu) >= limits.handler {
+            return Some(Ailment::Looping(call, limits.handler));
+        }
+        (self.speculates && now.resident > first.resident + GROWTH_LIMIT).then_some(Ailment::Growing(call))
     }
 }
 
@@ -91,7 +73,7 @@ impl Vitals {
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::{Pid, kill_process};
+    use rustix::process::{Pid, Signal, kill_process};
 
     use super::*;
 

@@ -18,7 +18,7 @@ use crate::meter::Meter;
 use crate::port::Port;
 use crate::shared::Region;
 use crate::timesheet::{Stopwatch, Timesheet};
-use crate::{Effort, Ending, Job, Progress, Usage};
+use crate::{Effort, Ending, Job, OUT_OF_MEMORY_STATUS, Progress, Usage, on_out_of_memory};
 
 /// The argument with which the program is started as a worker. It should then call
 /// [`Enlistment::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
@@ -40,6 +40,7 @@ pub struct Enlistment {
 impl Enlistment {
     /// Reads the orders from standard input, and ties this process's life to its host's.
     pub fn receive() -> io::Result<Self> {
+        on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
         set_parent_process_death_signal(Some(Signal::KILL))?;
         let host = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         // The host waits for this, so if it died before the line above, there are no orders to read.

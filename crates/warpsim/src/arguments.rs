@@ -155,7 +155,7 @@ pub(crate) struct Verify {
     #[arg(value_name = "DIR")]
     pub folder: PathBuf,
 
-    /// The processor time after which one call of a handler counts as an endless loop
+    /// The processor time after which one call of a handler counts as endless, and stops the run
     #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time)]
     pub handler_limit: Duration,
 }
@@ -182,7 +182,7 @@ pub(crate) struct Work {
     #[arg(long, value_name = "WALL", default_value = "5s", value_parser = wall_time)]
     pub checkpoint_every: Duration,
 
-    /// The processor time after which one call of a handler counts as an endless loop
+    /// The processor time after which one call of a handler counts as endless, and stops the run
     #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time)]
     pub handler_limit: Duration,
 

@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 
 use warpsim_cluster::Error;
 use warpsim_engine::Diagnostic;
+use warpsim_runtime::explain_end_of_time;
 
 /// How much of an LP's state the terminal shows. The file has all of it.
 const STATE_SHOWN: usize = 1500;
@@ -23,6 +24,14 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    /// The failure of a run that has halted with this diagnostic.
+    pub fn halted(diagnostic: Diagnostic) -> Self {
+        if diagnostic.is_out_of_time() {
+            return Self::Other(miette::miette!("{}", explain_end_of_time(&diagnostic)));
+        }
+        Self::Impossible(Box::new(diagnostic))
+    }
+
     /// Tells the user, and gives the exit status.
     pub fn report(self) -> u8 {
         let (status, message) = match self {

@@ -31,6 +31,10 @@ use scenario::Scenario;
 use warpsim_model::Bytes;
 use warpsim_runtime::{Enlistment, Simulation};
 
+#[cfg(feature = "allocator")]
+#[global_allocator]
+static ALLOCATOR: warpsim_runtime::Allocator = warpsim_runtime::Allocator;
+
 /// Runs the command line. The first of `models` is the one for scenarios that name none.
 pub fn main(models: &[ModelKind]) -> ExitCode {
     let outcome = match Arguments::parse().command {

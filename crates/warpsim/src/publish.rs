@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::time::Instant;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -12,7 +13,7 @@ use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
-use crate::directory::{pretty, write};
+use crate::directory::{TABLES, pretty, write};
 use crate::failure::{Failure, While};
 use crate::spending::Spending;
 use crate::tables;
@@ -105,7 +106,10 @@ pub(crate) fn outcome(
     match outcome {
         Outcome::Ended(rows) => {
             let ledgers: Vec<_> = ending.ledgers.iter().map(|ledger| ledger.as_slice()).collect();
-            result(out, &simulation.conclude(&ledgers).while_("adding up ledgers")?, rows, run, launch)
+            match simulation.conclude(&ledgers).while_("adding up ledgers")? {
+                Ok(conclusion) => result(out, &conclusion, rows, run, launch),
+                Err(bug) => diagnostic(out, &bug, run, launch),
+            }
         }
         Outcome::Halted(bug) => diagnostic(out, &bug, run, launch),
         Outcome::Reached => account(out, run, launch),
@@ -120,21 +124,38 @@ pub(crate) fn result(
     account: Account,
     launch: Instant,
 ) -> Result<(), Failure> {
+    withdraw(out, &["diagnostic.json"])?;
     tables::write(out, conclusion, rows).while_(format_args!("writing tables in {}", out.display()))?;
     write(out, "summary.txt", &conclusion.summary.text)?;
     self::account(out, account, launch)?;
     write(out, "result.json", result_json(conclusion))
 }
 
-/// Publishes a real bug.
+/// Publishes a real bug. The end of virtual time is none, so that fails with advice and leaves nothing.
 pub(crate) fn diagnostic(
     out: &Path,
     diagnostic: &Diagnostic,
     account: Account,
     launch: Instant,
 ) -> Result<(), Failure> {
+    if diagnostic.is_out_of_time() {
+        return Err(Failure::halted(diagnostic.clone()));
+    }
+    withdraw(out, &["result.json", "summary.txt", TABLES])?;
     self::account(out, account, launch)?;
     write(out, "diagnostic.json", pretty(diagnostic))
+}
+
+/// Removes the files of the opposite verdict, so that a folder never holds both. Only another build of the
+/// model, or one that is not deterministic, can have left them.
+fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
+    for path in names.iter().map(|name| out.join(name)) {
+        match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            removed => removed.while_(format_args!("removing {}", path.display()))?,
+        }
+    }
+    Ok(())
 }
 
 /// Publishes `run.json`, with the wall time so far.

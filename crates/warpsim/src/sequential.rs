@@ -1,8 +1,10 @@
 //! `warpsim run --sequential`.
 
 use std::path::Path;
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use miette::miette;
 use warpsim_cluster::Publication;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
@@ -10,7 +12,7 @@ use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
-use warpsim_runtime::{Progress, Usage};
+use warpsim_runtime::{Ailment, Progress, Simulation, Usage};
 
 use crate::arguments;
 use crate::display::{Display, Process};
@@ -27,10 +29,7 @@ pub(crate) fn run(
     display: &mut Display,
     launch: Instant,
 ) -> Result<(), Failure> {
-    let (out, simulation) = (arguments.work.out(), scenario.simulation.clone());
-    let last_rites = move |call| halt(&out, simulation.accuse(call), account(0), launch).report();
-    warpsim_runtime::guard(arguments.work.handler_limit, last_rites).while_("starting to watch handlers")?;
-
+    watch_handlers(scenario.simulation.clone(), arguments.work.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
     let (out, until) = (arguments.work.out(), arguments.work.until.unwrap_or(Time::MAX));
@@ -53,7 +52,9 @@ pub(crate) fn run(
                 return if is_over { Ok(()) } else { publish::account(&out, account(processed), launch) };
             }
             Ok(Pause::Ended) => {
-                publish::result(&out, &replay.conclude(), rows, account(processed), launch)?;
+                let conclusion =
+                    replay.conclude().map_err(|bug| halt(&out, *bug, account(processed), launch))?;
+                publish::result(&out, &conclusion, rows, account(processed), launch)?;
                 return display.verdict(&out);
             }
             Err(check::Failure::Impossible(diagnostic)) => {
@@ -62,6 +63,13 @@ pub(crate) fn run(
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
         }
     }
+}
+
+/// Has the process exit with status 1 and advice, if a handler does not return or memory runs out.
+pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -> Result<(), Failure> {
+    let report =
+        move |ailment: Ailment| Failure::Other(miette!("{}", ailment.explain(&*simulation))).report();
+    warpsim_runtime::guard(limit, report).while_("starting to watch handlers")
 }
 
 fn account(processed: u64) -> Account {

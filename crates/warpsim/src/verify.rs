@@ -11,7 +11,7 @@ use warpsim_model::Time;
 use warpsim_runtime::{Progress, Replay};
 
 use crate::display::{self, Display};
-use crate::failure::{Failure, While};
+use crate::failure::Failure;
 use crate::scenario::{self, ModelKind};
 use crate::{arguments, directory, publish, records, sequential};
 
@@ -23,10 +23,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let simulation = scenario::rebuild(&job, models)?;
     let commits = records::audit(out, &job)?;
 
-    let (folder, model) = (out.to_owned(), simulation.clone());
-    let last_rites =
-        move |call| compare_diagnostic(&folder, &model.accuse(call)).map_or_else(Failure::report, |()| 0);
-    warpsim_runtime::guard(arguments.handler_limit, last_rites).while_("starting to watch handlers")?;
+    sequential::watch_handlers(simulation.clone(), arguments.handler_limit)?;
     let (mut replay, mut bar) = (simulation.replay(false), Display::new(false, simulation.expected_end()));
     for (&time, copies) in &commits {
         let reached = advance(&mut *replay, time, &mut bar).is_ok();
@@ -46,8 +43,8 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     }
     let ending = advance(&mut *replay, Time::MAX, &mut bar);
     drop(bar);
-    match ending {
-        Ok(()) => compare(out, "result.json", &publish::result_json(&replay.conclude())),
+    match ending.and_then(|()| replay.conclude()) {
+        Ok(conclusion) => compare(out, "result.json", &publish::result_json(&conclusion)),
         Err(diagnostic) => compare_diagnostic(out, &diagnostic),
     }
 }

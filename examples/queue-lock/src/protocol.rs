@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Context, Histogram, Impossible, LpId, Model, Output, Segment, Statistics, Summary, Time, ensure,
+    Context, Distribution, Histogram, Impossible, LpId, Model, Output, Segment, Summary, Time, ensure,
     impossible,
 };
 
@@ -52,21 +52,11 @@ enum Phase {
     Working,
 }
 
-/// How long nodes waited for the lock, in picoseconds.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Waits(Histogram);
-
-impl Statistics for Waits {
-    fn merge(&mut self, other: Self) {
-        self.0.merge(other.0);
-    }
-}
-
 impl Model for QueueLock {
     type Lp = Node;
     type Event = Event;
     type Observation = Time;
-    type Statistics = Waits;
+    type Statistics = Distribution;
 
     fn seed(&self) -> u64 {
         self.seed
@@ -115,12 +105,12 @@ impl Model for QueueLock {
         Ok(())
     }
 
-    fn tally(&self, wait: Time, output: &mut Output<Waits>) {
-        output.statistics.0.record(wait.0);
+    fn tally(&self, wait: Time, output: &mut Output<Distribution>) {
+        output.statistics.record(wait.0);
     }
 
-    fn conclude(&self, _end: Time, output: &mut Output<Waits>) -> Summary {
-        let Waits(waits) = &output.statistics;
+    fn conclude(&self, _end: Time, output: &mut Output<Histogram>) -> Summary {
+        let waits = &output.statistics;
         let json = [("turns", waits.count()), ("longest_wait_ps", waits.max())];
         Summary {
             json: json.into_iter().map(|(key, value)| (key.to_owned(), value.into())).collect(),

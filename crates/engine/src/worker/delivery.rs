@@ -3,8 +3,8 @@
 use warpsim_model::{Model, Time};
 
 use super::Worker;
-use super::reach::holds;
 use crate::directory::Directory;
+use crate::lookahead::holds;
 use crate::partition::HostPlan;
 use crate::wire::{self, Entry, Malformed};
 

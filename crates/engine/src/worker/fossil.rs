@@ -1,6 +1,6 @@
 //! Committing what speculation got right, and keeping the rest within the memory limit.
 
-use warpsim_model::{Key, LpId, Model, Time};
+use warpsim_model::{Key, Model, Output, Time};
 
 use super::Worker;
 use crate::Ledger;
@@ -9,6 +9,7 @@ impl<M: Model> Worker<'_, M> {
     /// Commits the events that nothing can undo any more.
     pub(super) fn collect_fossils(&mut self) {
         if !self.history.is_empty() {
+            self.discarded = Output::default();
             self.commit_before(self.horizon.min(self.earliest_pending()));
         }
     }
@@ -42,9 +43,8 @@ impl<M: Model> Worker<'_, M> {
         self.roll_all_back(last.next());
         self.commit_before(last.next());
         assert!(self.history.is_empty(), "the run ended with events uncommitted");
-        for (id, lp) in self.reach.worker.clone().zip(&self.lps) {
-            self.model.finish(LpId(id), &lp.process.state, last.time(), &mut self.ledger.output);
-        }
+        let states = self.reach.worker.clone().zip(self.lps.iter().map(|lp| &lp.process.state));
+        self.ledger.finish(self.model, states, last.time());
         std::mem::take(&mut self.ledger)
     }
 }

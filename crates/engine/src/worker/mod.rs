@@ -52,12 +52,14 @@ use page::Mark;
 use reach::Reach;
 pub use shard::{Checkpoint, Damaged, Shard};
 use suspension::Suspension;
-use warpsim_model::{Effects, Key, LpId, Model, Time};
+use warpsim_model::{Effects, Key, LpId, Model, Output, Time};
 use window::Window;
 
 use crate::directory::Directory;
-use crate::execution::{Process, silence_handler_panics};
+use crate::execution::Process;
 use crate::gvt::{Course, Member};
+use crate::lookahead::Lookaheads;
+use crate::panics::silence_model_panics;
 use crate::partition::HostPlan;
 use crate::wire::Outbox;
 use crate::{Diagnostic, Ledger};
@@ -67,12 +69,15 @@ pub struct Worker<'m, M: Model> {
     model: &'m M,
     options: Options,
     reach: Reach,
+    lookaheads: Lookaheads,
     directory: Directory<Place>,
     lps: Vec<Lp<M>>,
     blocks: Vec<Block<M>>,
     effects: Effects<M>,
     sieve: Sieve,
     ledger: Ledger<M::Statistics>,
+    /// Takes the observations of speculative events, only to find out whether tallying them fails.
+    discarded: Output<M::Statistics>,
 
     history: History<M>,
     /// The LPs that have been rolled back since fossils were last collected.
@@ -80,6 +85,8 @@ pub struct Worker<'m, M: Model> {
     doubts: Doubts<M::Event>,
     /// The suspended LPs, by their triggers.
     suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
+    /// The first LP that could not be started, as a trigger that comes before all events.
+    failed_start: Option<(Key, Box<Diagnostic>)>,
     window: Window,
     /// Bytes held by the runtime for batches that it could not yet deliver.
     backlog: usize,
@@ -177,16 +184,18 @@ impl<'m, M: Model> Worker<'m, M> {
         let mut worker = Self::without_lps(model, plan, me, options, Time::ZERO);
         for block in 0..worker.blocks.len() {
             for id in worker.blocks[block].lps.clone() {
-                let process = Process::start(model, LpId(id), &mut worker.effects);
-                worker.lps.push(Lp::new(process));
-                worker.commit_effects(block);
+                match Process::start(model, LpId(id), &mut worker.effects, &mut worker.ledger.output) {
+                    Ok(process) => worker.lps.push(Lp::new(process)),
+                    Err(diagnostic) => return worker.with_failed_start(LpId(id), diagnostic),
+                }
+                worker.commit_sends(block);
             }
         }
         worker
     }
 
     fn without_lps(model: &'m M, plan: &HostPlan, me: usize, mut options: Options, now: Time) -> Self {
-        silence_handler_panics();
+        silence_model_panics();
         let block =
             |ends: &[u32]| Block { lps: ends[0]..ends[1], calendar: Calendar::new(now), revival: Key::ZERO };
         // A run that is asked to stop in its past stops where it is.
@@ -194,17 +203,20 @@ impl<'m, M: Model> Worker<'m, M> {
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > now).chain(options.until).collect();
         Self {
             model,
-            reach: Reach { worker: plan.worker_lps(me), host: plan.lps(), near: plan.near, far: plan.far },
+            reach: Reach { worker: plan.worker_lps(me) },
+            lookaheads: Lookaheads::new(&model.layout(), plan.worker_lps(me)),
             directory: directory(plan, me),
             lps: Vec::with_capacity(plan.worker_lps(me).len()),
             blocks: plan.blocks[me].windows(2).map(block).collect(),
             effects: Effects::new(plan.all_lps()),
             sieve: Sieve::default(),
             ledger: Ledger::default(),
+            discarded: Output::default(),
             history: History::new(),
             stale: Vec::new(),
             doubts: Doubts::new(),
             suspended: BTreeMap::new(),
+            failed_start: None,
             window: Window::new(options.optimism, options.tuning, plan.far),
             backlog: 0,
             member: Member::new(plan),

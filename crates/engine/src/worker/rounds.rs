@@ -26,7 +26,7 @@ impl<M: Model> Worker<'_, M> {
         self.pace.reported = true;
         self.member.report(Report {
             floor: self.earliest_pending(),
-            trigger: self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
+            trigger: self.first_trigger(),
             last_real: self.last_real,
             wants_cut: self.wants_cut,
             committed: self.ledger.totals.events(),

@@ -9,6 +9,13 @@ use warpsim_model::{Envelope, Event, Impossible, Model, Time};
 use super::Worker;
 use crate::fetch::fetch_ahead;
 
+/// Whether an event may have to be undone.
+#[derive(Clone, Copy)]
+pub(super) enum Certainty {
+    Safe,
+    Speculative,
+}
+
 /// Why a streak ended.
 enum Break {
     /// It ran out of events, or one that it sent may be next.
@@ -32,7 +39,7 @@ impl<M: Model> Worker<'_, M> {
             let (events, end) = self.run_streak(block, budget);
             self.activity.processed += events as u64;
             self.note_safe(events);
-            self.commit_effects(block);
+            self.commit_sends(block);
             budget = budget.saturating_sub(events.max(1));
             match end {
                 Break::PastTheEnd if events == 0 => return true,
@@ -48,14 +55,14 @@ impl<M: Model> Worker<'_, M> {
         false
     }
 
-    /// Runs and counts `budget` events at most, and says how many. Their effects are left in the pile.
+    /// Runs and counts `budget` events at most, and says how many. Their sends are left in the pile.
     #[inline(never)]
     fn run_streak(&mut self, block: usize, budget: usize) -> (usize, Break) {
-        let Self { model, reach, lps, effects, .. } = self;
+        let Self { model, reach, lookaheads, lps, effects, ledger, .. } = self;
         let block = &mut self.blocks[block];
         let due = block.calendar.due(self.horizon);
         let mut left = &due[due.len().saturating_sub(budget)..];
-        let (all, mut totals, mut soonest_sent) = (left.len(), self.ledger.totals, Time::MAX);
+        let (all, mut totals, mut soonest_sent) = (left.len(), ledger.totals, Time::MAX);
         let end = loop {
             let Some((envelope, later)) = left.split_last() else { break Break::Exhausted };
             if envelope.key.time() >= soonest_sent {
@@ -72,15 +79,11 @@ impl<M: Model> Worker<'_, M> {
             if lp.has_history() {
                 break Break::History;
             }
-            let (sends, observations) = (effects.sends.len(), effects.observations.len());
-            let handled = lp.process.handle(model, envelope, effects);
-            match handled.and_then(|()| reach.vet(*model, &block.lps, envelope, &effects.sends[sends..])) {
+            let ran = lp.process.execute(model, lookaheads, envelope, effects, &mut ledger.output);
+            effects.observations.clear();
+            match ran {
                 Ok(soonest) => soonest_sent = soonest_sent.min(soonest),
-                Err(reason) => {
-                    effects.sends.truncate(sends);
-                    effects.observations.truncate(observations);
-                    break Break::Failed(reason);
-                }
+                Err(reason) => break Break::Failed(reason),
             }
             totals.count(envelope);
             left = later;
@@ -98,10 +101,11 @@ impl<M: Model> Worker<'_, M> {
         if !self.settle(block, envelope) {
             return;
         }
-        match self.execute(block, &envelope) {
+        match self.execute(&envelope, Certainty::Safe) {
             Ok(()) => {
                 self.ledger.totals.count(&envelope);
-                self.tally_effects();
+                self.effects.observations.clear();
+                self.note_real_sends();
                 self.resolve_doubts(&envelope);
                 self.dispatch(block);
             }
@@ -109,12 +113,20 @@ impl<M: Model> Worker<'_, M> {
         }
     }
 
-    /// Runs one handler, outside any streak.
+    /// Runs one event, outside any streak. A safe event's observations are tallied for good.
     #[inline]
-    pub(super) fn execute(&mut self, block: usize, envelope: &Envelope<M::Event>) -> Result<(), Impossible> {
+    pub(super) fn execute(
+        &mut self,
+        envelope: &Envelope<M::Event>,
+        certainty: Certainty,
+    ) -> Result<(), Impossible> {
         self.activity.processed += 1;
-        self.lps[self.reach.index(envelope.to)].process.handle(self.model, envelope, &mut self.effects)?;
-        self.reach.vet(self.model, &self.blocks[block].lps, envelope, &self.effects.sends).map(drop)
+        let output = match certainty {
+            Certainty::Safe => &mut self.ledger.output,
+            Certainty::Speculative => &mut self.discarded,
+        };
+        let lp = &mut self.lps[self.reach.index(envelope.to)];
+        lp.process.execute(self.model, &self.lookaheads, envelope, &mut self.effects, output).map(drop)
     }
 
     fn note_safe(&mut self, events: usize) {
@@ -122,18 +134,15 @@ impl<M: Model> Worker<'_, M> {
         self.window.note_safe(events);
     }
 
-    /// Sends and tallies what committed events did.
+    /// Puts what committed events sent on its way.
     #[inline]
-    pub(super) fn commit_effects(&mut self, block: usize) {
-        self.tally_effects();
+    pub(super) fn commit_sends(&mut self, block: usize) {
+        self.note_real_sends();
         self.dispatch(block);
     }
 
     #[inline]
-    fn tally_effects(&mut self) {
-        for observation in self.effects.observations.drain(..) {
-            self.model.tally(observation, &mut self.ledger.output);
-        }
+    fn note_real_sends(&mut self) {
         for sent in &self.effects.sends {
             if sent.key.time() >= self.last_real.time() && !sent.event.is_maintenance() {
                 self.last_real = self.last_real.max(sent.key);

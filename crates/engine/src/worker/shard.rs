@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Envelope, Event, Key, LpId, Model, Output, Rows, Time};
 
 use super::{Lp, Options, Place, Worker};
-use crate::execution::{Process, attempt};
+use crate::execution::Process;
+use crate::panics::attempt;
 use crate::partition::HostPlan;
 use crate::{Ledger, Totals, wire};
 
@@ -117,7 +118,11 @@ impl<'m, M: Model> Worker<'m, M> {
         }
         // Several workers may share a shard, and only one must count its ledger.
         if mine.contains(&shard.lps.start) {
-            self.ledger.merge(Ledger { totals: shard.totals, output: output.unwrap_or_default() });
+            self.ledger.merge(Ledger {
+                totals: shard.totals,
+                output: output.unwrap_or_default(),
+                failure: None,
+            });
         }
         Some(())
     }

@@ -5,6 +5,7 @@ use warpsim_model::{Envelope, Event, Key, Model};
 use super::Worker;
 use super::page::{Before, Fate, Mark};
 use super::rollback::Cause;
+use super::safe::Certainty;
 
 impl<M: Model> Worker<'_, M> {
     /// Runs a stretch of events on speculation, from each block in turn. Returns false if none may run.
@@ -66,7 +67,7 @@ impl<M: Model> Worker<'_, M> {
         self.activity.speculated += 1;
         self.window.note_speculative();
 
-        if let Err(reason) = self.execute(block, &envelope) {
+        if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
             return self.suspend(envelope, Some(before), reason);
         }
         // If the run ended before this event, the real events that it sends would keep it going.

@@ -4,7 +4,7 @@
 //! after that *trigger* without running it, until a [rollback](super::rollback) wakes it. If nothing
 //! before the trigger is left to run, the bug is real, and the run halts.
 
-use warpsim_model::{Envelope, Impossible, Key, Model};
+use warpsim_model::{Envelope, Impossible, Key, LpId, Model};
 
 use super::Worker;
 use super::page::{Before, Fate};
@@ -31,10 +31,31 @@ impl<M: Model> Worker<'_, M> {
         self.activity.suspensions += 1;
     }
 
+    /// Makes the run halt in its first round, before any event. Of all workers' failures, that of the
+    /// lowest LP is the first, as in a sequential run.
+    pub(super) fn with_failed_start(mut self, lp: LpId, diagnostic: Box<Diagnostic>) -> Self {
+        // An event at time zero has a zero-delay depth, so its key is above all of these.
+        let trigger = Key::from_bits(u128::from(lp.0) + 1);
+        self.last_real = self.last_real.max(trigger);
+        self.failed_start = Some((trigger, diagnostic));
+        self
+    }
+
+    /// The earliest key at which one of this worker's LPs has failed.
+    pub(super) fn first_trigger(&self) -> Key {
+        match self.failed_start {
+            Some((trigger, _)) => trigger,
+            None => self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
+        }
+    }
+
     /// Describes the real bug at `trigger`, if its LP is this worker's.
     pub(super) fn diagnose(&self, trigger: Key) -> Option<Diagnostic> {
+        if let Some((failed, diagnostic)) = &self.failed_start {
+            return (*failed == trigger).then(|| Diagnostic::clone(diagnostic));
+        }
         let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
         let lp = &self.lps[self.reach.index(envelope.to)];
-        Some(Diagnostic::new(self.model, envelope, &lp.process.state, reason))
+        Some(Diagnostic::of_event(self.model, envelope, &lp.process.state, reason))
     }
 }

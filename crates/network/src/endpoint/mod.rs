@@ -19,7 +19,7 @@ use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;
 use crate::report::{Delivery, Message, Observation};
-use crate::traffic::{Host, PatternTotals, Role};
+use crate::traffic::{Host, PatternTally, Role};
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -175,7 +175,7 @@ impl Endpoint {
     }
 
     /// Tells the patterns how far they got here.
-    pub fn finish_traffic(&self, network: &Network, totals: &mut PatternTotals) {
+    pub fn finish_traffic(&self, network: &Network, totals: &mut PatternTally) {
         for (entry, role) in &self.roles {
             network.traffic[entry.index()].finish(role, totals);
         }

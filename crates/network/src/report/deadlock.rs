@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::{Set, statistics};
 
 use crate::Network;
 use crate::ids::{Channel, PortId, RouterId};
@@ -28,39 +29,41 @@ impl Buffer {
     }
 }
 
-/// For each buffer that is stuck, one that it waits for.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Waits(BTreeMap<Buffer, Buffer>);
+statistics! {
+    /// Who waits for whom among the buffers that are stuck.
+    pub struct WaitTally => Waits {
+        /// Each such buffer, with one that it waits for.
+        pairs: Set<(Buffer, Buffer)>,
+    }
+}
 
-impl Waits {
+impl WaitTally {
     pub fn add(&mut self, router: &Router, network: &Network) {
+        let mut awaited = BTreeMap::new();
         for blocked in router.blocked() {
             let holder =
                 Buffer { router: router.id, input: blocked.packet.input, channel: blocked.input_channel };
             if let Some(wire) = far_end(&*network.topology, router.id, blocked.output) {
-                self.0.entry(holder).or_insert(Buffer {
-                    router: wire.router,
-                    input: wire.port,
-                    channel: blocked.channel,
-                });
+                let next = Buffer { router: wire.router, input: wire.port, channel: blocked.channel };
+                awaited.entry(holder).or_insert(next);
             }
         }
+        self.pairs.extend(awaited);
     }
+}
 
-    pub fn merge(&mut self, other: Self) {
-        self.0.extend(other.0);
-    }
-
+impl Waits {
     /// Buffers that each wait for the next, and the last for the first. Empty if nothing is stuck.
     pub fn cycle(&self) -> Vec<Buffer> {
         let (mut path, mut places) = (Vec::new(), BTreeMap::new());
-        let mut next = self.0.keys().next();
+        let awaited = BTreeMap::from_iter(self.pairs.iter().copied());
+        let mut next = awaited.keys().next();
         while let Some(&buffer) = next {
             if let Some(place) = places.insert(buffer, path.len()) {
                 return path.split_off(place);
             }
             path.push(buffer);
-            next = self.0.get(&buffer);
+            next = awaited.get(&buffer);
         }
         path
     }

@@ -14,7 +14,7 @@ use warpsim_model::{Bytes, Invalid, LpId, Time};
 
 pub use self::summary::{conclude, roughly};
 pub use self::tables::{finish_endpoint, finish_router, tables};
-pub use self::totals::{Totals, tally};
+pub use self::totals::{Tally, Totals, tally};
 use self::window::Window;
 pub use self::window_stalls::WindowStall;
 use crate::event::Manifest;

@@ -6,8 +6,7 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Statistics, Time, Warning};
+use warpsim_model::{Sum, Time, Warning, statistics};
 
 use super::totals::Messages;
 use super::{Totals, roughly};
@@ -26,25 +25,26 @@ const WARM_UP_RISE: f64 = 1.2;
 /// A window may include warm-up for this share of its length.
 const NEGLIGIBLE: f64 = 0.001;
 
-/// The latencies of the messages that were created in one quarter.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Quarter {
-    count: u64,
-    picoseconds: u128,
-    /// Of whole nanoseconds, so that the sum can't overflow.
-    squares: u128,
+statistics! {
+    /// The latencies of the messages that were created in one quarter.
+    pub struct QuarterTally => Quarter {
+        count: Sum,
+        picoseconds: Sum<u128>,
+        /// Of whole nanoseconds, so that the sum can't overflow.
+        squares: Sum<u128>,
+    }
+}
+
+impl QuarterTally {
+    #[inline]
+    pub fn add(&mut self, latency: Time) {
+        self.count += 1;
+        self.picoseconds += u128::from(latency.0);
+        self.squares += u128::from(latency.0 / 1000).pow(2);
+    }
 }
 
 impl Quarter {
-    #[inline]
-    pub fn add(&mut self, latency: Time) {
-        self.merge(Self {
-            count: 1,
-            picoseconds: latency.0.into(),
-            squares: u128::from(latency.0 / 1000).pow(2),
-        });
-    }
-
     fn mean(&self) -> f64 {
         self.picoseconds as f64 / self.count as f64
     }
@@ -58,15 +58,6 @@ impl Quarter {
     fn exceeds(&self, earlier: &Self, margin: f64) -> bool {
         let chance = STANDARD_ERRORS * (self.variance_of_mean() + earlier.variance_of_mean()).sqrt();
         self.count.min(earlier.count) >= FEWEST_MESSAGES && self.mean() - earlier.mean() > margin.max(chance)
-    }
-}
-
-impl Statistics for Quarter {
-    #[inline]
-    fn merge(&mut self, other: Self) {
-        self.count += other.count;
-        self.picoseconds += other.picoseconds;
-        self.squares += other.squares;
     }
 }
 
@@ -85,7 +76,7 @@ pub fn quarter_of(created: Time, entry: EntryId, network: &Network) -> Option<us
 }
 
 pub fn warnings(totals: &Totals, network: &Network) -> impl Iterator<Item = Warning> {
-    let entries = || (0..).map(EntryId).zip(&totals.entries);
+    let entries = || totals.entries.iter().map(|(&entry, messages)| (entry, messages));
     let saturated = entries().find_map(|(entry, messages)| saturation(entry, messages, network));
     // The window is judged by the entry that it mostly measures, since a burst amid steady traffic is deliberate.
     let main = entries().max_by_key(|(_, messages)| (messages.measured_bytes, messages.delivered));

@@ -1,13 +1,14 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{FromScenario, Histogram, Output, Statistics, Summary, Time, Warning};
+use warpsim_model::{FromScenario, Histogram, Output, Summary, Time, Warning};
 
 use super::series::Sample;
 use super::totals::Messages;
 use super::utilisation::record_pending;
 use super::{Totals, steadiness, tables, window_stalls};
 use crate::Network;
+use crate::ids::EntryId;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, utilisation};
 use crate::traffic::Conclusion;
 
@@ -36,10 +37,12 @@ struct Findings<'a> {
 
 impl<'a> Findings<'a> {
     fn new(totals: &'a mut Totals, network: &Network) -> Self {
-        totals.entries.resize_with(network.traffic.len(), Messages::default);
+        for entry in (0..).map(EntryId).take(network.traffic.len()) {
+            totals.entries.entry(entry).or_default();
+        }
         let (mut packets, mut messages) = (Sample::default(), Messages::default());
-        totals.series.close().values().for_each(|sample| packets.add(sample));
-        totals.entries.iter().for_each(|entry| messages.merge(entry.clone()));
+        totals.series.values().for_each(|sample| packets.add(sample));
+        totals.entries.values().for_each(|entry| messages.add(entry));
         let window = network.recording.window.length(totals.last_delivery);
         Self {
             accepted_load: utilisation(totals.accepted, totals.capacity, window),
@@ -119,7 +122,7 @@ impl<'a> Findings<'a> {
             "accepted_load": accepted_load,
             "packet_latency_ps": distribution(&totals.packet_latency),
             "message_latency_ps": distribution(&messages.latency),
-            "traffic": totals.entries.iter().zip(patterns).map(entry).collect::<Vec<_>>(),
+            "traffic": totals.entries.values().zip(patterns).map(entry).collect::<Vec<_>>(),
         })
     }
 

@@ -4,7 +4,7 @@ use warpsim_model::{Cell, Column, LpId, Output, Table, TableId, Time};
 
 use super::series::Sample;
 use super::utilisation::PendingRow;
-use super::{Message, Observation, Totals};
+use super::{Message, Observation, Tally, Totals};
 use crate::Network;
 use crate::endpoint::Endpoint;
 use crate::event::Event;
@@ -94,7 +94,7 @@ fn node(lp: LpId, network: &Network) -> [Cell; 2] {
     }
 }
 
-pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Totals>) {
+pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
     for (number, (port, meter)) in (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {
         let [_, to] = node(port.peer, network);
@@ -108,7 +108,7 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tot
     output.statistics.waits.add(router, network);
 }
 
-pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Output<Totals>) {
+pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Output<Tally>) {
     let (interface, port) = (&endpoint.interface, &endpoint.interface.port);
     let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
     output.statistics.credits_owed += u64::from(port.used[0]);
@@ -132,7 +132,7 @@ pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Outp
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     let (every, capacity) = (network.recording.sample_every, output.statistics.capacity);
-    let mut samples = output.statistics.series.close().clone();
+    let mut samples = output.statistics.series.clone();
     let intervals = samples.last_key_value().map_or(0, |(start, _)| start.0 / every.0);
     for interval in (0..intervals).take_while(|_| intervals <= MOST_SAMPLES) {
         samples.entry(every * interval).or_default();
@@ -161,7 +161,7 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
 /// The bins of the histograms that `result.json` takes its percentiles from.
 pub(super) fn record_latency(output: &mut Output<Totals>) {
     let totals = &output.statistics;
-    let messages = (0..).zip(&totals.entries).map(|(entry, sent)| (Cell(1), Cell(entry), &sent.latency));
+    let messages = totals.entries.iter().map(|(entry, sent)| (Cell(1), Cell(entry.0.into()), &sent.latency));
     let histograms = [(Cell(0), Cell::NULL, &totals.packet_latency)].into_iter().chain(messages);
     let rows = histograms.flat_map(|(of, entry, histogram)| {
         histogram.bins().map(move |(latency, count)| [of, entry, latency.into(), count.into()])
@@ -181,7 +181,7 @@ pub(super) fn record_outages(end: Time, network: &Network, output: &mut Output<T
 }
 
 #[inline]
-pub(super) fn record_message(message: &Message, network: &Network, output: &mut Output<Totals>) {
+pub(super) fn record_message(message: &Message, network: &Network, output: &mut Output<Tally>) {
     if network.recording.messages {
         let &Message { source, destination, entry, size, created, delivered } = message;
         let delivered = (delivered != Time::MAX).then_some(delivered.0);
@@ -201,7 +201,7 @@ pub(super) fn record_message(message: &Message, network: &Network, output: &mut 
 }
 
 #[cold]
-pub(super) fn record_event(observation: Observation, network: &Network, output: &mut Output<Totals>) {
+pub(super) fn record_event(observation: Observation, network: &Network, output: &mut Output<Tally>) {
     let Observation::Event { time, sender, receiver, kind, bytes, ends } = observation else { return };
     let ([receiver_kind, receiver], [sender_kind, sender]) = (node(receiver, network), node(sender, network));
     let [source, destination] = [0, 1].map(|end| ends.map(|ends| ends[end].0).into());

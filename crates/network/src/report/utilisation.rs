@@ -6,14 +6,14 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Cell, Output, TableId, Time};
 
-use super::Totals;
+use super::{Tally, Totals};
 use crate::Network;
 use crate::link::utilisation;
 use crate::meter::Meter;
 use crate::port::Port;
 
 /// A row that lacks only the length of the window.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PendingRow {
     table: usize,
     cells: Vec<Cell>,
@@ -42,17 +42,17 @@ impl PendingRow {
     }
 
     /// Records it now if the window's end is known, and else keeps it for [`record_pending`].
-    pub fn submit(self, network: &Network, output: &mut Output<Totals>) {
+    pub fn submit(self, network: &Network, output: &mut Output<Tally>) {
         let window = network.recording.window;
         match window.to() {
             Some(to) => self.record(window.length(to), output),
-            None => drop(output.statistics.pending_rows.insert(self)),
+            None => output.statistics.pending_rows.insert(self),
         }
     }
 
     /// With no `to`, acknowledgements and lost packets that follow the last delivery are counted too. So the share
     /// has to be capped.
-    fn record(mut self, window: Time, output: &mut Output<Totals>) {
+    fn record<S>(mut self, window: Time, output: &mut Output<S>) {
         let share = utilisation(self.measured_bytes, self.bits_a_second.into(), window).min(1.0);
         self.cells[self.column] = share.into();
         output.record(TableId(self.table), &self.cells);

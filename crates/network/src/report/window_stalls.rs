@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Statistics, Time, Warning};
+use warpsim_model::{Bytes, Max, Sum, Time, Warning, statistics};
 
 use super::roughly;
 use crate::ids::EndpointId;
@@ -52,30 +52,25 @@ impl WindowStall {
 }
 
 /// Stalls are added up by the length of the path and the time that it took, which keeps the totals small.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StallClass {
     hops: u16,
     round_trip: Time,
 }
 
-/// The stalls of one class.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Stalls {
-    picoseconds: u128,
-    /// The source and destination of one of them, whose path stands for all.
-    flow: [EndpointId; 2],
-}
-
-impl From<WindowStall> for Stalls {
-    fn from(stall: WindowStall) -> Self {
-        Self { picoseconds: stall.duration.0.into(), flow: stall.flow }
+statistics! {
+    /// The stalls of one class.
+    pub struct StallTally => Stalls {
+        picoseconds: Sum<u128>,
+        /// The source and destination of one of them, whose path stands for all.
+        flow: Max<[EndpointId; 2]>,
     }
 }
 
-impl Statistics for Stalls {
-    fn merge(&mut self, other: Self) {
-        self.picoseconds += other.picoseconds;
-        self.flow = self.flow.max(other.flow);
+impl StallTally {
+    pub fn add(&mut self, stall: WindowStall) {
+        self.picoseconds += u128::from(stall.duration.0);
+        self.flow.record(stall.flow);
     }
 }
 

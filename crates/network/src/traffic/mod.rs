@@ -8,12 +8,13 @@ mod shuffle;
 mod sizes;
 mod zipf;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, Statistics, Summary, Time, impossible};
+use warpsim_model::{
+    Bytes, Impossible, Inputs, Invalid, Keyed, Random, Summary, Time, impossible, statistics,
+};
 
 use self::members::Members;
 use self::sizes::Cost;
@@ -88,10 +89,10 @@ pub trait Pattern: Send + Sync {
     }
 
     /// Once the run has ended: adds how far an endpoint got to the pattern's own totals, if it keeps any.
-    fn finish(&self, _role: &Role, _totals: &mut PatternTotals) {}
+    fn finish(&self, _role: &Role, _totals: &mut PatternTally) {}
 
     /// Likewise for one of its messages that never arrived whole.
-    fn note_failed(&self, _tag: u32, _totals: &mut PatternTotals) {}
+    fn note_failed(&self, _tag: u32, _totals: &mut PatternTally) {}
 
     /// What it has to report besides its messages.
     fn conclude(&self, _totals: &PatternTotals) -> Option<Conclusion> {
@@ -231,7 +232,7 @@ pub fn build(
 }
 
 /// Makes each `Kind` a value of `traffic.N.kind` that `file::Type::new` builds, and gives [`Role`] a variant
-/// `Type` for what each endpoint must remember. With `-> Totals` after it, [`PatternTotals`] gets a field `file`
+/// `Type` for what each endpoint must remember. With `-> Statistics` after it, [`PatternTally`] gets a field `file`
 /// of those. The comment above a kind is what the schema and the scenario reference say of it.
 macro_rules! patterns {
     ($($($(#[$doc:meta])* $kind:ident)|+ => $file:ident::$pattern:ident($role:ty) $(-> $totals:ty)?,)*) => {
@@ -249,17 +250,10 @@ macro_rules! patterns {
             $($pattern($role),)*
         }
 
-        /// The statistics that patterns keep for themselves, by entry.
-        #[derive(Default, Serialize, Deserialize)]
-        pub struct PatternTotals {
-            $($($file: BTreeMap<EntryId, $totals>,)?)*
-        }
-
-        impl Statistics for PatternTotals {
-            fn merge(&mut self, other: Self) {
-                $($(for (entry, totals) in other.$file {
-                    <$totals>::merge(self.$file.entry(entry).or_default(), totals);
-                })?)*
+        statistics! {
+            /// The statistics that patterns keep for themselves, by entry.
+            pub struct PatternTally => PatternTotals {
+                $($($file: Keyed<EntryId, $totals>,)?)*
             }
         }
 
@@ -291,5 +285,5 @@ patterns! {
     /// In each group, everyone sends a message to everyone else.
     Alltoall => collective::Collective(Box<collective::Rank>),
     /// The messages of a `file`, with their dependencies.
-    Trace => trace::Trace(Box<trace::Rank>) -> trace::Remains,
+    Trace => trace::Trace(Box<trace::Rank>) -> trace::RemainsTally,
 }

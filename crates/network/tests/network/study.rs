@@ -135,16 +135,17 @@ impl Study {
     }
 
     /// Every run of every test must account for all its packets and credits.
-    fn outcome(&self, network: &Network, mut ledger: Ledger<<Network as Model>::Statistics>) -> Outcome {
-        let mut summary = network.conclude(ledger.totals.end, &mut ledger.output);
+    fn outcome(&self, network: &Network, ledger: Ledger<<Network as Model>::Statistics>) -> Outcome {
+        let totals = ledger.totals;
+        let (mut summary, output) = ledger.conclude(network).unwrap();
         let tables = network.tables().into_iter().enumerate().map(|(id, table)| {
             let names: Vec<_> = table.columns.iter().map(|column| column.name).collect();
-            let cells = ledger.output.rows().cells(TableId(id));
+            let cells = output.rows().cells(TableId(id));
             assert_eq!(cells.len() % names.len(), 0);
             (table.name, names, cells.iter().map(|cell| cell.0).collect())
         });
         let json = summary.json["network"].take();
-        let outcome = Outcome { json, text: summary.text, totals: ledger.totals, tables: tables.collect() };
+        let outcome = Outcome { json, text: summary.text, totals, tables: tables.collect() };
         let sum =
             |keys: &[&str]| keys.iter().map(|key| outcome.count(&format!("packets/{key}"))).sum::<u64>();
         let (into, out_of) =

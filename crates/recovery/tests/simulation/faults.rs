@@ -50,7 +50,12 @@ impl World {
     /// Ends all faults, and checks that the run ends in time. Like a launcher, it starts all hosts
     /// again if some have missed the ending.
     pub fn finish(&mut self, limit: Duration) {
-        self.heal_until(limit, |world| world.machines.iter().all(|machine| machine.disk.published.is_some()));
+        self.heal_until(limit, |world| {
+            world
+                .machines
+                .iter()
+                .all(|machine| machine.disk.published.is_some() || machine.disk.has_named_runaway)
+        });
     }
 
     pub fn heal_until(&mut self, limit: Duration, is_over: fn(&Self) -> bool) {

@@ -58,6 +58,8 @@ pub struct Disk {
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
     pub has_joined: bool,
     pub published: Option<Vec<u8>>,
+    /// Whether its host has given the run up because a handler does not return.
+    pub has_named_runaway: bool,
 }
 
 impl Disk {

@@ -360,11 +360,12 @@ fn a_host_that_answers_but_cannot_work_sits_out() {
 }
 
 #[test]
-fn a_runaway_is_a_bug_only_if_it_needs_no_speculation() {
-    for (real, verdict) in [(false, "result"), (true, "diagnostic")] {
+fn a_runaway_ends_the_run_only_if_it_needs_no_speculation() {
+    for real in [false, true] {
         let mut world = under_way(3);
         world.runaway = Some(Runaway { time: Time(END.0 / 2), real });
         world.finish(100 * SECOND);
-        assert_eq!(world.machines[1].disk.published.as_deref(), Some(verdict.as_bytes()));
+        let disk = &world.machines[1].disk;
+        assert_eq!((disk.has_named_runaway, disk.published.is_some()), (real, !real));
     }
 }

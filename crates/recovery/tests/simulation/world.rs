@@ -240,7 +240,6 @@ impl World {
                 self.process(host).expect("it is awake").seat = seat.map(|seat| seat.0.token)
             }
             Action::Register(council, entry) => self.register(host, council, entry),
-            Action::Convict(diagnostic) => self.tell(host, Input::Published(diagnostic)),
             Action::Collect(_, bytes) => {
                 let is_lost = self.collecting_fails || self.random.chance(self.loss);
                 let input = if is_lost { Input::EmptyHanded } else { Input::Published(bytes) };
@@ -256,13 +255,16 @@ impl World {
                 self.promises.check(host, &plan.expect("it works"), &announcement)
             }
             Action::End(Ending::Published(bytes)) => {
-                let is_bug = self.runaway.is_some_and(|runaway| runaway.real);
-                assert_eq!(bytes == b"diagnostic", is_bug, "seed {}", self.promises.seed);
+                assert!(self.runaway.is_none_or(|runaway| !runaway.real), "seed {}", self.promises.seed);
                 self.machines[host.index()].disk.published = Some(bytes);
             }
             Action::End(Ending::Reached(commit)) => {
                 self.promises.check_stop(commit, self.until);
                 self.promises.has_stopped = true;
+            }
+            Action::End(Ending::Failed(why)) if why == "runaway" => {
+                assert!(self.runaway.is_some_and(|runaway| runaway.real), "seed {}", self.promises.seed);
+                self.machines[host.index()].disk.has_named_runaway = true;
             }
             Action::End(ending) => panic!("seed {}: {ending:?}", self.promises.seed),
             Action::Exit => self.machines[host.index()].process = None,
@@ -383,7 +385,7 @@ impl World {
         if runaway.is_some() || progress.time == END {
             progress.halted = true;
             let input = runaway.map_or(Input::Published(b"result".into()), |Runaway { time, .. }| {
-                Input::Trouble(round, Trouble::Runaway { time, diagnostic: b"diagnostic".into() })
+                Input::Trouble(round, Trouble::Runaway { time, why: "runaway".into() })
             });
             return self.tell(plan.leader, input);
         }

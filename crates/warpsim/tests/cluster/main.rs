@@ -14,7 +14,7 @@ mod one_machine;
 mod partitions;
 mod promises;
 mod rows;
-mod runaways;
 mod site;
 mod strangers;
+mod verdicts;
 mod wiring;

@@ -27,13 +27,14 @@ use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Summary, Time};
 use self::account::Account;
 use self::fields::{Flaw, Terms};
 use self::outcome::Outcome;
-pub use self::outcome::Remains;
+use self::outcome::Remains;
+pub use self::outcome::RemainsTally;
 pub use self::rank::Rank;
 use self::rank::{Stimulus, Surroundings};
 use self::schedule::{Action, Milestone, OpId, Schedule};
 use self::signal::Signal;
 use super::members::Members;
-use super::{Conclusion, Entry, Host, LONGEST, Pattern, PatternTotals, Role, Volume, miscast};
+use super::{Conclusion, Entry, Host, LONGEST, Pattern, PatternTally, PatternTotals, Role, Volume, miscast};
 use crate::ids::{EndpointId, EntryId};
 use crate::text_file;
 
@@ -208,14 +209,14 @@ impl Pattern for Trace {
         self.schedule.footprint()
     }
 
-    fn finish(&self, role: &Role, totals: &mut PatternTotals) {
+    fn finish(&self, role: &Role, totals: &mut PatternTally) {
         if let Role::Trace(rank) = role {
-            rank.leave(totals.trace.entry(self.entry).or_default());
+            rank.leave(totals.trace.at(self.entry));
         }
     }
 
-    fn note_failed(&self, tag: u32, totals: &mut PatternTotals) {
-        totals.trace.entry(self.entry).or_default().lost.insert(OpId(tag));
+    fn note_failed(&self, tag: u32, totals: &mut PatternTally) {
+        totals.trace.at(self.entry).lost.insert(OpId(tag));
     }
 
     fn conclude(&self, totals: &PatternTotals) -> Option<Conclusion> {

@@ -3,32 +3,22 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Statistics, Time};
+use warpsim_model::{Max, Set, Time, statistics};
 
 use super::schedule::{Action, Dependency, Milestone, OpId, Schedule};
 
-/// What ranks and the network are left with when nothing more can happen.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Remains {
-    pub(super) end: Time,
-    /// Receives without a message, and flows without all their acknowledgements.
-    pub(super) waiting: BTreeSet<OpId>,
-    /// Messages that never arrived.
-    pub(super) lost: BTreeSet<OpId>,
-    /// Messages that arrived behind one of those.
-    pub(super) held_back: BTreeSet<OpId>,
-    /// Messages that no receive took.
-    pub(super) unreceived: BTreeSet<OpId>,
-}
-
-impl Statistics for Remains {
-    fn merge(&mut self, other: Self) {
-        self.end = self.end.max(other.end);
-        self.waiting.extend(other.waiting);
-        self.lost.extend(other.lost);
-        self.held_back.extend(other.held_back);
-        self.unreceived.extend(other.unreceived);
+statistics! {
+    /// What ranks and the network are left with when nothing more can happen.
+    pub struct RemainsTally => Remains {
+        pub(super) end: Max<Time>,
+        /// Receives without a message, and flows without all their acknowledgements.
+        pub(super) waiting: Set<OpId>,
+        /// Messages that never arrived.
+        pub(super) lost: Set<OpId>,
+        /// Messages that arrived behind one of those.
+        pub(super) held_back: Set<OpId>,
+        /// Messages that no receive took.
+        pub(super) unreceived: Set<OpId>,
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Time};
 
 use super::matching::Matching;
-use super::outcome::Remains;
+use super::outcome::RemainsTally;
 use super::schedule::{Action, Milestone, OpId, Schedule};
 use super::signal::{Resource, Signal};
 
@@ -113,8 +113,8 @@ impl Rank {
     }
 
     /// Adds what it still waits for when nothing more can happen.
-    pub fn leave(&self, remains: &mut Remains) {
-        remains.end = remains.end.max(self.latest);
+    pub fn leave(&self, remains: &mut RemainsTally) {
+        remains.end.record(self.latest);
         remains.waiting.extend(self.matching.posted.values());
         remains.waiting.extend(self.unacknowledged.values().map(|awaited| awaited.flow));
         remains.unreceived.extend(self.matching.unexpected.values());

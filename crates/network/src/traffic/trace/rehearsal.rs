@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use warpsim_model::{Bytes, Impossible, Time};
+use warpsim_model::{Bytes, Statistics, Impossible, Time};
 
 use super::LONGEST;
-use super::outcome::Remains;
+use super::outcome::{Remains, RemainsTally};
 use super::rank::{Rank, Stimulus, Surroundings};
 use super::schedule::{OpId, Schedule};
 use super::signal::Signal;
@@ -37,9 +37,9 @@ pub fn rehearse(schedule: &Schedule, wire_time: impl Fn(Bytes) -> Time) -> Optio
         (world.now, world.rank) = (time, rank);
         ranks[rank as usize].handle(stimulus, schedule, &mut world).ok()?;
     }
-    let mut remains = Remains::default();
+    let mut remains = RemainsTally::default();
     ranks.iter().for_each(|rank| rank.leave(&mut remains));
-    Some(remains)
+    Some(remains.total())
 }
 
 impl<F> Ideal<F> {

@@ -2,10 +2,36 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Statistics;
+use super::{Sealed, Statistics};
 
 /// Each power of two is split into 2⁷ bins, so a bin's middle is within 0.4% of all its values.
 const PRECISION: u32 = 7;
+
+/// The values of some quantity, such as a latency. Its total is their [`Histogram`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct Distribution(Histogram);
+
+impl Distribution {
+    /// Counts one value.
+    #[inline]
+    pub fn record(&mut self, value: u64) {
+        self.0.record(value);
+    }
+}
+
+impl Sealed for Distribution {}
+
+impl Statistics for Distribution {
+    type Total = Histogram;
+
+    fn merge(&mut self, other: Self) {
+        self.0.merge(&other.0);
+    }
+
+    fn total(self) -> Histogram {
+        self.0
+    }
+}
 
 /// Counts values in logarithmic bins. The minimum, mean and maximum are exact.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,19 +98,18 @@ impl Histogram {
             ((start + (1 << shift) / 2).clamp(self.min, self.max), count)
         })
     }
-}
 
-impl Statistics for Histogram {
-    fn merge(&mut self, other: Self) {
+    /// Adds the values of another.
+    pub fn merge(&mut self, other: &Self) {
         if other.count == 0 {
             return;
         }
         self.min = if self.count == 0 { other.min } else { self.min.min(other.min) };
         self.max = self.max.max(other.max);
-        self.count += other.count;
+        self.count = self.count.strict_add(other.count);
         self.sum += other.sum;
         self.bins.resize(self.bins.len().max(other.bins.len()), 0);
-        for (mine, theirs) in self.bins.iter_mut().zip(other.bins) {
+        for (mine, theirs) in self.bins.iter_mut().zip(&other.bins) {
             *mine += theirs;
         }
     }
@@ -113,7 +138,7 @@ mod tests {
     fn parts_merge_into_the_whole() {
         let mut merged = Histogram::default();
         for part in [500..9000, 0..0, 3..500] {
-            merged.merge(of(part));
+            merged.merge(&of(part));
         }
         assert_eq!(merged, of(3..9000));
     }

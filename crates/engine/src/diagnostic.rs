@@ -1,0 +1,88 @@
+//! What a designer is told when a run halts.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Envelope, Impossible, LpId, Model, Time};
+
+use crate::panics::attempt;
+
+/// Stands in a diagnostic for what a failure outside any event does not have.
+const NONE: &str = "(none)";
+
+/// Why a run halted: a failure of the model's that happens without any speculation. It depends on the
+/// scenario alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnostic {
+    /// Where it happened, by the model's name for the LP.
+    pub lp: String,
+    /// When.
+    pub time_ps: u64,
+    /// The event that the LP could not accept.
+    pub event: String,
+    /// The LP that sent it.
+    pub sender: String,
+    /// The handler's own words.
+    pub reason: String,
+    /// The LP's state at the point where the handler stopped.
+    pub state: String,
+}
+
+impl Diagnostic {
+    /// Whether the run met a limit of the simulator, the end of virtual time, and not a bug of the design.
+    pub fn is_out_of_time(&self) -> bool {
+        self.reason == Time::OVERFLOW
+    }
+
+    pub(crate) fn of_event<M: Model>(
+        model: &M,
+        envelope: &Envelope<M::Event>,
+        state: &M::Lp,
+        reason: &Impossible,
+    ) -> Self {
+        Self {
+            lp: show(|| model.name(envelope.to)),
+            time_ps: envelope.key.time().0,
+            event: show(|| format!("{:?}", envelope.event)),
+            sender: show(|| model.name(envelope.key.sender())),
+            reason: reason.to_string(),
+            state: show(|| format!("{state:?}")),
+        }
+    }
+
+    pub(crate) fn of_start<M: Model>(model: &M, lp: LpId, reason: &Impossible) -> Self {
+        Self {
+            lp: show(|| model.name(lp)),
+            ..Self::between_events("(the start of the run)", Time::ZERO, reason)
+        }
+    }
+
+    pub(crate) fn of_finish<M: Model>(
+        model: &M,
+        lp: LpId,
+        state: &M::Lp,
+        end: Time,
+        reason: &Impossible,
+    ) -> Self {
+        let (lp, state) = (show(|| model.name(lp)), show(|| format!("{state:?}")));
+        Self { lp, state, ..Self::of_conclusion(end, reason) }
+    }
+
+    pub(crate) fn of_conclusion(end: Time, reason: &Impossible) -> Self {
+        Self::between_events("(the end of the run)", end, reason)
+    }
+
+    fn between_events(occasion: &str, time: Time, reason: &Impossible) -> Self {
+        Self {
+            lp: "the model".into(),
+            time_ps: time.0,
+            event: occasion.into(),
+            sender: NONE.into(),
+            reason: reason.to_string(),
+            state: NONE.into(),
+        }
+    }
+}
+
+/// A handler may leave a state half changed, so that even printing it panics.
+fn show(print: impl FnOnce() -> String) -> String {
+    attempt(|| Some(print())).unwrap_or_else(|| "(it can't be shown, because printing it panics)".into())
+}

@@ -1,0 +1,172 @@
+//! Holds every event to the lookahead that the model's layout promises.
+//!
+//! Safe events rest on that promise. The check uses the layout alone, and not the partition, so a model
+//! that overstates its lookahead fails at the same event in every run, the sequential one included.
+
+use std::hint::select_unpredictable as select;
+use std::ops::Range;
+
+use warpsim_model::{Envelope, Impossible, LpId, Model, Segment, Time, impossible};
+
+/// The lookahead from each of some consecutive LPs, the *senders*, to every LP of the model.
+pub(crate) struct Lookaheads {
+    first_sender: u32,
+    /// By sender. They clear nearly all events without a search of `seams`.
+    neighbours: Vec<Neighbours>,
+    /// The longest lookahead of any seam, and the second longest.
+    longest: Time,
+    shorter: Time,
+    seams: Seams,
+}
+
+/// The LPs around one sender, for which less than the longest lookahead is promised.
+#[derive(Clone)]
+struct Neighbours {
+    /// No seam with any lookahead lies between the sender and these.
+    immediate: Range<u32>,
+    /// No seam with the longest lookahead does.
+    near: Range<u32>,
+}
+
+impl Lookaheads {
+    pub fn new(layout: &[Segment], senders: Range<u32>) -> Self {
+        let seams = Seams::new(layout);
+        let lookaheads = || seams.iter().map(|(_, lookahead)| lookahead);
+        let longest = lookaheads().max().unwrap_or_default();
+        let shorter = lookaheads().filter(|&lookahead| lookahead < longest).max().unwrap_or_default();
+        let [immediate, near] = [Time::ZERO, shorter].map(|limit| seams.stretches(limit, senders.clone()));
+        let neighbours =
+            immediate.zip(near).map(|(immediate, near)| Neighbours { immediate, near }).collect();
+        Self { first_sender: senders.start, neighbours, longest, shorter, seams }
+    }
+
+    /// Checks what the handler of `cause` has sent, and returns when the first of that is due.
+    #[inline(always)]
+    pub fn check<M: Model>(
+        &self,
+        model: &M,
+        cause: &Envelope<M::Event>,
+        sends: &[Envelope<M::Event>],
+    ) -> Result<Time, Impossible> {
+        let Neighbours { immediate, near } = &self.neighbours[(cause.to.0 - self.first_sender) as usize];
+        let mut soonest = Time::MAX;
+        for sent in sends {
+            let beyond = select(holds(near, sent.to), self.shorter, self.longest);
+            let enough = select(holds(immediate, sent.to), Time::ZERO, beyond);
+            let delay = sent.key.time() - cause.key.time();
+            if delay < enough {
+                self.check_exactly(model, sent, delay)?;
+            }
+            soonest = soonest.min(sent.key.time());
+        }
+        Ok(soonest)
+    }
+
+    /// A sound model gets here only if its layout has more than two lookaheads besides zero.
+    #[cold]
+    fn check_exactly<M: Model>(
+        &self,
+        model: &M,
+        sent: &Envelope<M::Event>,
+        delay: Time,
+    ) -> Result<(), Impossible> {
+        let promised = self.seams.longest_between(sent.key.sender(), sent.to);
+        if delay >= promised {
+            return Ok(());
+        }
+        let (event, to) = (sent.event, model.name(sent.to));
+        Err(impossible!(
+            "{event:?} reaches {to} in {delay}, but the model's layout promises {promised}: \
+             lower the lookahead in `Model::layout`"
+        ))
+    }
+}
+
+/// Whether `lp` is among `lps`, by one comparison and so with no branch.
+#[inline(always)]
+pub(crate) fn holds(lps: &Range<u32>, lp: LpId) -> bool {
+    lp.0.wrapping_sub(lps.start) < lps.end.wrapping_sub(lps.start)
+}
+
+/// The seams between a layout's segments.
+struct Seams {
+    lps: u32,
+    /// The first LP after each seam.
+    places: Vec<u32>,
+    /// A segment tree of maxima. Its second half holds each seam's lookahead.
+    tree: Vec<Time>,
+}
+
+impl Seams {
+    fn new(layout: &[Segment]) -> Self {
+        let count = layout.len().saturating_sub(1);
+        let (mut lps, mut places, mut tree) = (0, Vec::new(), vec![Time::ZERO; count]);
+        for (index, segment) in layout.iter().enumerate() {
+            lps += segment.lps;
+            if index < count {
+                places.push(lps);
+                tree.push(segment.lookahead);
+            }
+        }
+        (1..count).rev().for_each(|node| tree[node] = tree[2 * node].max(tree[2 * node + 1]));
+        Self { lps, places, tree }
+    }
+
+    /// The place and the lookahead of each seam.
+    fn iter(&self) -> impl Iterator<Item = (u32, Time)> {
+        self.places.iter().copied().zip(self.tree[self.places.len()..].iter().copied())
+    }
+
+    /// For each of `senders`, the LPs that it reaches without crossing a seam longer than `limit`.
+    fn stretches(&self, limit: Time, senders: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+        let mut ends = self.iter().filter(move |&(_, lookahead)| lookahead > limit).map(|(place, _)| place);
+        let mut stretch = 0..0;
+        senders.map(move |sender| {
+            while stretch.end <= sender {
+                stretch = stretch.end..ends.next().unwrap_or(self.lps);
+            }
+            stretch.clone()
+        })
+    }
+
+    fn longest_between(&self, a: LpId, b: LpId) -> Time {
+        let leaf = |lp: LpId| self.places.len() + self.places.partition_point(|&place| place <= lp.0);
+        let (mut left, mut right, mut longest) = (leaf(a.min(b)), leaf(a.max(b)), Time::ZERO);
+        while left < right {
+            longest = longest.max(self.tree[left]).max(self.tree[right - 1]);
+            (left, right) = (left.div_ceil(2), right / 2);
+        }
+        longest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::Random;
+
+    use super::*;
+
+    #[test]
+    fn the_search_is_exact_and_the_shortcut_never_asks_for_less() {
+        for seed in 0..300 {
+            let mut random = Random::new(seed, 0);
+            let segment =
+                |_| Segment { lps: random.below(3) as u32, weight: 1, lookahead: Time(random.below(5)) };
+            let layout = Vec::from_iter((0..seed % 23).map(segment));
+            let homes =
+                layout.iter().enumerate().flat_map(|(home, segment)| vec![home; segment.lps as usize]);
+            let homes = Vec::from_iter(homes);
+            let senders = homes.len() as u32 / 3..homes.len() as u32;
+            let table = Lookaheads::new(&layout, senders.clone());
+            for (from, Neighbours { immediate, near }) in senders.zip(&table.neighbours) {
+                for to in 0..homes.len() as u32 {
+                    let crossed = &layout[homes[from.min(to) as usize]..homes[from.max(to) as usize]];
+                    let promised = crossed.iter().map(|segment| segment.lookahead).max().unwrap_or_default();
+                    assert_eq!(table.seams.longest_between(LpId(from), LpId(to)), promised, "seed {seed}");
+                    assert_eq!(immediate.contains(&to), promised == Time::ZERO, "seed {seed}");
+                    assert_eq!(near.contains(&to), promised <= table.shorter, "seed {seed}");
+                }
+            }
+        }
+    }
+}

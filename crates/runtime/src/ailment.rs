@@ -1,0 +1,82 @@
+//! The ways in which a run stops that depend on the machine or on a limit, and what the user is told of each.
+//!
+//! None of them is a verdict on the design: the exit status is 1, and nothing is published.
+
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use warpsim_engine::Diagnostic;
+use warpsim_engine::breadcrumb::Call;
+use warpsim_model::Time;
+
+use crate::{OUT_OF_MEMORY_STATUS, Simulation, memory};
+
+/// What is wrong with a worker, or with a sequential run.
+#[derive(Debug)]
+pub enum Ailment {
+    /// It was killed or stopped from outside.
+    Interfered(String),
+    /// It failed outside any handler.
+    Crashed(String),
+    /// It ran out of memory, perhaps in a call of a handler.
+    OutOfMemory(Option<Call>),
+    /// This call has used up this limit of processor time.
+    Looping(Call, Duration),
+    /// This call ended the process.
+    Aborted(Call),
+    /// This call, which may be speculative, is taking much memory. It is only a reason to stop speculating.
+    Growing(Call),
+}
+
+impl Ailment {
+    /// Why a worker died, given the call that it was in, and whether the kernel has killed anything for
+    /// lack of memory in its lifetime.
+    pub(crate) fn of_death(
+        worker: usize,
+        status: ExitStatus,
+        call: Option<Call>,
+        was_memory_short: bool,
+    ) -> Self {
+        let own_doing = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::TRAP];
+        let why = format!("worker {worker} died ({status})");
+        match status.signal() {
+            None if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) => Self::OutOfMemory(call),
+            Some(signal) if signal == Signal::KILL.as_raw() && was_memory_short => Self::OutOfMemory(call),
+            Some(signal) if own_doing.iter().all(|own| own.as_raw() != signal) => Self::Interfered(why),
+            _ => call.map_or(Self::Crashed(why), Self::Aborted),
+        }
+    }
+
+    /// What the user is told, should the run stop for this reason.
+    pub fn explain(&self, simulation: &dyn Simulation) -> String {
+        let name = |call: &Call| simulation.describe_call(*call);
+        match self {
+            Self::Interfered(why) | Self::Crashed(why) => why.clone(),
+            Self::OutOfMemory(call) => {
+                let place = call.as_ref().map(|call| format!(", in {}", name(call))).unwrap_or_default();
+                format!("the run ran out of memory{place}. {}", memory::ADVICE)
+            }
+            Self::Looping(call, limit) => format!(
+                "{}, did not return within {limit:?} of processor time. Look for an endless loop in it.\n\
+                 If it is only slow, run again with a larger --handler-limit",
+                name(call)
+            ),
+            Self::Aborted(call) => format!(
+                "{}, did not return: it aborted its process. Look for an abort or an endless recursion in it",
+                name(call)
+            ),
+            Self::Growing(call) => format!("{}, is taking much memory", name(call)),
+        }
+    }
+}
+
+/// What the user is told of a diagnostic that [is out of time](Diagnostic::is_out_of_time).
+pub fn explain_end_of_time(Diagnostic { lp, time_ps, reason, .. }: &Diagnostic) -> String {
+    format!(
+        "{reason} ({lp}, at {}). That is a limit of the simulator and no fault of the design, and nothing was \
+         published. Shorten the workload or its longest delays, or look at the run up to here with --until",
+        Time(*time_ps)
+    )
+}

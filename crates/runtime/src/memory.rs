@@ -1,0 +1,149 @@
+//! Running out of memory, which is a limit of the machine and never a verdict on a design.
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Mutex;
+use std::{fs, io};
+
+/// What a user is told to do about it.
+pub(crate) const ADVICE: &str = "That is no fault of the design, and nothing was published. Give the run more memory \
+    or more machines, and run it again on the same folder: it goes on from its last checkpoint, if it has one";
+
+/// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
+pub const OUT_OF_MEMORY_STATUS: u8 = 12;
+
+/// So much memory is set aside, so that the handler can allocate.
+const RESERVE_BYTES: usize = 4 << 20;
+
+type Handler = Box<dyn FnOnce() -> u8 + Send>;
+
+static HANDLER: Mutex<Option<(Handler, Vec<u8>)>> = Mutex::new(None);
+
+/// Has `handler` called if an allocation fails. The process then exits with the status that it returns.
+pub fn on_out_of_memory(handler: impl FnOnce() -> u8 + Send + 'static) {
+    let armed = (Box::new(handler) as Handler, Vec::with_capacity(RESERVE_BYTES));
+    if let Ok(mut slot) = HANDLER.lock() {
+        *slot = Some(armed);
+    }
+}
+
+/// Tells the user that this process has run out of memory, without allocating.
+pub fn report_out_of_memory() {
+    _ = writeln!(io::stderr(), "warpsim ran out of memory. {ADVICE}.");
+}
+
+/// The system's allocator. Where Rust would abort the process, it [calls the handler](on_out_of_memory), or
+/// else tells the user and exits with status 1.
+pub struct Allocator;
+
+// SAFETY: every call goes to the system's allocator as it is, and a failure ends the process without unwinding.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
+        or_exit(unsafe { System.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: likewise.
+        or_exit(unsafe { System.alloc_zeroed(layout) })
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: likewise.
+        or_exit(unsafe { System.realloc(pointer, layout, size) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: likewise.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[inline]
+fn or_exit(pointer: *mut u8) -> *mut u8 {
+    if pointer.is_null() { exit_out_of_memory() } else { pointer }
+}
+
+/// If the handler runs out of memory too, this is called again and finds none. `extern` keeps a panic from
+/// unwinding out of the allocator.
+#[cold]
+extern "C" fn exit_out_of_memory() -> ! {
+    let armed = HANDLER.try_lock().ok().and_then(|mut slot| slot.take());
+    let status = match armed {
+        Some((handler, reserve)) => {
+            drop(reserve);
+            handler()
+        }
+        None => {
+            report_out_of_memory();
+            1
+        }
+    };
+    signal_hook::low_level::exit(status.into())
+}
+
+/// How many processes the kernel has ever killed for lack of memory.
+pub(crate) fn kills() -> Option<u64> {
+    field("/proc/vmstat", "oom_kill")
+}
+
+/// How many more bytes this process can use before the kernel kills something: on the machine, or within
+/// the limit of a container or a batch job.
+pub(crate) fn headroom() -> Option<u64> {
+    let [available, swap] =
+        ["MemAvailable:", "SwapFree:"].map(|name| Some(field("/proc/meminfo", name)? << 10));
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let least = headroom_in_groups(&groups, Path::new("/sys/fs/cgroup")).into_iter().chain(available).min();
+    Some(least?.saturating_add(swap.unwrap_or(0)))
+}
+
+/// The least headroom of a process's control groups and their ancestors. Cached files can be dropped, and
+/// so don't count.
+fn headroom_in_groups(groups: &str, root: &Path) -> Option<u64> {
+    let of_line = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (limit, used) = match controllers {
+            "" => ("memory.max", "anon"),
+            "memory" => ("memory.limit_in_bytes", "total_rss"),
+            _ => return None,
+        };
+        let of_group = |group: &Path| {
+            let folder = root.join(controllers).join(group);
+            let limit: u64 = fs::read_to_string(folder.join(limit)).ok()?.trim().parse().ok()?;
+            Some(limit.saturating_sub(field(folder.join("memory.stat"), used)?))
+        };
+        Path::new(group).ancestors().filter_map(of_group).min()
+    };
+    groups.lines().filter_map(of_line).min()
+}
+
+/// The number after `name`, in a file that has a name and a number on each line.
+fn field(file: impl AsRef<Path>, name: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let line = text.lines().find(|line| line.split_whitespace().next() == Some(name))?;
+    line.split_whitespace().nth(1)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_jobs_limit_binds_the_groups_within_it() {
+        let root = tempfile::tempdir().unwrap();
+        for (group, limit) in [("job", "1000\n"), ("job/step", "max\n")] {
+            let folder = root.path().join(group);
+            fs::create_dir(&folder).unwrap();
+            fs::write(folder.join("memory.max"), limit).unwrap();
+            fs::write(folder.join("memory.stat"), "anon_thp 5\nanon 700\nfile 290\n").unwrap();
+        }
+        assert_eq!(headroom_in_groups("0::/job/step\n", root.path()), Some(300));
+        assert_eq!(headroom_in_groups("0::/\n", root.path()), None);
+    }
+}
