@@ -97,7 +97,8 @@ impl FromScenario for Network {
     }
 
     fn warnings(&self) -> Vec<Warning> {
-        self.topology.unused_ports().into_iter().collect()
+        let sizes = self.traffic.iter().flat_map(|pattern| pattern.sizes());
+        self.topology.unused_ports().into_iter().chain(sizes.filter_map(|sizes| sizes.warning())).collect()
     }
 
     fn footprint(&self) -> (Bytes, &'static str) {

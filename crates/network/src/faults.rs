@@ -8,7 +8,7 @@ use warpsim_model::{Inputs, Invalid, LpId, Random, Time};
 
 use crate::Context;
 use crate::event::{Event, Fault};
-use crate::ids::{EndpointId, PortId, RouterId};
+use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;
 use crate::scenario::{self, FaultKind, Scenario, TransportKind};
@@ -104,8 +104,7 @@ impl Planner<'_> {
                 return Ok(());
             }
             FaultKind::DuplicateAck => {
-                let endpoint =
-                    EndpointId(keys.member("endpoint", fault.endpoint, "endpoint", shape.endpoints)?);
+                let endpoint = self.placement.numbering.named(keys, "endpoint", fault.endpoint)?;
                 (self.placement.endpoint_lp(endpoint), Fault::DuplicateAck)
             }
             FaultKind::DuplicateCredit => (self.placement.router_lp(router()?), Fault::DuplicateCredit),

@@ -20,6 +20,7 @@ mod keys;
 mod link;
 mod meter;
 mod network;
+mod numbering;
 mod packet;
 mod placement;
 mod port;

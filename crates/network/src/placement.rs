@@ -3,9 +3,9 @@
 
 use warpsim_model::{LpId, Segment, Time};
 
-use crate::divisor::Divisor;
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::link::Links;
+use crate::numbering::Numbering;
 use crate::topology::Topology;
 
 /// Cache lines of busy state, beyond one for each port.
@@ -23,6 +23,7 @@ pub enum Node {
 struct Site {
     lp: LpId,
     cluster: u32,
+    /// How many endpoints the routers with lower numbers have.
     first_endpoint: u32,
     endpoints: u32,
 }
@@ -31,8 +32,9 @@ pub struct Placement {
     /// By router.
     sites: Vec<Site>,
     order: Vec<RouterId>,
-    /// The endpoints at each router, if the routers that have any come first and have equally many.
-    regular: Option<Divisor>,
+    pub numbering: Numbering,
+    /// A copy of [`Topology::endpoint_numbers`].
+    given_numbers: Option<Vec<EndpointId>>,
     /// The least latency between two routers, and between two of different clusters.
     near: Time,
     far: Time,
@@ -54,29 +56,31 @@ impl Placement {
             lp += 1 + site.endpoints;
             order.push(router);
         });
-        let each = sites[0].endpoints;
-        let mut rest = sites.iter().skip_while(|site| site.endpoints == each);
-        let regular = (each > 0 && rest.all(|site| site.endpoints == 0)).then(|| Divisor::new(each));
         let near = links.shortest();
-        Self { sites, order, regular, near, far: topology.shape().between_clusters.unwrap_or(near) }
+        Self {
+            sites,
+            order,
+            numbering: Numbering::new(topology),
+            given_numbers: topology.endpoint_numbers().map(Vec::from),
+            near,
+            far: topology.shape().between_clusters.unwrap_or(near),
+        }
     }
 
     /// The router that an endpoint hangs on, and its place among that router's endpoints.
     #[inline]
     pub fn home(&self, endpoint: EndpointId) -> (RouterId, u32) {
-        let (router, place) = match self.regular {
-            Some(each) => each.split(endpoint.0),
-            None => {
-                let router = self.sites.partition_point(|site| site.first_endpoint <= endpoint.0) - 1;
-                (router as u32, endpoint.0 - self.sites[router].first_endpoint)
-            }
-        };
-        (RouterId(router), place)
+        self.numbering.home(endpoint)
     }
 
-    pub fn endpoints_at(&self, router: RouterId) -> impl Iterator<Item = EndpointId> + use<> {
+    pub fn endpoints_at(&self, router: RouterId) -> impl Iterator<Item = EndpointId> {
         let Site { first_endpoint, endpoints, .. } = self.sites[router.index()];
-        (first_endpoint..first_endpoint + endpoints).map(EndpointId)
+        (first_endpoint..first_endpoint + endpoints).map(|position| self.endpoint(position))
+    }
+
+    /// The endpoint at a position in the list of them all, router by router.
+    fn endpoint(&self, position: u32) -> EndpointId {
+        self.given_numbers.as_ref().map_or(EndpointId(position), |numbers| numbers[position as usize])
     }
 
     /// The router that an endpoint hangs on, and the port.
@@ -101,7 +105,7 @@ impl Placement {
         let site = &self.sites[router.index()];
         match lp.0 - site.lp.0 {
             0 => Node::Router(router),
-            after => Node::Endpoint(EndpointId(site.first_endpoint + after - 1)),
+            after => Node::Endpoint(self.endpoint(site.first_endpoint + after - 1)),
         }
     }
 

@@ -13,8 +13,9 @@ const MOST_HOPS: usize = 256;
 /// It tries two destinations only: the last is far in a mesh or a tree, and the middle one in a torus.
 pub fn check(network: &Network, inputs: &mut dyn Inputs) {
     let (endpoints, patience) = (network.topology.shape().endpoints, network.transport.patience(0));
-    let from = EndpointId(0);
-    let trips = [endpoints / 2, endpoints - 1].map(EndpointId).into_iter();
+    let [from, middle, last] =
+        [0, endpoints / 2, endpoints - 1].map(|nth| network.placement.numbering.nth(nth));
+    let trips = [middle, last].into_iter();
     if let Some((time, to)) = trips.filter_map(|to| Some((idle(from, to, network)?.time, to))).max()
         && patience < time
     {

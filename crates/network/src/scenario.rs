@@ -24,6 +24,7 @@ pub struct Scenario {
     #[serde(default)]
     pub(crate) seed: u64,
     /// How the routers are wired. Routers and endpoints are each numbered from 0, endpoints router by router.
+    /// In a graph they keep the numbers of its file.
     pub(crate) topology: Topology,
     /// The wires. Each carries data both ways at once.
     pub(crate) links: Links,
@@ -193,13 +194,15 @@ pub struct Traffic {
     /// Poisson stream.
     pub messages: Option<u64>,
     /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`, `allreduce`, `alltoall`: the payload of a
-    /// message. `{ cdf = "FILE" }` draws each one's from a file with lines of bytes and cumulative share. In an
+    /// message. `{ cdf = "FILE" }` draws each one's from a file with lines of bytes and cumulative share, and
+    /// `{ cdf = "FILE", unit = "1460B" }` from one that counts packets. In an
     /// allreduce it is the whole vector, and must be fixed.
     pub size: Option<Size>,
     /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: the share of its link, above 0 and up to 1,
     /// that an endpoint's wire bits fill.
     pub load: Option<f64>,
-    /// For `shift`: how many places further on the destination is. It may be negative.
+    /// For `shift`: how many places further on the destination is. It may be negative, but must not
+    /// lead back to the sender.
     pub by: Option<i64>,
     /// For `zipf`, `rpc`: the k-th most popular destination is chosen in proportion to 1/k to this power.
     pub exponent: Option<f64>,
@@ -256,6 +259,8 @@ pub enum Size {
 pub struct Distribution {
     /// A file with lines of bytes and cumulative share, ascending to 1 or to 100.
     pub cdf: String,
+    /// What a size of 1 in the file stands for: `"1460B"`, say, if it counts packets. Default: `"1B"`.
+    pub unit: Option<Bytes>,
 }
 
 /// An untagged enum would swallow the complaints about units and keys.

@@ -1,6 +1,7 @@
 //! What a run measures, and how that becomes `result.json`, the tables and the terminal's summary.
 
 mod deadlock;
+mod retransmissions;
 mod series;
 mod steadiness;
 mod summary;

@@ -121,7 +121,8 @@ fn unsteadiness(entry: EntryId, messages: &Messages, totals: &Totals, network: &
     };
     // A saturated network never settles, so all that can be asked is that the first messages have crossed it.
     let is_saturated = saturation(entry, messages, network).is_some();
-    let crossing = Time(if is_saturated { messages.latency.min() } else { messages.latency.quantile(0.5) });
+    let crossing =
+        Time(if is_saturated { totals.packet_latency.min() } else { messages.latency.quantile(0.5) });
     let steady = period.start + crossing..period.end;
     let warm_up = steady.start.saturating_sub(window.from).0 as f64;
     let has_warm_up = warm_up > NEGLIGIBLE * window.length(last_delivery).0 as f64;
@@ -132,7 +133,7 @@ fn unsteadiness(entry: EntryId, messages: &Messages, totals: &Totals, network: &
         (false, false) => return rising_latency(entry, messages).filter(|_| !is_saturated),
     };
     Some(format!(
-        "The measuring window includes {flaw} of {entry:?}, so loads and utilisations are below their steady values. {}",
+        "The measuring window includes {flaw} of {entry:?}, so loads, utilisations and latencies are not those of its steady state. {}",
         advice(entry, steady)
     ))
 }

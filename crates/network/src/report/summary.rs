@@ -6,7 +6,7 @@ use warpsim_model::{FromScenario, Histogram, Output, Summary, Time, Warning};
 use super::series::Sample;
 use super::totals::Messages;
 use super::utilisation::record_pending;
-use super::{Totals, steadiness, tables, window_stalls};
+use super::{Totals, retransmissions, steadiness, tables, window_stalls};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, utilisation};
@@ -77,7 +77,11 @@ impl<'a> Findings<'a> {
         let sending = *accepted as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / mean_bandwidth;
         let mut warnings = network.warnings();
         warnings.extend(window_stalls::warning(window_stalls, sending, network));
-        warnings.extend(steadiness::warnings(self.totals, network));
+        warnings.extend(retransmissions::warning(&self.packets, self.totals.duplicates, network));
+        // No choice of window or load mends a deadlock, and the outcome has said all that matters.
+        if self.cycle.is_empty() {
+            warnings.extend(steadiness::warnings(self.totals, network));
+        }
         warnings
     }
 

@@ -88,7 +88,8 @@ pub fn warning(stalls: &BTreeMap<StallClass, Stalls>, sending: f64, network: &Ne
                 needed.max(network.links[network.topology.endpoint_link(from)].bytes_in(class.round_trip));
         }
     }
-    let share = lost / (lost + sending).max(1.0);
+    let stalled: u128 = stalls.values().map(|stalls| stalls.picoseconds).sum();
+    let share = lost / (stalled as f64 + sending).max(1.0);
     (share >= LEAST_SHARE_LOST).then(|| Warning {
         code: "window_limited",
         text: format!(

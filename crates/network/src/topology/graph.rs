@@ -1,5 +1,7 @@
-//! Any wiring, read from a file. A router's ports are in the order in which the file names its links.
+//! Any wiring, read from a file. A router's ports are in the order in which the file names its links,
+//! followed by those for its endpoints. Routers and endpoints keep the file's numbers.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -14,7 +16,9 @@ use crate::{scenario, text_file};
 pub struct Graph {
     shape: Shape,
     routers: Vec<Vertex>,
-    endpoint_links: Vec<LinkKind>,
+    /// Router by router.
+    endpoints: Vec<EndpointId>,
+    endpoint_links: BTreeMap<EndpointId, LinkKind>,
     /// Every router and its cluster, in the order of their LPs.
     arrangement: Vec<(RouterId, u32)>,
 }
@@ -46,6 +50,11 @@ impl Graph {
             let fix = "packets that have no path will be dropped";
             inputs.warn(KEYS.invalid("file", format!("the routers of {path} are not all connected"), fix));
         }
+        if let Some((last, _)) = graph.endpoint_links.last_key_value().filter(|(last, _)| last.0 >= graph.shape.endpoints) {
+            let problem = format!("{path} goes up to {last:?}, but names only {}", graph.shape.endpoints);
+            let fix = "they keep their numbers, so rank i of a trace is not always endpoint i";
+            inputs.warn(KEYS.invalid("file", problem, fix));
+        }
         // No shortest path is longer than twice the depth, and at most every other router is a valley.
         graph.shape.classes =
             whole.iter().map(|found| found.depth + 1).max().unwrap_or(1).min(u8::MAX.into());
@@ -73,39 +82,40 @@ impl Graph {
                 routers[cable.ends[near] as usize].wires.push(wire);
             }
         }
-        let mut attached: Vec<_> = wiring.endpoints.values().copied().collect();
-        attached.sort_by_key(|&(router, _)| router);
+        let mut attached: Vec<_> = wiring.endpoints.iter().map(|(&endpoint, &home)| (endpoint, home)).collect();
+        attached.sort_by_key(|&(_, (router, _))| router);
         let mut each = 0;
         if attached.is_empty() {
             each = KEYS.count("endpoints_per_router", given.endpoints_per_router.or(Some(1)))?;
             Size::regular(wiring.routers.into(), 0.0, each).check("topology.endpoints_per_router")?;
         }
-        let implied = (0..wiring.routers * each).map(|endpoint| (endpoint / each, Rating::default()));
-        let mut endpoint_links = Vec::new();
-        for (router, rating) in attached.into_iter().chain(implied) {
+        let implied = (0..wiring.routers * each).map(|endpoint| (endpoint, (endpoint / each, Rating::default())));
+        let (mut endpoints, mut endpoint_links) = (Vec::new(), BTreeMap::new());
+        for (endpoint, (router, rating)) in attached.into_iter().chain(implied) {
             routers[router as usize].endpoints += 1;
-            endpoint_links.push(kind(Tier::Endpoint, rating)?);
+            endpoints.push(EndpointId(endpoint));
+            endpoint_links.insert(EndpointId(endpoint), kind(Tier::Endpoint, rating)?);
         }
         let size = Size {
             routers: wiring.routers.into(),
-            endpoints: endpoint_links.len() as f64,
+            endpoints: endpoints.len() as f64,
             most_ports: routers.iter().map(|router| router.wires.len()).max().unwrap_or(0) as f64,
             most_endpoints: routers.iter().map(|router| router.endpoints).max().unwrap_or(0),
         };
         let key = "topology.file";
-        let (_, endpoints, most_ports) = size.check(key)?;
+        let (_, endpoint_count, most_ports) = size.check(key)?;
         let shape = Shape {
             name: format!("graph from {path}"),
             key,
             routers: wiring.routers,
-            endpoints,
+            endpoints: endpoint_count,
             links: wiring.cables.len() as u64,
             most_ports,
             classes: 1,
-            endpoint_link: endpoint_links[0],
+            endpoint_link: endpoint_links[&endpoints[0]],
             between_clusters: None,
         };
-        Ok(Self { shape, routers, endpoint_links, arrangement: Vec::new() })
+        Ok(Self { shape, routers, endpoints, endpoint_links, arrangement: Vec::new() })
     }
 
     /// Cuts at the longest latency that leaves no more than half of the routers in one cluster.
@@ -198,8 +208,12 @@ impl Topology for Graph {
         self.routers[router.index()].endpoints
     }
 
+    fn endpoint_numbers(&self) -> Option<&[EndpointId]> {
+        Some(&self.endpoints)
+    }
+
     fn endpoint_link(&self, endpoint: EndpointId) -> LinkKind {
-        self.endpoint_links[endpoint.index()]
+        self.endpoint_links[&endpoint]
     }
 
     fn arrange(&self, place: &mut dyn FnMut(RouterId, u32)) {

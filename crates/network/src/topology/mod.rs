@@ -35,9 +35,14 @@ pub trait Topology: Send + Sync {
     /// Where one of those ports leads. The port at the far end must lead back to this one.
     fn wire(&self, router: RouterId, port: PortId) -> Option<Wire>;
 
-    /// Endpoints are numbered router by router, and their ports follow those for other routers.
+    /// How many endpoints a router has. Their ports follow those for other routers.
     fn endpoints_at(&self, _router: RouterId) -> u32 {
         self.shape().endpoints / self.shape().routers
+    }
+
+    /// The endpoints of router 0, then of router 1 and so on, unless they are simply numbered in that order.
+    fn endpoint_numbers(&self) -> Option<&[EndpointId]> {
+        None
     }
 
     fn endpoint_link(&self, _endpoint: EndpointId) -> LinkKind {

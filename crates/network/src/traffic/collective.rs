@@ -44,7 +44,8 @@ pub struct Rank {
 
 impl Collective {
     pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, members, start, .. } = entry;
+        let &Entry { given, keys, start, .. } = entry;
+        let members = entry.members.clone();
         let sizes = Sizes::new("size", &given.size, entry, inputs)?;
         if given.kind == TrafficKind::Allreduce && matches!(sizes, Sizes::Measured(_)) {
             return Err(keys.invalid(
@@ -56,7 +57,7 @@ impl Collective {
         let whole = u64::from(members.count);
         let group_size =
             keys.within("group_size", given.group_size.or(Some(whole)), 2..=whole.max(2))? as u32;
-        if members.count % group_size != 0 {
+        if !members.count.is_multiple_of(group_size) {
             let problem = format!("{whole} endpoints do not divide into groups of {group_size}");
             return Err(keys.invalid("group_size", problem, "change it, or the `endpoints` that take part"));
         }
@@ -83,8 +84,8 @@ impl Collective {
     }
 
     fn estimate(&self, iterations: u32, entry: &Entry) -> Result<Volume, Invalid> {
-        let &Self { members, schedule, steps_per_iteration, compute, .. } = self;
-        let whole = f64::from(members.count);
+        let &Self { schedule, steps_per_iteration, compute, .. } = self;
+        let whole = f64::from(self.members.count);
         // Only halving and doubling has steps of different sizes, and it has few.
         let distinct = if schedule == Schedule::Ring { 1 } else { steps_per_iteration };
         let repeats =
@@ -190,6 +191,10 @@ impl Pattern for Collective {
 
     fn is_waiting(&self, role: &Role) -> bool {
         matches!(role, Role::Collective(rank) if rank.step < self.steps)
+    }
+
+    fn sizes(&self) -> Vec<&Sizes> {
+        vec![&self.sizes]
     }
 
     fn volume(&self) -> Volume {

@@ -1,4 +1,6 @@
-//! The evenly spaced endpoints that take part in something. Each has a *rank* among them, from 0.
+//! The endpoints that take part in something. Each has a *rank* among them, from 0.
+
+use std::sync::Arc;
 
 use warpsim_model::Invalid;
 
@@ -8,37 +10,72 @@ use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::scenario::Selection;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Members {
-    first: u32,
-    stride: Divisor,
     pub count: u32,
+    ranking: Ranking,
+}
+
+#[derive(Clone, Debug)]
+enum Ranking {
+    EvenlySpaced {
+        first: u32,
+        stride: Divisor,
+    },
+    /// In ascending order.
+    Listed(Arc<[EndpointId]>),
 }
 
 impl Members {
+    /// Where the network's numbers have gaps, a selection passes over those that no endpoint has.
     pub fn new(given: Selection, keys: Keys, key: &str, network: &Network) -> Result<Self, Invalid> {
-        let endpoints = network.topology.shape().endpoints;
-        let first = keys.member(&format!("{key}.first"), Some(given.first), "endpoint", endpoints)?;
+        let numbering = &network.placement.numbering;
+        let numbers = numbering.last().0 + 1;
+        let first = keys.member(&format!("{key}.first"), Some(given.first), "endpoint", numbers)?;
         let stride = keys.count(&format!("{key}.stride"), given.stride.or(Some(1)))?;
-        let fitting = (endpoints - first).div_ceil(stride);
-        let key = format!("{key}.count");
-        let count = keys.count(&key, given.count.or(Some(fitting.into())))?;
-        if count > fitting {
-            let last = u64::from(first) + u64::from(count - 1) * u64::from(stride);
-            let problem = format!("the last would be endpoint {last}, but the network has only {endpoints}");
-            return Err(keys.invalid(&key, problem, format!("use {fitting} at most")));
+        let mut all = Self {
+            count: (numbers - first).div_ceil(stride),
+            ranking: Ranking::EvenlySpaced { first, stride: Divisor::new(stride) },
+        };
+        if numbering.has_gaps() {
+            let endpoints = (0..numbering.count()).map(|position| numbering.nth(position));
+            let listed: Arc<[_]> = endpoints.filter(|&endpoint| all.rank_of(endpoint).is_some()).collect();
+            all = Self { count: listed.len() as u32, ranking: Ranking::Listed(listed) };
         }
-        Ok(Self { first, stride: Divisor::new(stride), count })
+        if all.count == 0 {
+            return Err(keys.invalid(
+                &format!("{key}.first"),
+                "no endpoint is selected",
+                "use one that `topology.file` names",
+            ));
+        }
+        let key = format!("{key}.count");
+        let count = keys.count(&key, given.count.or(Some(all.count.into())))?;
+        if count > all.count {
+            let problem =
+                format!("the selection runs past the network's last endpoint, which is {}", numbers - 1);
+            return Err(keys.invalid(&key, problem, format!("use {} at most", all.count)));
+        }
+        Ok(Self { count, ..all })
     }
 
     #[inline]
     pub fn rank_of(&self, endpoint: EndpointId) -> Option<u32> {
-        let (rank, remainder) = self.stride.split(endpoint.0.checked_sub(self.first)?);
-        (remainder == 0 && rank < self.count).then_some(rank)
+        let rank = match &self.ranking {
+            Ranking::EvenlySpaced { first, stride } => {
+                let (rank, remainder) = stride.split(endpoint.0.checked_sub(*first)?);
+                (remainder == 0).then_some(rank)?
+            }
+            Ranking::Listed(endpoints) => endpoints.binary_search(&endpoint).ok()? as u32,
+        };
+        (rank < self.count).then_some(rank)
     }
 
     #[inline]
     pub fn at(&self, rank: u32) -> EndpointId {
-        EndpointId(self.first + rank * self.stride.get())
+        match &self.ranking {
+            Ranking::EvenlySpaced { first, stride } => EndpointId(first + rank * stride.get()),
+            Ranking::Listed(endpoints) => endpoints[rank as usize],
+        }
     }
 }

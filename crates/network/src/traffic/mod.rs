@@ -17,7 +17,7 @@ use warpsim_model::{
 };
 
 use self::members::Members;
-use self::sizes::Cost;
+use self::sizes::{Cost, Sizes};
 use crate::endpoint::{Interface, Submission};
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
@@ -72,6 +72,11 @@ pub trait Pattern: Send + Sync {
     }
 
     fn volume(&self) -> Volume;
+
+    /// The sizes that it draws its messages from.
+    fn sizes(&self) -> Vec<&Sizes> {
+        Vec::new()
+    }
 
     /// If it sends at its own pace, whatever the network does: the time for which it offers its full load.
     fn full_load_period(&self) -> Option<Range<Time>> {

@@ -38,7 +38,8 @@ pub struct Party {
 
 impl Rpc {
     pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, members: clients, start, network, .. } = entry;
+        let &Entry { given, keys, start, network, .. } = entry;
+        let clients = entry.members.clone();
         let servers = Members::new(keys.required("servers", given.servers)?, keys, "servers", network)?;
         let requests = keys.repeats("requests", given.requests)?;
         let request_size = Sizes::new("request_size", &given.request_size, entry, inputs)?;
@@ -119,6 +120,10 @@ impl Pattern for Rpc {
 
     fn is_waiting(&self, role: &Role) -> bool {
         matches!(role, Role::Rpc(party) if party.awaits.is_some())
+    }
+
+    fn sizes(&self) -> Vec<&Sizes> {
+        vec![&self.request_size, &self.response_size]
     }
 
     fn volume(&self) -> Volume {

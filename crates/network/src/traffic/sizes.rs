@@ -1,19 +1,26 @@
 //! How large messages are: all alike, or drawn from a measured distribution.
 
-use warpsim_model::{Bytes, Inputs, Invalid, Random};
+use warpsim_model::{Bytes, Inputs, Invalid, Random, Warning};
 
 use super::Entry;
-use crate::scenario::Size;
+use crate::scenario::{self, Size};
 use crate::text_file;
 
 const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
                     in ascending order and ending at 1 or 100";
 /// How far rounding may leave the last share from the whole.
 const ROUNDING: f64 = 1e-3;
+/// A distribution whose median is below this may count packets, as the well-known web search and data mining ones do.
+const SUSPECT_MEDIAN: u64 = 100;
 
 pub enum Sizes {
     Fixed(Bytes),
-    Measured(Vec<Band>),
+    Measured(Distribution),
+}
+
+pub struct Distribution {
+    bands: Vec<Band>,
+    warning: Option<Warning>,
 }
 
 /// Sizes that are all equally likely.
@@ -39,28 +46,27 @@ impl Sizes {
         entry: &Entry,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
-        let path = match entry.keys.required(key, given.as_ref())? {
+        match entry.keys.required(key, given.as_ref())? {
             &Size::Fixed(size) => {
-                return entry
-                    .keys
-                    .within(key, Some(size), Bytes(1)..=entry.largest_message())
-                    .map(Self::Fixed);
+                entry.keys.within(key, Some(size), Bytes(1)..=entry.largest_message()).map(Self::Fixed)
             }
-            Size::Measured(distribution) => &distribution.cdf,
-        };
-        let key = format!("{key}.cdf");
-        parse(&text_file::read(entry.keys, &key, path, inputs)?, entry.largest_message())
-            .map(Self::Measured)
-            .map_err(|(line, problem)| {
-                entry.keys.invalid(&key, format!("{path}, line {line}: {problem}"), FORM)
-            })
+            Size::Measured(given) => Distribution::new(key, given, entry, inputs).map(Self::Measured),
+        }
+    }
+
+    /// A warning, if they look as if they were meant to be in packets.
+    pub fn warning(&self) -> Option<Warning> {
+        match self {
+            Self::Fixed(_) => None,
+            Self::Measured(distribution) => distribution.warning.clone(),
+        }
     }
 
     #[inline]
     pub fn draw(&self, random: &mut Random) -> Bytes {
         match self {
             Self::Fixed(size) => *size,
-            Self::Measured(bands) => {
+            Self::Measured(Distribution { bands, .. }) => {
                 let share = random.fraction();
                 let band =
                     &bands[bands.partition_point(|band| band.cumulative <= share).min(bands.len() - 1)];
@@ -73,7 +79,7 @@ impl Sizes {
     pub(super) fn cost(&self, entry: &Entry) -> Cost {
         let bands = match self {
             Self::Fixed(size) => return entry.cost(*size),
-            Self::Measured(bands) => bands,
+            Self::Measured(distribution) => &distribution.bands,
         };
         let mtu = u128::from(entry.network.transport.mtu);
         let packets_of_all_up_to = |size: u64| {
@@ -91,8 +97,41 @@ impl Sizes {
     }
 }
 
+impl Distribution {
+    fn new(
+        key: &str,
+        given: &scenario::Distribution,
+        entry: &Entry,
+        inputs: &mut dyn Inputs,
+    ) -> Result<Self, Invalid> {
+        let (keys, path, largest) = (entry.keys, &given.cdf, entry.largest_message());
+        let unit = keys.within(&format!("{key}.unit"), given.unit.or(Some(Bytes(1))), Bytes(1)..=largest)?;
+        let file_key = format!("{key}.cdf");
+        let bands = parse(&text_file::read(keys, &file_key, path, inputs)?, unit, largest).map_err(
+            |(line, problem)| keys.invalid(&file_key, format!("{path}, line {line}: {problem}"), FORM),
+        )?;
+        let median = median(&bands);
+        let warning = (given.unit.is_none() && median < SUSPECT_MEDIAN).then(|| Warning {
+            code: "size_unit",
+            text: format!(
+                "Half of the messages in {path} have {median} bytes or fewer, so its sizes may be in packets. If they \
+                 are, give `{}.{key}` a `unit` such as \"1460B\". If they are in bytes, say so with `unit = \"1B\"`.",
+                keys.0
+            ),
+        });
+        Ok(Self { bands, warning })
+    }
+}
+
+fn median(bands: &[Band]) -> u64 {
+    let middle = bands.partition_point(|band| band.cumulative < 0.5);
+    let below = middle.checked_sub(1).map_or(0.0, |before| bands[before].cumulative);
+    let Band { least, most, cumulative } = bands[middle];
+    least + ((most - least) as f64 * (0.5 - below) / (cumulative - below)) as u64
+}
+
 /// The bands of a file, or a line's number and what is wrong with it.
-fn parse(text: &str, largest: Bytes) -> Result<Vec<Band>, (u32, String)> {
+fn parse(text: &str, unit: Bytes, largest: Bytes) -> Result<Vec<Band>, (u32, String)> {
     let (mut bands, mut in_steps, mut last_line) = (Vec::<Band>::new(), false, 1);
     for (line, row) in text_file::lines(text) {
         let fields = row.split(|c: char| c == ',' || c.is_whitespace()).filter(|field| !field.is_empty());
@@ -106,7 +145,7 @@ fn parse(text: &str, largest: Bytes) -> Result<Vec<Band>, (u32, String)> {
                 in_steps = true;
                 continue;
             }
-            [size, cumulative] => (size.round() as u64, cumulative),
+            [size, cumulative] => ((size * unit.0 as f64).round() as u64, cumulative),
             ref other => return Err((line, format!("a row has two numbers, and this has {}", other.len()))),
         };
         if size > largest.0 {

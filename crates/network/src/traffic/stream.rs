@@ -15,6 +15,9 @@ use crate::endpoint::Submission;
 use crate::ids::EndpointId;
 use crate::link::LinkKind;
 
+/// With fewer messages from each endpoint, a stream is a burst, and never settles at its load.
+const FEWEST_FOR_A_LOAD: u32 = 10;
+
 pub struct Stream {
     members: Members,
     start: Time,
@@ -45,7 +48,8 @@ enum Destinations {
 
 impl Stream {
     pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, members, start, network, mut random, .. } = entry;
+        let &Entry { given, keys, start, network, mut random, .. } = entry;
+        let members = entry.members.clone();
         let messages = keys.repeats("messages", given.messages)?;
         let sizes = Sizes::new("size", &given.size, entry, inputs)?;
         let cost = sizes.cost(entry);
@@ -54,13 +58,8 @@ impl Stream {
         let destinations = match given.kind {
             TrafficKind::Incast => {
                 let to = keys.required("to", given.to.as_ref().filter(|to| !to.is_empty()))?;
-                let endpoints = network.topology.shape().endpoints;
-                let to =
-                    to.iter().map(|&to| keys.member("to", Some(to), "endpoint", endpoints).map(EndpointId));
+                let to = to.iter().map(|&to| network.placement.numbering.named(keys, "to", Some(to)));
                 Destinations::Incast(to.collect::<Result<_, _>>()?)
-            }
-            TrafficKind::Shift => {
-                Destinations::Shift(keys.required("by", given.by)?.rem_euclid(members.count.into()) as u32)
             }
             _ if members.count < 2 => {
                 return Err(keys.invalid(
@@ -69,6 +68,7 @@ impl Stream {
                     "let two or more take part",
                 ));
             }
+            TrafficKind::Shift => Destinations::Shift(shift(entry)?),
             TrafficKind::Permutation => Destinations::Permutation(shuffle),
             TrafficKind::Zipf => Destinations::Zipf(Zipf::new(members.count, entry)?, shuffle),
             _ => Destinations::Uniform,
@@ -80,7 +80,7 @@ impl Stream {
         let bit_picoseconds = gap * network.links.given.bandwidth.0 as f64;
         let bandwidth = network.links[network.topology.endpoint_link(members.at(0))].bandwidth;
         let drain = first_decile_of_gaps(messages) * bit_picoseconds / bandwidth.0 as f64;
-        let drain_start = start + Time(drain as u64).min(LONGEST);
+        let drain_start = if messages < FEWEST_FOR_A_LOAD { start } else { start + Time(drain as u64).min(LONGEST) };
         Ok(Self { members, start, drain_start, messages, sizes, bit_picoseconds, destinations, volume })
     }
 
@@ -110,6 +110,18 @@ impl Stream {
     fn await_next(&self, after: Time, rank: u32, host: &mut Host) {
         let gap = self.gap(host.interface.port.link, host.network, host.cx.random());
         host.set_timer(after.saturating_add(gap), rank);
+    }
+}
+
+/// How many places ahead each endpoint's destination is.
+fn shift(entry: &Entry) -> Result<u32, Invalid> {
+    let (by, count) = (entry.keys.required("by", entry.given.by)?, entry.members.count);
+    match by.rem_euclid(count.into()) {
+        0 => {
+            let problem = format!("with a shift of {by}, each of the {count} endpoints would send to itself");
+            Err(entry.keys.invalid("by", problem, format!("use a value from 1 to {}", count - 1)))
+        }
+        ahead => Ok(ahead as u32),
     }
 }
 
@@ -156,6 +168,10 @@ impl Pattern for Stream {
 
     fn full_load_period(&self) -> Option<Range<Time>> {
         Some(self.start..self.drain_start)
+    }
+
+    fn sizes(&self) -> Vec<&Sizes> {
+        vec![&self.sizes]
     }
 
     fn volume(&self) -> Volume {

@@ -22,10 +22,49 @@ fn an_edge_list_gives_each_link_its_latency_and_bandwidth() {
 }
 
 #[test]
-fn an_edge_list_may_place_endpoints_which_are_then_numbered_router_by_router() {
+fn an_edge_list_may_place_endpoints_which_keep_their_numbers() {
     let study = graph("r0,r1\nr1,r2\ne0,r2,3ns\nr0,e1\nr2,e2\n");
-    assert_eq!(study.run().rows("endpoints", ["endpoint", "router"]), [[0, 0], [1, 2], [2, 2]]);
-    assert_eq!(latency_ns(&study, 1, 2), 13.0 + 30.0 + 100.0);
+    assert_eq!(study.run().rows("endpoints", ["endpoint", "router"]), [[0, 2], [1, 0], [2, 2]]);
+    assert_eq!(latency_ns(&study, 0, 2), 13.0 + 30.0 + 100.0);
+}
+
+/// Even endpoints hang on router 0 and odd ones on router 1, as in a rail-optimised cluster.
+const RAILS: &str = "0,1\n0,e0\n1,e1\n0,e2\n1,e3\n";
+
+#[test]
+fn traffic_and_tables_use_the_files_numbers() {
+    let study = graph(RAILS).flow(0, 2, "messages = 1, size = '1B', load = 1");
+    let outcome = study.with("output.records = ['messages']").check();
+    assert_eq!(outcome.real("mean_hops"), 1.0);
+    assert_eq!(outcome.rows("messages", ["source", "destination"]), [[0, 2]]);
+    let outputs = outcome.rows("links", ["router", "port", "to"]);
+    assert_eq!(outputs, [[0, 0, 1], [0, 1, 0], [0, 2, 2], [1, 0, 0], [1, 1, 1], [1, 2, 3]]);
+}
+
+#[test]
+fn faults_and_diagnostics_use_the_files_numbers() {
+    let study = graph(RAILS).flow(1, 2, "messages = 1, size = '1B', load = 1, start = '1us'");
+    let diagnostic = study.fault("kind = 'duplicate-ack', endpoint = 2, at = '0ns'").try_run().unwrap_err();
+    assert_eq!(diagnostic.lp, "endpoint 1");
+    let outcome = study.fault("kind = 'router-down', router = 1, at = '0ns'").with(UNRELIABLE).run();
+    assert_eq!(outcome.count("messages/failed"), 1);
+}
+
+#[test]
+fn endpoint_numbers_may_have_gaps() {
+    let mut study = graph("0,1\n1,e1\n0,e4\n1,e5\n0,e9\n").with("output.records = ['messages']");
+    study.build().unwrap();
+    assert_eq!(study.warnings.len(), 1);
+    let pairs = |selection: &str| {
+        let shift =
+            format!("kind = 'shift', by = 1, messages = 1, size = '1B', load = 1, endpoints = {selection}");
+        study.traffic(&shift).check().rows("messages", ["source", "destination"])
+    };
+    assert_eq!(pairs("{}"), [[1, 4], [4, 5], [5, 9], [9, 1]]);
+    assert_eq!(pairs("{ first = 1, stride = 2, count = 2 }"), [[1, 5], [5, 1]]);
+    assert_eq!(study.run().rows("endpoints", ["endpoint", "router"]), [[1, 1], [4, 0], [5, 1], [9, 0]]);
+    let refusal = study.flow(1, 2, "messages = 1, size = '1B', load = 1").build().err().unwrap();
+    assert_eq!((&*refusal.key, &*refusal.problem), ("traffic.0.to", "there is no endpoint 2"));
 }
 
 #[test]

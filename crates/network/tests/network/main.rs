@@ -16,3 +16,4 @@ mod traces;
 mod traffic;
 mod transport;
 mod utilisation;
+mod warnings;

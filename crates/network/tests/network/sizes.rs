@@ -32,6 +32,14 @@ fn a_file_that_begins_with_its_mean_is_read_as_steps() {
 }
 
 #[test]
+fn a_unit_scales_a_distribution() {
+    let entry = "kind = 'uniform', size = { cdf = 'sizes', unit = '100B' }, messages = 5000, load = 0.3";
+    assert_eq!(sizes(&uniform("1 0.25\n2.5 1").traffic(entry)), sizes(&uniform("100 0.25\n250 1")));
+    let refusal = uniform("1 1").traffic(&entry.replace("100B", "0B")).build().err().unwrap();
+    assert_eq!(refusal.key, "traffic.0.size.unit");
+}
+
+#[test]
 fn the_load_counts_the_headers_of_every_size() {
     for distribution in ["0 0\n40 1", "0 0\n60 0.9\n5000 1"] {
         let outcome = uniform(distribution).with(UNRELIABLE).run();

@@ -119,3 +119,12 @@ fn latencies_count_only_the_messages_created_in_the_window() {
         [4, CROSSING_PS]
     );
 }
+
+#[test]
+fn a_shift_that_leads_back_to_the_sender_is_refused() {
+    for by in [0, 4, -8] {
+        let mut study =
+            switch(4).traffic(&format!("kind = 'shift', by = {by}, messages = 1, size = '1B', load = 1"));
+        assert_eq!(study.build().err().unwrap().key, "traffic.0.by");
+    }
+}

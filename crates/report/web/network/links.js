@@ -136,6 +136,12 @@ function heatMapCard(maps) {
   return card({ title: "Heat map", caption, controls, wide: true }, box);
 }
 
+/** Says what time the utilisations cover. Results from before they had a window cover the whole run. */
+function periodMeasured(result) {
+  const { from, to } = result.network.measuring_window_ps ?? { from: 0, to: result.end_time_ps };
+  return `Utilisation is measured from ${time(from)} to ${time(to)}.`;
+}
+
 function spreadCard({ result, network }) {
   const trace = ({ kind, links, utilisation }, place) => {
     const points = utilisation.map((value, step) => [step / (utilisation.length - 1), value]);
@@ -148,6 +154,6 @@ function spreadCard({ result, network }) {
     showlegend: true,
     height: 260,
   };
-  const caption = `A flat line is a balanced load. Utilisation is over the whole run, of ${time(result.end_time_ps)}.`;
+  const caption = `A flat line is a balanced load. ${periodMeasured(result)}`;
   return card({ title: "Balance", caption, wide: true }, chart(network.links.spreads.map(trace), layout));
 }

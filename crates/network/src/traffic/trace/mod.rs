@@ -55,7 +55,7 @@ impl Trace {
         let schedule = read(&path, entry, inputs)?;
         let volume = volume(&schedule, entry)?;
         let trace =
-            Self { entry: entry.id, path, members: entry.members, start: entry.start, schedule, volume };
+            Self { entry: entry.id, path, members: entry.members.clone(), start: entry.start, schedule, volume };
         if !inputs.was_validated() {
             trace.rehearse(entry, inputs)?;
         }

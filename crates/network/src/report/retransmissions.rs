@@ -1,0 +1,26 @@
+//! Finding out whether a short retransmission timer made a congested network carry packets twice.
+
+use warpsim_model::{Time, Warning};
+
+use super::roughly;
+use super::series::Sample;
+use crate::Network;
+
+/// The warning is given if this share of the packets, or more, arrived again.
+const LEAST_SHARE: f64 = 0.01;
+
+/// A lost acknowledgement causes a duplicate too. So the timer is blamed only if packets were slow enough to set
+/// it off, and there are far more duplicates than losses.
+pub fn warning(packets: &Sample, duplicates: u64, network: &Network) -> Option<Warning> {
+    let (timer, slowest) = (network.transport.patience(0), Time(packets.latency_max));
+    let is_common = duplicates as f64 >= LEAST_SHARE * packets.delivered as f64;
+    (is_common && duplicates > 3 * packets.dropped && slowest.0 > timer.0 / 2).then(|| Warning {
+        code: "spurious_retransmissions",
+        text: format!(
+            "{duplicates} packets arrived again, beside {} that were new. Packets took up to {} one way, so a timer \
+             of {timer} retransmitted some that were only late. Raise `transport.retransmit_after`.",
+            packets.delivered,
+            roughly(packets.latency_max as f64),
+        ),
+    })
+}

@@ -1,0 +1,149 @@
+//! Warnings are given when a result would mislead, and not otherwise.
+
+use warpsim_model::FromScenario;
+
+use crate::study::*;
+
+const NONE: [&str; 0] = [];
+
+fn codes(study: &Study) -> Vec<String> {
+    let warnings = study.run().json["warnings"].take();
+    warnings.as_array().unwrap().iter().map(|warning| warning["code"].as_str().unwrap().to_owned()).collect()
+}
+
+fn first_text(study: &Study) -> String {
+    study.run().json["warnings"][0]["text"].as_str().unwrap().to_owned()
+}
+
+fn measured(study: &Study, from: &str, to: &str) -> Study {
+    study.with(&format!("output.measure = {{ from = '{from}', to = '{to}' }}"))
+}
+
+/// An idle round trip from the first endpoint to the last takes 1,384 ns, in which a link sends 17 KB.
+fn long_path() -> Study {
+    mesh("[2]").with("topology.endpoints_per_router = 8\nlinks.latency.local = '560ns'")
+}
+
+/// Each of the `senders` sends a megabyte to the last endpoint.
+fn transfers(senders: u32) -> Study {
+    let lines: String = (0..senders).map(|sender| format!("0,{sender},15,1000000\n")).collect();
+    long_path().traffic("kind = 'trace', file = 'a.csv'").file(&lines)
+}
+
+#[test]
+fn a_steady_run_of_any_design_has_no_warnings() {
+    for design in every_design() {
+        assert_eq!(codes(&measured(&design.uniform(60, 0.1), "10us", "45us")), NONE, "{design}");
+    }
+}
+
+#[test]
+fn a_heavy_load_that_the_network_carries_is_not_saturation() {
+    for seed in 0..4 {
+        let study = switch(8).uniform(3000, 0.85).with(&format!("seed = {seed}"));
+        assert_eq!(codes(&measured(&study, "30us", "300us")), NONE, "{study}");
+    }
+}
+
+#[test]
+fn a_job_is_measured_whole_without_a_warning() {
+    assert_eq!(codes(&switch(8)), NONE);
+    assert_eq!(
+        codes(&switch(8).traffic("kind = 'allreduce', size = '1MiB', algorithm = 'halving-doubling'")),
+        NONE
+    );
+}
+
+#[test]
+fn an_overload_is_saturation_with_either_transport() {
+    let ring = mesh("[16]").with("topology.kind = 'torus'").uniform(1500, 0.6);
+    for study in [ring.with(UNRELIABLE), ring] {
+        assert_eq!(codes(&measured(&study, "50us", "200us")), ["saturated"], "{study}");
+    }
+}
+
+#[test]
+fn queues_that_fill_at_the_start_of_a_short_run_are_not_saturation() {
+    for messages in [1, 3, 10, 20, 50] {
+        assert_eq!(codes(&switch(1000).uniform(messages, 0.6)), ["not_steady"], "{messages}");
+    }
+}
+
+#[test]
+fn a_window_that_includes_warm_up_or_drain_is_not_steady() {
+    let study = Study::new(DRAGONFLY).uniform(400, 0.4);
+    assert!(first_text(&study).contains("both the warm-up and the drain"));
+    assert!(first_text(&measured(&study, "0us", "50us")).contains("includes the warm-up"));
+    assert!(first_text(&measured(&study, "20us", "105us")).contains("includes the drain"));
+    assert!(first_text(&measured(&study, "1ms", "2ms")).contains("No delivered message"));
+    assert!(first_text(&measured(&transfers(1), "0us", "1ms")).contains("outlasts the traffic"));
+}
+
+#[test]
+fn the_window_that_a_warning_proposes_is_steady() {
+    let study = Study::new(DRAGONFLY).uniform(400, 0.4);
+    let better = study.with(first_text(&study).split('`').nth(1).unwrap());
+    assert_eq!(codes(&better), NONE);
+    assert_near(better.run().real("accepted_load"), 0.4, 0.02);
+}
+
+#[test]
+fn a_burst_amid_steady_traffic_does_not_make_the_window_unsteady() {
+    let steady = "{ kind = 'uniform', size = '1200B', messages = 500, load = 0.3 }";
+    let burst = "{ kind = 'incast', to = [0], start = '50us', size = '4KiB', messages = 2, load = 1 }";
+    let study = switch(8).with(&format!("traffic = [{steady}, {burst}]"));
+    assert_eq!(codes(&measured(&study, "20us", "120us")), NONE);
+}
+
+#[test]
+fn a_transport_window_below_the_round_trip_is_named_with_the_size_that_suffices() {
+    let throttled = transfers(1).with("transport.window = '12000B'");
+    assert_eq!(codes(&throttled), ["window_limited"]);
+    assert!(first_text(&throttled).contains("to 32KiB or more"));
+    assert_eq!(codes(&transfers(1).with("transport.window = '32KiB'")), NONE);
+}
+
+#[test]
+fn windows_that_are_full_because_the_network_is_are_not_blamed() {
+    for window in ["12000B", "64KiB"] {
+        assert_eq!(codes(&transfers(8).with(&format!("transport.window = '{window}'"))), NONE, "{window}");
+    }
+}
+
+#[test]
+fn a_timer_that_congestion_sets_off_is_named_but_one_that_losses_do_is_not() {
+    let impatient = "transport.retransmit_after = '10us'";
+    assert_eq!(codes(&transfers(8).with(impatient)), ["spurious_retransmissions"]);
+    assert_eq!(
+        codes(&transfers(1).with(impatient).with("links.loss = 0.01\ntransport.window = '1MiB'")),
+        NONE
+    );
+}
+
+#[test]
+fn unwired_global_ports_are_known_without_running() {
+    let warnings = |groups: u32| {
+        let sizes =
+            format!("topology = {{ groups = {groups}, routers_per_group = 8, global_links_per_router = 4 }}");
+        Study::new(DRAGONFLY).with(&sizes).build().unwrap().warnings()
+    };
+    let [warning] = &warnings(18)[..] else { panic!() };
+    assert_eq!(warning.code, "unused_ports");
+    assert!(
+        warning.text.starts_with("15 of each group's 32") && warning.text.contains("17 or 33"),
+        "{warning:?}"
+    );
+    assert_eq!([1, 2, 17, 29, 30, 33].map(|groups| warnings(groups).len()), [0, 0, 0, 1, 0, 0]);
+}
+
+#[test]
+fn sizes_that_look_like_packets_are_queried_unless_they_have_a_unit() {
+    let warnings = |size: &str, file: &str| {
+        let entry = format!("kind = 'uniform', size = {size}, messages = 1, load = 0.3");
+        switch(2).traffic(&entry).file(file).build().unwrap().warnings()
+    };
+    let in_packets = "5 0\n50 0.55\n20000 1";
+    assert_eq!(warnings("{ cdf = 'sizes' }", in_packets)[0].code, "size_unit");
+    assert_eq!(warnings("{ cdf = 'sizes', unit = '1B' }", in_packets), []);
+    assert_eq!(warnings("{ cdf = 'sizes' }", "0 0\n1000 60\n2e6 100"), []);
+}
