@@ -1,8 +1,8 @@
 //! Finding out whether the measuring window saw a steady state: the warnings `saturated` and `not_steady`.
 //!
 //! Only streams have a steady state. A collective or a trace is a finite job, and its whole course is what counts.
-//! The part of the window in which a stream offers its full load is cut into quarters, and the mean latencies
-//! of the messages created in each are compared.
+//! The part of the window in which a stream offers its full load is cut into quarters. It is saturated if more
+//! of its messages are created than delivered in each, and still warming up if the first has much the lowest latency.
 
 use std::ops::Range;
 
@@ -13,8 +13,8 @@ use super::{Totals, roughly};
 use crate::Network;
 use crate::ids::EntryId;
 
-/// Saturation is latency that grows by this share of the time that passes, or more. The share is also about how
-/// much more is offered than carried.
+/// Queues count as growing if this share more is offered than carried. Latency then grows by the same share of
+/// the time that passes.
 const LEAST_GROWTH: f64 = 0.01;
 /// A difference between two quarters counts if it is so many standard errors.
 const STANDARD_ERRORS: f64 = 2.0;
@@ -26,11 +26,14 @@ const WARM_UP_RISE: f64 = 1.2;
 const NEGLIGIBLE: f64 = 0.001;
 
 statistics! {
-    /// The latencies of the messages that were created in one quarter.
+    /// What became of a stream's messages in one quarter. Those that failed are left out.
     pub struct QuarterTally => Quarter {
-        count: Sum,
+        created: Sum,
+        /// Whenever they were created.
+        pub(super) delivered: Sum,
+        /// The sum of the latencies of those that were created in it.
         picoseconds: Sum<u128>,
-        /// Of whole nanoseconds, so that the sum can't overflow.
+        /// The sum of their squares, in whole nanoseconds so that it can't overflow.
         squares: Sum<u128>,
     }
 }
@@ -38,41 +41,47 @@ statistics! {
 impl QuarterTally {
     #[inline]
     pub fn add(&mut self, latency: Time) {
-        self.count += 1;
+        self.created += 1;
         self.picoseconds += u128::from(latency.0);
         self.squares += u128::from(latency.0 / 1000).pow(2);
     }
 }
 
 impl Quarter {
+    /// How many more messages are under way at its end than at its start.
+    fn growth(&self) -> f64 {
+        self.created as f64 - self.delivered as f64
+    }
+
     fn mean(&self) -> f64 {
-        self.picoseconds as f64 / self.count as f64
+        self.picoseconds as f64 / self.created as f64
     }
 
     fn variance_of_mean(&self) -> f64 {
-        let count = self.count as f64;
+        let count = self.created as f64;
         (1e6 * self.squares as f64 / count - self.mean() * self.mean()).max(0.0) / count
     }
 
     /// Whether its mean is above that of `earlier` by `margin`, and by more than chance explains.
     fn exceeds(&self, earlier: &Self, margin: f64) -> bool {
         let chance = STANDARD_ERRORS * (self.variance_of_mean() + earlier.variance_of_mean()).sqrt();
-        self.count.min(earlier.count) >= FEWEST_MESSAGES && self.mean() - earlier.mean() > margin.max(chance)
+        self.created.min(earlier.created) >= FEWEST_MESSAGES
+            && self.mean() - earlier.mean() > margin.max(chance)
     }
 }
 
 /// The part of the measuring window in which an entry offers its full load, if the entry is a stream.
 #[inline]
 fn measured_period(entry: EntryId, network: &Network) -> Option<Range<Time>> {
-    let (period, window) = (network.traffic[entry.index()].full_load_period()?, network.recording.window);
+    let (period, window) = (network.traffic[entry.index()].offered_load()?.period, network.recording.window);
     Some(period.start.max(window.from)..period.end.min(window.end()))
 }
 
-/// The quarter that a message counts in, if any.
+/// The quarter that a time falls in, if any.
 #[inline]
-pub fn quarter_of(created: Time, entry: EntryId, network: &Network) -> Option<usize> {
-    let Range { start, end } = measured_period(entry, network).filter(|period| period.contains(&created))?;
-    Some((4 * (created - start).0 / (end - start).0) as usize)
+pub fn quarter_of(time: Time, entry: EntryId, network: &Network) -> Option<usize> {
+    let Range { start, end } = measured_period(entry, network).filter(|period| period.contains(&time))?;
+    Some((4 * (time - start).0 / (end - start).0) as usize)
 }
 
 pub fn warnings(totals: &Totals, network: &Network) -> impl Iterator<Item = Warning> {
@@ -86,15 +95,19 @@ pub fn warnings(totals: &Totals, network: &Network) -> impl Iterator<Item = Warn
 }
 
 fn saturation(entry: EntryId, messages: &Messages, network: &Network) -> Option<String> {
-    let Range { start, end } = measured_period(entry, network)?;
-    let margin = LEAST_GROWTH * end.saturating_sub(start).0 as f64 / 4.0;
-    let [first, .., last] = &messages.quarters;
-    messages.quarters.windows(2).all(|pair| pair[1].exceeds(&pair[0], margin)).then(|| {
+    let sources = network.traffic[entry.index()].offered_load()?.sources;
+    let grows = |quarter: &Quarter| {
+        quarter.created >= FEWEST_MESSAGES && quarter.growth() >= LEAST_GROWTH * quarter.created as f64
+    };
+    // Any network fills up at first, and in a short run that may take all four quarters, but it adds little to each source.
+    let later = &messages.quarters[1..];
+    let (growth, created) =
+        later.iter().fold((0.0, 0), |sum, quarter| (sum.0 + quarter.growth(), sum.1 + quarter.created));
+    (messages.quarters.iter().all(grows) && growth >= f64::from(sources)).then(|| {
         format!(
-            "The network did not keep up with {entry:?}: queues grew throughout, and the mean message latency rose \
-             from {} to {}. Latencies therefore depend on the run's length. Lower `traffic.{}.load` to measure them.",
-            roughly(first.mean()),
-            roughly(last.mean()),
+            "Queues grew throughout the measuring window, as only {:.0}% of the load of {entry:?} was carried. \
+             Latencies therefore depend on the run's length. Lower `traffic.{}.load` to measure them.",
+            100.0 * (1.0 - growth / created as f64),
             entry.0
         )
     })
@@ -106,7 +119,7 @@ fn unsteadiness(entry: EntryId, messages: &Messages, totals: &Totals, network: &
     if messages.delivered == 0 {
         return None;
     }
-    let period = network.traffic[entry.index()].full_load_period();
+    let period = network.traffic[entry.index()].offered_load().map(|load| load.period);
     let Some(period) = period.filter(|_| messages.latency.count() > 0) else {
         let last = roughly(last_delivery.0 as f64);
         return if messages.latency.count() == 0 {
@@ -130,7 +143,9 @@ fn unsteadiness(entry: EntryId, messages: &Messages, totals: &Totals, network: &
         (true, true) => "both the warm-up and the drain",
         (true, false) => "the warm-up",
         (false, true) => "the drain",
-        (false, false) => return rising_latency(entry, messages).filter(|_| !is_saturated),
+        (false, false) => {
+            return rising_latency(entry, messages, window.length(last_delivery)).filter(|_| !is_saturated);
+        }
     };
     Some(format!(
         "The measuring window includes {flaw} of {entry:?}, so loads, utilisations and latencies are not those of its steady state. {}",
@@ -138,9 +153,10 @@ fn unsteadiness(entry: EntryId, messages: &Messages, totals: &Totals, network: &
     ))
 }
 
-fn rising_latency(entry: EntryId, messages: &Messages) -> Option<String> {
+fn rising_latency(entry: EntryId, messages: &Messages, window: Time) -> Option<String> {
     let [first, later @ ..] = &messages.quarters;
-    later.iter().all(|quarter| quarter.exceeds(first, (WARM_UP_RISE - 1.0) * first.mean())).then(|| {
+    let margin = ((WARM_UP_RISE - 1.0) * first.mean()).max(LEAST_GROWTH * window.0 as f64 / 4.0);
+    later.iter().all(|quarter| quarter.exceeds(first, margin)).then(|| {
         format!(
             "Queues were still filling in the measuring window: the mean message latency of {entry:?} was {} in its \
              first quarter and {} in its last. Make `output.measure.from` later.",

@@ -52,7 +52,7 @@ statistics! {
         pub latency: Distribution,
         /// The payload of those that `latency` counts.
         pub measured_bytes: Sum,
-        /// For a stream: those again, by when they were created.
+        /// For a stream: its messages in each quarter of the window.
         pub quarters: [QuarterTally; 4],
     }
 }
@@ -110,6 +110,9 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             let messages = totals.entries.at(message.entry);
             messages.delivered += 1;
             messages.last_delivery.record(message.delivered);
+            if let Some(quarter) = steadiness::quarter_of(message.delivered, message.entry, network) {
+                messages.quarters[quarter].delivered += 1;
+            }
             if recording.window.contains(message.created) {
                 let latency = message.delivered - message.created;
                 messages.latency.record(latency.0);

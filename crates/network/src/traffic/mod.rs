@@ -78,8 +78,8 @@ pub trait Pattern: Send + Sync {
         Vec::new()
     }
 
-    /// If it sends at its own pace, whatever the network does: the time for which it offers its full load.
-    fn full_load_period(&self) -> Option<Range<Time>> {
+    /// If it sends at its own pace, whatever the network does: when, and from how many endpoints.
+    fn offered_load(&self) -> Option<OfferedLoad> {
         None
     }
 
@@ -103,6 +103,13 @@ pub trait Pattern: Send + Sync {
     fn conclude(&self, _totals: &PatternTotals) -> Option<Conclusion> {
         None
     }
+}
+
+/// The load of a pattern that does not wait for the network.
+pub struct OfferedLoad {
+    /// The time for which all of it is offered.
+    pub period: Range<Time>,
+    pub sources: u32,
 }
 
 /// What a pattern makes of its own totals.

@@ -1,7 +1,5 @@
 //! Open-loop traffic: each endpoint sends a Poisson stream of messages, whatever the network does.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Inputs, Invalid, Random, Time};
 
@@ -9,7 +7,7 @@ use super::members::Members;
 use super::shuffle::Shuffle;
 use super::sizes::Sizes;
 use super::zipf::Zipf;
-use super::{Drawn, Entry, Host, LONGEST, Pattern, Role, TrafficKind, Volume, miscast};
+use super::{Drawn, Entry, Host, LONGEST, OfferedLoad, Pattern, Role, TrafficKind, Volume, miscast};
 use crate::Network;
 use crate::endpoint::Submission;
 use crate::ids::EndpointId;
@@ -166,8 +164,8 @@ impl Pattern for Stream {
         false
     }
 
-    fn full_load_period(&self) -> Option<Range<Time>> {
-        Some(self.start..self.drain_start)
+    fn offered_load(&self) -> Option<OfferedLoad> {
+        Some(OfferedLoad { period: self.start..self.drain_start, sources: self.members.count })
     }
 
     fn sizes(&self) -> Vec<&Sizes> {

@@ -41,6 +41,8 @@ fn in_the_ai_cluster_hashed_flows_take_over_twice_as_long() {
     let [adaptive, ecmp] = run_commands_in("examples/ai-cluster.toml");
     assert_eq!([&adaptive, &ecmp].map(|run| figure(run, "messages/failed")), [0.0; 2]);
     assert!(figure(&ecmp, "completion_time_ps") > 2.0 * figure(&adaptive, "completion_time_ps"));
+    let busiest = rows(&adaptive, "links").iter().map(|link| number(link, "utilisation")).fold(0.0, f64::max);
+    assert!((0.6..0.8).contains(&busiest), "{busiest}");
     assert!(figure(&adaptive, "traffic/1/completion_time_ps") > 0.0);
 }
 
@@ -56,6 +58,8 @@ fn the_torus_deadlocks_with_one_virtual_channel() {
 fn the_failing_link_loses_packets_only_until_it_is_noticed() {
     let [quick, slow] = run_commands_in("examples/failing-link.toml");
     assert_eq!([&quick, &slow].map(|run| figure(run, "messages/failed")), [0.0; 2]);
+    assert!((figure(&quick, "accepted_load") - 0.4).abs() < 0.01);
+    assert_eq!(quick.json("result.json")["network"]["warnings"], serde_json::json!([]));
     let series = rows(&quick, "time_series");
     let lossy = series.iter().filter(|sample| number(sample, "packets_dropped") > 0.0);
     assert_eq!(Vec::from_iter(lossy.map(|sample| number(sample, "time_ps") / MICROSECOND)), [50.0, 55.0]);

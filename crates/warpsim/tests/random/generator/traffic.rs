@@ -61,7 +61,7 @@ fn size(dice: &mut Dice, scenario: &mut Scenario) -> Value {
         true => ["0 0".into(), format!("{middle} 70"), format!("{most} 100")],
         false => [format!("{}", (middle + most) / 2), format!("{middle} 0.5"), format!("{most} 1")],
     };
-    json!({ "cdf": scenario.add_file("txt", lines.into()) })
+    json!({ "cdf": scenario.add_file("txt", lines.into()), "unit": dice.maybe(0.1, |_| "2B") })
 }
 
 fn stream(dice: &mut Dice, kind: Value, senders: usize, scenario: &mut Scenario) -> (Value, u64) {
