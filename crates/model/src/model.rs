@@ -64,6 +64,12 @@ pub trait Model: Sized + Send + Sync + 'static {
     fn expected_end(&self) -> Option<Time> {
         None
     }
+
+    /// About how many events the run has at least. It keeps the progress bar from filling early when an
+    /// overloaded system runs far past [`Self::expected_end`].
+    fn expected_events(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Consecutive LPs that always stay together, such as a router and its endpoints.

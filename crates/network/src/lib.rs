@@ -33,6 +33,7 @@ mod small_map;
 mod text_file;
 mod topology;
 mod traffic;
+mod workload;
 
 pub use network::Network;
 pub use scenario::Scenario;

@@ -145,4 +145,8 @@ impl Model for Network {
         let last = self.traffic.iter().map(|pattern| pattern.volume().end).max()?;
         Some(if self.transport.reliable { last + self.transport.patience(0) } else { last })
     }
+
+    fn expected_events(&self) -> Option<u64> {
+        Some(crate::workload::expected_events(self))
+    }
 }

@@ -22,6 +22,9 @@ pub trait Simulation: Send + Sync {
     /// See [`Model::tables`].
     fn tables(&self) -> Vec<Table>;
 
+    /// See [`Model::expected_events`].
+    fn expected_events(&self) -> Option<u64>;
+
     /// Starts a sequential run, in the check mode if `checked`.
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_>;
 
@@ -93,6 +96,10 @@ impl<M: Model> Simulation for M {
 
     fn tables(&self) -> Vec<Table> {
         Model::tables(self)
+    }
+
+    fn expected_events(&self) -> Option<u64> {
+        Model::expected_events(self)
     }
 
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_> {

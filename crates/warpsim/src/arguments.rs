@@ -13,6 +13,7 @@ use warpsim_runtime::{Leash, Limits};
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
+use crate::forecast::Forecast;
 use crate::scenario::{Override, Scenario};
 
 const HANDLER_LIMIT: &str = "10s";
@@ -44,7 +45,7 @@ pub(crate) enum Command {
     ///
     /// Run it again, with more values if you like, and it does only what is left.
     Sweep(crate::sweep::Flags),
-    /// Replay a run sequentially, and compare every checkpoint's digest and the result
+    /// Replay a run sequentially, and compare every checkpoint's digest, the result and the tables
     Verify(Verify),
     /// Validate a scenario and print its size, without running it
     Check(crate::check::Arguments),
@@ -227,7 +228,7 @@ impl Work {
     }
 
     pub fn display(&self, scenario: &Scenario) -> Display {
-        Display::new(self.json, scenario.simulation.expected_end().into_iter().chain(self.until).min())
+        Display::new(self.json, Forecast::new(&*scenario.simulation, self.until))
     }
 
     /// Paths are made absolute, since a host on another machine starts in another folder.

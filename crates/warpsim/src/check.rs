@@ -7,6 +7,7 @@ use warpsim_engine::count_lps;
 use crate::arguments::Source;
 use crate::display;
 use crate::failure::Failure;
+use crate::outcome::Warning;
 use crate::scenario::{Finding, ModelKind, Scenario};
 
 #[derive(clap::Args)]
@@ -38,19 +39,23 @@ fn as_text(scenario: &Scenario) -> String {
         format!("{lps} logical processes, in about {}", HumanBytes(scenario.footprint().0)),
     ];
     lines.extend_from_slice(&scenario.description);
+    lines.extend(scenario.model_warnings.iter().map(Warning::to_string));
     lines.join("\n  ")
 }
 
 fn as_json(scenario: &Scenario) -> Value {
+    let mut warnings = Vec::from_iter(scenario.model_warnings.iter().map(|warning| json!(warning)));
+    warnings.extend(scenario.warnings().iter().map(Finding::json));
     json!({
         "type": "check",
         "scenario": scenario.name(),
         "valid": true,
         "errors": [],
-        "warnings": Vec::from_iter(scenario.warnings().iter().map(Finding::json)),
+        "warnings": warnings,
         "model": scenario.job.model,
         "logical_processes": count_lps(&scenario.simulation.layout()),
         "memory_bytes": scenario.footprint().0,
+        "inventory": scenario.inventory,
         "description": scenario.description,
     })
 }

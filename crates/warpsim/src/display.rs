@@ -18,9 +18,12 @@ use warpsim_transport::Hosts;
 
 use crate::directory;
 use crate::failure::{Failure, While};
+use crate::forecast::Forecast;
+use crate::outcome::Assessment;
 use crate::publish::Account;
 
 const JSON_PROGRESS_EVERY: Duration = Duration::from_millis(250);
+const BAR_STEPS: u64 = 1000;
 
 /// Prints a line. A closed pipe is no reason to lose a run, so errors are ignored.
 pub(crate) fn print(line: &str) {
@@ -42,18 +45,24 @@ pub(crate) struct Process {
 pub(crate) struct Display {
     /// `None` if the output is JSON lines.
     bar: Option<ProgressBar>,
-    expected_end: Option<Time>,
+    forecast: Forecast,
     /// The first progress since the workers last started, from which rates are measured.
     baseline: Option<(Instant, Progress)>,
     next_line: Instant,
+    /// Whether the run was over before this command began.
+    was_finished: bool,
 }
 
 impl Display {
-    pub fn new(json: bool, expected_end: Option<Time>) -> Self {
-        let template = if expected_end.is_some() { "{bar:20} {wide_msg}" } else { "{spinner} {wide_msg}" };
-        let style = ProgressStyle::with_template(template).expect("the templates are valid");
-        let bar = (!json).then(|| ProgressBar::new(expected_end.unwrap_or(Time::MAX).0).with_style(style));
-        Self { bar, expected_end, baseline: None, next_line: Instant::now() }
+    pub fn new(json: bool, forecast: Forecast) -> Self {
+        let bar = (!json).then(|| ProgressBar::new(BAR_STEPS).with_style(bar_style(None)));
+        Self { bar, forecast, baseline: None, next_line: Instant::now(), was_finished: false }
+    }
+
+    /// Notes that an earlier command finished the run, so that its timing is not shown as new.
+    pub fn found_finished(&mut self) {
+        self.was_finished = true;
+        self.note("This run has already finished, so nothing is simulated now.");
     }
 
     pub fn show(&mut self, item: Item) {
@@ -115,18 +124,16 @@ impl Display {
         let seconds = (now - since).as_secs_f64().max(1e-9);
         let rate = progress.committed.saturating_sub(first.committed) as f64 / seconds;
         let rolled_back = progress.rolled_back as f64 / progress.processed.max(1) as f64;
-        let left = self
-            .expected_end
-            .filter(|&end| first.time < progress.time && progress.time < end)
-            .and_then(|end| {
-                let share = (end - progress.time).0 as f64 / (progress.time - first.time).0 as f64;
-                Duration::try_from_secs_f64(seconds * share).ok()
-            });
+        let [began, share] = [first, progress].map(|at| self.forecast.share(at.time, at.committed));
+        let left = began.zip(share).filter(|(began, share)| began < share).and_then(|(began, share)| {
+            Duration::try_from_secs_f64(seconds * (1.0 - share) / (share - began)).ok()
+        });
         if let Some(bar) = &self.bar {
             let left = left.map(|left| format!(" · {} left", HumanDuration(left))).unwrap_or_default();
             let (time, rate, percent) = (progress.time.0 as f64 / 1e6, rate / 1e6, 100.0 * rolled_back);
             bar.set_message(format!("{time:.2} µs · {rate:.1} M events/s · {percent:.1}% rolled back{left}"));
-            bar.set_position(progress.time.0);
+            bar.set_style(bar_style(share));
+            bar.set_position((share.unwrap_or(0.0) * BAR_STEPS as f64) as u64);
         } else if now >= self.next_line {
             self.next_line = now + JSON_PROGRESS_EVERY;
             self.json(&json!({
@@ -135,6 +142,7 @@ impl Display {
                 "events": progress.committed,
                 "events_per_s": rate.round(),
                 "rolled_back_share": rolled_back,
+                "share_done": share,
                 "left_s": left.map(|left| left.as_secs_f64()),
             }));
         }
@@ -206,28 +214,36 @@ impl Display {
         let account: Account = serde_json::from_slice(&read("run.json")).unwrap_or_default();
         let number = |pointer| published.pointer(pointer).and_then(Value::as_u64).unwrap_or(0);
         let (end, events) = (number("/end_time_ps"), number("/events/real") + number("/events/maintenance"));
+        let assessment = Assessment::of(published);
         self.json(&json!({
             "type": "done",
             "end_time_ps": end,
             "events": events,
             "digest": published["digest"],
             "wall_s": account.wall_s,
+            "already_finished": self.was_finished,
+            "outcome": assessment.outcome,
+            "warnings": assessment.warnings,
             place.0: place.1,
         }));
         let summary = String::from_utf8(read("summary.txt")).unwrap_or_default();
         if !summary.is_empty() {
             self.say(summary.trim_end());
         }
-        self.say(&format!(
-            "{} events to {:.3} µs in {:.2} s on {} worker{}, {:.1}% rolled back",
-            HumanCount(events),
-            end as f64 / 1e6,
-            account.wall_s,
-            account.workers,
-            if account.workers == 1 { "" } else { "s" },
-            100.0 * account.events_rolled_back as f64 / account.events_processed.max(1) as f64,
-        ));
-        account.worker_time_s.describe(account.workers).iter().for_each(|line| self.say(line));
+        let extent = format!("{} events to {:.3} µs", HumanCount(events), end as f64 / 1e6);
+        if self.was_finished {
+            self.say(&extent);
+        } else {
+            self.say(&format!(
+                "{extent} in {:.2} s on {} worker{}, {:.1}% rolled back",
+                account.wall_s,
+                account.workers,
+                if account.workers == 1 { "" } else { "s" },
+                100.0 * account.events_rolled_back as f64 / account.events_processed.max(1) as f64,
+            ));
+            account.worker_time_s.describe(account.workers).iter().for_each(|line| self.say(line));
+        }
+        assessment.lines().iter().for_each(|line| self.say(line));
         self.say(&format!("The result is {whereabouts}"));
     }
 
@@ -253,6 +269,12 @@ impl Display {
             print(text);
         }
     }
+}
+
+/// A bar, or a spinner while there is no telling how much of the run is done.
+fn bar_style(share: Option<f64>) -> ProgressStyle {
+    let template = if share.is_some() { "{bar:20} {wide_msg}" } else { "{spinner} {wide_msg}" };
+    ProgressStyle::with_template(template).expect("the templates are valid")
 }
 
 fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T, Failure> {

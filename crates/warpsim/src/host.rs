@@ -41,6 +41,9 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
 
     let (folder, mut display) = (Folder::open(&out, me)?, work.display(&scenario));
     let place = Place { me, cluster: Some((hosts.clone(), secret)), hearsay: folder.hearsay() };
+    if Publication::is_in(&out) || place.hearsay.is_some() {
+        display.found_finished();
+    }
     // No one host may stop the run, so it catches no signal.
     let (settings, notices) = (work.settings(&scenario)?, Notices::default());
     explain_interrupt(

@@ -68,6 +68,7 @@ fn conduct(arguments: &arguments::Run, models: &[ModelKind], notices: Notices) -
         return sequential::run(arguments, &scenario, &mut display, launch);
     }
     if Publication::is_in(&out) {
+        display.found_finished();
         return display.verdict(&out);
     }
     let settings = Settings { cores, ..work.settings(&scenario)? };

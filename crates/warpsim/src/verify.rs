@@ -1,19 +1,27 @@
-//! `warpsim verify`: replays a run sequentially, and holds all that the run recorded to the replay.
+//! `warpsim verify`: replays a run sequentially, and compares all that the run recorded with the replay.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
-use std::{fs, io};
 
 use miette::miette;
 use warpsim_cluster::Publication;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::{Diagnostic, Totals, check};
 use warpsim_model::Time;
-use warpsim_runtime::{Progress, Replay};
+use warpsim_rows::Sorter;
+use warpsim_runtime::{Conclusion, Progress, Replay};
 
+use crate::directory::TABLES;
 use crate::display::{self, Display};
-use crate::failure::Failure;
+use crate::failure::{Failure, While};
+use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
-use crate::{arguments, directory, publish, records, sequential};
+use crate::{arguments, directory, publish, records, sequential, tables};
+
+const STORING: &str = "writing the replay's tables to a temporary folder, which TMPDIR chooses";
 
 pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
@@ -24,9 +32,12 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let commits = records::audit(out, &job)?;
 
     sequential::watch_handlers(simulation.clone(), arguments.handler_limit)?;
-    let (mut replay, mut bar) = (simulation.replay(false), Display::new(false, simulation.expected_end()));
+    let (mut replay, mut bar) =
+        (simulation.replay(false), Display::new(false, Forecast::new(&*simulation, None)));
+    let scratch = tempfile::tempdir().while_(STORING)?;
+    let mut rows = Sorter::new(simulation.tables(), scratch.path()).while_(STORING)?;
     for (&time, copies) in &commits {
-        let reached = advance(&mut *replay, time, &mut bar).is_ok();
+        let reached = advance(&mut *replay, time, &mut rows, &mut bar)?.is_none();
         let replayed = replay.totals();
         if let Some(wrong) = copies.iter().find(|&&recorded| !reached || recorded != replayed) {
             let describe = |totals: &Totals| format!("{} events, digest {}", totals.events(), totals.digest);
@@ -36,47 +47,115 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
             )));
         }
     }
-    bar.note(&format!("{} checkpoints match the sequential run", commits.len()));
+    bar.note(&match commits.len() {
+        0 => "there are no checkpoints to compare, as is usual for a sequential or a short run".to_owned(),
+        1 => "its one checkpoint matches the sequential run".to_owned(),
+        count => format!("all {count} checkpoints match the sequential run"),
+    });
     if !Publication::is_in(out) {
-        bar.note("the run is not over, so there is no result to compare");
+        bar.note(match commits.is_empty() {
+            true => "the run has no result here either, so nothing was verified",
+            false => "the run has no result here yet, so only its checkpoints were compared",
+        });
         return Ok(());
     }
-    let ending = advance(&mut *replay, Time::MAX, &mut bar);
+    let bug = advance(&mut *replay, Time::MAX, &mut rows, &mut bar)?;
     drop(bar);
-    match ending.and_then(|()| replay.conclude()) {
-        Ok(conclusion) => compare(out, "result.json", &publish::result_json(&conclusion)),
-        Err(diagnostic) => compare_diagnostic(out, &diagnostic),
-    }
+    let conclusion = match bug.map_or_else(|| replay.conclude(), Err) {
+        Ok(conclusion) => conclusion,
+        Err(diagnostic) => return compare_diagnostic(out, &diagnostic),
+    };
+    compare_result(out, &conclusion)?;
+    tables::write_into(scratch.path(), &conclusion, rows).while_(STORING)?;
+    compare_tables(&out.join(TABLES), scratch.path())
 }
 
-fn advance(replay: &mut dyn Replay, until: Time, bar: &mut Display) -> Result<(), Box<Diagnostic>> {
+/// Replays the events before `until`. Returns the impossible state that it meets, if any.
+fn advance(
+    replay: &mut dyn Replay,
+    until: Time,
+    rows: &mut Sorter,
+    bar: &mut Display,
+) -> Result<Option<Box<Diagnostic>>, Failure> {
     loop {
-        match replay.run(until, sequential::STRETCH) {
+        let pause = replay.run(until, sequential::STRETCH);
+        rows.add_rows(&replay.take_rows()).while_(STORING)?;
+        match pause {
             Ok(Pause::Spent(time)) => {
                 let events = replay.totals().events();
                 bar.progress(Progress { time, committed: events, processed: events, rolled_back: 0 });
             }
-            Ok(Pause::Reached | Pause::Ended) => return Ok(()),
-            Err(check::Failure::Impossible(bug) | check::Failure::Handler(bug)) => return Err(bug),
+            Ok(Pause::Reached | Pause::Ended) => return Ok(None),
+            Err(check::Failure::Impossible(bug) | check::Failure::Handler(bug)) => return Ok(Some(bug)),
         }
     }
 }
 
-fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<(), Failure> {
-    compare(out, "diagnostic.json", &directory::pretty(diagnostic))
+fn compare_result(out: &Path, conclusion: &Conclusion) -> Result<(), Failure> {
+    refuse_extra(&out.join("diagnostic.json"))?;
+    compare(&out.join("result.json"), publish::result_json(conclusion).as_bytes())?;
+    display::print("result.json matches the sequential run, byte for byte");
+    compare(&out.join("summary.txt"), conclusion.summary.text.as_bytes())
 }
 
-fn compare(out: &Path, name: &str, replayed: &str) -> Result<(), Failure> {
-    let problem = match fs::read(out.join(name)) {
-        Ok(published) if published == replayed.as_bytes() => {
-            display::print(&format!("{name} matches the sequential run, byte for byte"));
-            return Ok(());
-        }
-        Ok(_) => "differs from the sequential run's".into(),
+fn compare_diagnostic(out: &Path, diagnostic: &Diagnostic) -> Result<(), Failure> {
+    let tables = out.join(TABLES);
+    refuse_extra(&out.join("result.json"))?;
+    list_tables(&tables).iter().try_for_each(|name| refuse_extra(&tables.join(name)))?;
+    compare(&out.join("diagnostic.json"), directory::pretty(diagnostic).as_bytes())?;
+    display::print("diagnostic.json matches the sequential run, byte for byte");
+    Ok(())
+}
+
+fn compare_tables(published: &Path, replayed: &Path) -> Result<(), Failure> {
+    let names = list_tables(replayed);
+    for name in &names {
+        let expected = File::open(replayed.join(name)).while_("reading the replay's tables")?;
+        compare(&published.join(name), expected)?;
+    }
+    list_tables(published).difference(&names).try_for_each(|name| refuse_extra(&published.join(name)))?;
+    match names.len() {
+        0 => {}
+        1 => display::print("its one table matches the sequential run"),
+        count => display::print(&format!("all {count} tables match the sequential run")),
+    }
+    Ok(())
+}
+
+fn list_tables(folder: &Path) -> BTreeSet<OsString> {
+    let names = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
+    names.filter(|name| name.as_encoded_bytes().ends_with(b".parquet")).collect()
+}
+
+fn refuse_extra(file: &Path) -> Result<(), Failure> {
+    match file.exists() {
+        true => Err(Failure::Other(miette!("{} is there, and the sequential run has none", file.display()))),
+        false => Ok(()),
+    }
+}
+
+fn compare(file: &Path, expected: impl Read) -> Result<(), Failure> {
+    let problem = match File::open(file).and_then(|published| are_equal(published, expected)) {
+        Ok(true) => return Ok(()),
+        Ok(false) => "differs from the sequential run's".into(),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             "is missing, and the sequential run has one".into()
         }
         Err(error) => format!("can't be read: {error}"),
     };
-    Err(Failure::Other(miette!("{} {problem}", out.join(name).display())))
+    Err(Failure::Other(miette!("{} {problem}", file.display())))
+}
+
+/// Compares a piece at a time, since a table may be larger than memory.
+fn are_equal(left: impl Read, right: impl Read) -> io::Result<bool> {
+    let (mut left, mut right) = (BufReader::new(left), BufReader::new(right));
+    loop {
+        let (ours, theirs) = (left.fill_buf()?, right.fill_buf()?);
+        let length = ours.len().min(theirs.len());
+        if length == 0 || ours[..length] != theirs[..length] {
+            return Ok(ours.is_empty() && theirs.is_empty());
+        }
+        left.consume(length);
+        right.consume(length);
+    }
 }

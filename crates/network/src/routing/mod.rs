@@ -63,6 +63,11 @@ impl Routing {
             rule,
         })
     }
+
+    /// Whether every packet goes by an intermediate router, however light the load.
+    pub fn is_always_indirect(&self) -> bool {
+        self.waypoints_from == 0
+    }
 }
 
 /// What a router knows when it routes a packet.

@@ -73,6 +73,11 @@ pub trait Pattern: Send + Sync {
 
     fn volume(&self) -> Volume;
 
+    /// The source and the destination of a typical message, if it can tell without running.
+    fn sample_flow(&self, _random: &mut Random) -> Option<(EndpointId, EndpointId)> {
+        None
+    }
+
     /// The sizes that it draws its messages from.
     fn sizes(&self) -> Vec<&Sizes> {
         Vec::new()

@@ -160,6 +160,11 @@ impl Pattern for Stream {
         Some(Drawn { destination, size: self.sizes.draw(random), gap })
     }
 
+    fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
+        let rank = random.below(self.members.count.into()) as u32;
+        Some((self.members.at(rank), self.destination(rank, random)))
+    }
+
     fn reacts(&self) -> bool {
         false
     }

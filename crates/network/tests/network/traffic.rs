@@ -128,3 +128,15 @@ fn a_shift_that_leads_back_to_the_sender_is_refused() {
         assert_eq!(study.build().err().unwrap().key, "traffic.0.by");
     }
 }
+
+#[test]
+fn the_events_that_the_progress_bar_expects_are_nearly_right_even_past_saturation() {
+    let incast = "kind = 'incast', to = [0], messages = 50, size = '4KiB', load = 1.0";
+    let dragonfly = Study::new(DRAGONFLY).with("transport.retransmit_after = '1s'");
+    for mut study in [dragonfly.traffic(incast), dragonfly.with("routing.kind = 'valiant'").uniform(200, 1.0)]
+    {
+        let expected = warpsim_model::Model::expected_events(&study.build().unwrap()).unwrap();
+        let share = expected as f64 / study.run().totals.real as f64;
+        assert!((0.7..1.1).contains(&share), "{share} of the events of\n{study}");
+    }
+}

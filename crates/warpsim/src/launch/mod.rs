@@ -229,7 +229,7 @@ mod tests {
         let mut launcher = Launcher {
             fleet: Fleet::local(2).unwrap(),
             out: Path::new("unused"),
-            display: &mut Display::new(true, None),
+            display: &mut Display::new(true, Default::default()),
             slots: Vec::from([0, 1].map(|host| Slot::new(HostId(host), post.clone()))),
             inbox,
             recorder: None,

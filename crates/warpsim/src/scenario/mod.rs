@@ -31,6 +31,7 @@ use warpsim_runtime::{Job, Simulation};
 use crate::arguments::Source;
 use crate::display;
 use crate::failure::{Failure, While};
+use crate::outcome::Warning;
 
 /// The code of a finding about a key that does not apply.
 pub(crate) const IGNORED: &str = "ignored_key";
@@ -48,6 +49,8 @@ pub struct ModelKind {
 struct Built {
     simulation: Arc<dyn Simulation>,
     description: Vec<String>,
+    inventory: Option<Value>,
+    model_warnings: Vec<Warning>,
     footprint: (Bytes, &'static str),
 }
 
@@ -66,6 +69,8 @@ impl ModelKind {
             let model = M::build(parse(table)?, inputs)?;
             Ok(Built {
                 description: model.describe(),
+                inventory: model.inventory(),
+                model_warnings: model.warnings().into_iter().map(Warning::from).collect(),
                 footprint: model.footprint(),
                 simulation: Arc::new(model),
             })
@@ -94,6 +99,9 @@ pub(crate) struct Scenario {
     pub job: Job,
     pub simulation: Arc<dyn Simulation>,
     pub description: Vec<String>,
+    pub inventory: Option<Value>,
+    /// Those of the result's warnings that are known without running it.
+    pub model_warnings: Vec<Warning>,
     /// The keys that are given, and do not apply.
     pub ignored: Vec<IgnoredKey>,
     /// What the model finds unwise.
@@ -118,7 +126,7 @@ impl Scenario {
         let mut ignored = kind.remove_other_models(&mut table, models);
         let scenario = table.to_string();
         let mut inputs = Files { folder: source.scenario.parent().map(Path::to_owned), ..Files::default() };
-        let Built { simulation, description, footprint } =
+        let Built { simulation, description, inventory, model_warnings, footprint } =
             table_check::refuse_lists_for_tables(&table, &(kind.schema)(), "")
                 .and_then(|()| (kind.build)(table, &mut inputs))
                 .map_err(|invalid| document.refuse(&explain_missing_table(invalid, &ignored)))?;
@@ -128,7 +136,17 @@ impl Scenario {
             return Err(Failure::BadInput(document.finding(Severity::Error, IGNORED, key.error()).into()));
         }
         let job = Job { model: kind.name.to_owned(), version: kind.version, scenario, files: inputs.read };
-        Ok(Self { job, simulation, description, ignored, doubtful: inputs.warnings, footprint, document })
+        Ok(Self {
+            job,
+            simulation,
+            description,
+            inventory,
+            model_warnings,
+            ignored,
+            doubtful: inputs.warnings,
+            footprint,
+            document,
+        })
     }
 
     /// The keys that are ignored, and then the values that are allowed but probably unwise.

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use miette::miette;
 use serde_json::{Map, Value, json};
 use warpsim_engine::count_lps;
-use warpsim_model::{Bytes, Time};
+use warpsim_model::Bytes;
 use warpsim_runtime::Job;
 
 use super::axis::combinations;
@@ -22,7 +22,7 @@ use crate::{directory, display};
 const RUNS: &str = "runs";
 const MOST_RUNS: usize = 100_000;
 /// How much of a job's fingerprint ends its folder's name. The job itself is compared too.
-const MARK_LENGTH: usize = 12;
+const HASH_LENGTH: usize = 12;
 const LONGEST_NAME: usize = 80;
 
 pub(super) struct Plan {
@@ -45,7 +45,6 @@ pub(super) struct Point {
     pub job: Job,
     pub lps: usize,
     pub footprint: Bytes,
-    pub expected_end: Option<Time>,
     pub ignored: Vec<IgnoredKey>,
     pub warnings: Vec<Finding>,
     /// A hash of the settings that apply.
@@ -72,11 +71,11 @@ impl Plan {
         validation::refuse_axes_without_effect(&plan)?;
         let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
         for point in &mut plan.points {
-            let mark = mark_of(&point.job);
-            if let Some(twin) = labels.insert(mark.clone(), point.label.clone()) {
-                return refuse(format!("{twin} and {} are the same scenario", point.label));
+            let hash = short_hash(&point.job);
+            if let Some(duplicate) = labels.insert(hash.clone(), point.label.clone()) {
+                return refuse(format!("{duplicate} and {} are the same scenario", point.label));
             }
-            if let Some(folder) = earlier.remove(&mark) {
+            if let Some(folder) = earlier.remove(&hash) {
                 point.folder = folder;
             }
         }
@@ -84,7 +83,7 @@ impl Plan {
         Ok(plan)
     }
 
-    /// The runs that are there already, by their marks, whichever flags led to them.
+    /// The runs that are there already, by their hashes, whichever flags led to them.
     fn earlier_folders(&self) -> HashMap<String, PathBuf> {
         let entries = fs::read_dir(self.out.join(RUNS)).into_iter().flatten().flatten();
         let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
@@ -139,12 +138,11 @@ impl Point {
         let words = values.iter().flat_map(|value| value.split(|character| !is_plain(character)));
         let mut name = Vec::from_iter(words.filter(|word| !word.is_empty())).join("_");
         name.truncate(LONGEST_NAME);
-        let name = format!("{}-{}", name.trim_start_matches('.'), mark_of(&scenario.job));
+        let name = format!("{}-{}", name.trim_start_matches('.'), short_hash(&scenario.job));
         Ok(Self {
             folder: [RUNS, &name].iter().collect(),
             lps: count_lps(&scenario.simulation.layout()) as usize,
             footprint: scenario.footprint(),
-            expected_end: scenario.simulation.expected_end(),
             warnings: scenario.warnings(),
             effective: BuildHasherDefault::<DefaultHasher>::new().hash_one(scenario.effective_settings()),
             ignored: scenario.ignored,
@@ -156,6 +154,6 @@ impl Point {
     }
 }
 
-fn mark_of(job: &Job) -> String {
-    job.fingerprint()[..MARK_LENGTH].to_owned()
+fn short_hash(job: &Job) -> String {
+    job.fingerprint()[..HASH_LENGTH].to_owned()
 }

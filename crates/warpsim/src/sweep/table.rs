@@ -7,25 +7,16 @@ use serde_json::{Map, Value, json};
 
 use super::formats;
 use super::plan::{Plan, Point};
-use super::standing::Standing;
+use super::status::Status;
 use crate::directory;
 use crate::failure::{Failure, While};
-
-/// The columns that a terminal has room for: heading, name, unit and decimals.
-const SHOWN: [(&str, &str, f64, usize); 8] = [
-    ("accepted load", "network.accepted_load", 1.0, 3),
-    ("latency mean µs", "network.message_latency_ps.mean", 1e6, 3),
-    ("p99 µs", "network.message_latency_ps.p99", 1e6, 3),
-    ("completion µs", "network.completion_time_ps", 1e6, 3),
-    ("lost messages", "network.messages.failed", 1.0, 0),
-    ("events", "events.real", 1.0, 0),
-    ("workers", "workers", 1.0, 0),
-    ("wall s", "wall_s", 1.0, 2),
-];
+use crate::outcome::Warning;
 
 pub(super) struct Table {
     /// A row lacks the columns that its run has no value for.
     pub rows: Vec<Map<String, Value>>,
+    /// One for each row.
+    pub statuses: Vec<Status>,
 }
 
 impl Table {
@@ -37,7 +28,10 @@ impl Table {
         // Of several processes, the last to write must also be the last to read.
         let turn = File::create(plan.out.join(".table")).while_(&doing)?;
         _ = turn.lock();
-        let table = Self { rows: plan.points.iter().map(|point| row(plan, point)).collect() };
+        let statuses = Vec::from_iter(plan.points.iter().map(|point| Status::of(&plan.path(point))));
+        let rows =
+            plan.points.iter().zip(&statuses).map(|(point, status)| row(plan, point, status)).collect();
+        let table = Self { rows, statuses };
         let contents = [formats::csv(&table).while_(&doing)?, formats::parquet(&table).while_(&doing)?];
         for (name, contents) in Self::FILES.iter().zip(contents) {
             directory::write(&plan.out, name, contents)?;
@@ -58,48 +52,27 @@ impl Table {
     pub fn count(&self, status: &str) -> usize {
         self.column("status").filter(|word| *word == status).count()
     }
-
-    /// The main columns, lined up for a terminal.
-    pub fn overview(&self, keys: &[String]) -> String {
-        let headed = |heading: &str, cells: Vec<String>| [vec![heading.to_owned()], cells].concat();
-        let mut columns =
-            Vec::from_iter(keys.iter().map(|key| headed(key, self.column(key).map(formats::text).collect())));
-        let statuses = self.column("status").zip(self.column("network.deadlocked"));
-        let status = |(word, stuck): (&Value, &Value)| {
-            if *stuck == true { "deadlocked".into() } else { formats::text(word) }
-        };
-        columns.push(headed("status", statuses.map(status).collect()));
-        for (heading, name, unit, decimals) in SHOWN {
-            let show = |value: &Value| {
-                value.as_f64().map_or("-".into(), |number| format!("{:.decimals$}", number / unit))
-            };
-            if self.column(name).any(|value| value.as_f64().is_some_and(|number| number != 0.0)) {
-                columns.push(headed(heading, self.column(name).map(show).collect()));
-            }
-        }
-        let mut lines = vec![String::new(); self.rows.len() + 1];
-        for column in columns {
-            let width = column.iter().map(|cell| cell.chars().count()).max().unwrap_or(0);
-            lines.iter_mut().zip(column).for_each(|(line, cell)| *line += &format!("  {cell:>width$}"));
-        }
-        lines.join("\n") + "\n"
-    }
 }
 
-fn row(plan: &Plan, point: &Point) -> Map<String, Value> {
+fn row(plan: &Plan, point: &Point, status: &Status) -> Map<String, Value> {
     let typed = |text: &String| match serde_json::from_str(text) {
         Ok(value @ (Value::Number(_) | Value::String(_))) => value,
         _ => json!(text),
     };
     let mut row = Map::from_iter(plan.keys.iter().cloned().zip(point.values.iter().map(typed)));
-    let standing = Standing::of(&plan.path(point));
-    row.insert("status".into(), json!(standing.word()));
-    row.insert("reason".into(), json!(standing.reason()));
+    row.insert("status".into(), json!(status.word()));
+    row.insert("reason".into(), json!(status.reason()));
     row.insert("folder".into(), json!(point.folder.to_string_lossy()));
     let account: Value = directory::read_json(&plan.path(point).join("run.json")).unwrap_or_default();
     row.extend(["wall_s", "cpu_s", "workers"].map(|key| (key.into(), account[key].clone())));
-    if let Standing::Done(result) = standing {
-        flatten("", result, &mut row);
+    let published =
+        if let Status::Published(result, assessment) = status { Some((result, assessment)) } else { None };
+    let warnings = |part: fn(&Warning) -> &str| Vec::from_iter(status.warnings().iter().map(part));
+    row.insert("outcome".into(), json!(published.map(|(_, assessment)| &assessment.outcome)));
+    row.insert("warnings".into(), json!(warnings(|warning| &warning.code).join(" ")));
+    row.insert("warning_texts".into(), json!(warnings(|warning| &warning.text).join(" | ")));
+    if let Some((result, _)) = published {
+        flatten("", result.clone(), &mut row);
     }
     row
 }
@@ -109,8 +82,8 @@ fn flatten(name: &str, value: Value, row: &mut Map<String, Value>) {
     let part = |part: &str| if name.is_empty() { part.to_owned() } else { format!("{name}.{part}") };
     match value {
         Value::Object(fields) => fields.into_iter().for_each(|(key, value)| flatten(&part(&key), value, row)),
-        // It may be of any length, and would take a column for each link.
-        Value::Array(_) if name == "network.deadlock_cycle" => {}
+        // These may be of any length, and would take a column for each item.
+        Value::Array(_) if name == "network.deadlock_cycle" || name.ends_with(".warnings") => {}
         Value::Array(list) => {
             list.into_iter().enumerate().for_each(|(at, value)| flatten(&part(&at.to_string()), value, row))
         }

@@ -140,3 +140,79 @@ fn a_changed_design_is_refused_by_the_keys_that_differ_and_its_folder_is_never_t
         assert_eq!(text.contains("remove"), may_remove, "{text}");
     }
 }
+
+const SPARSE: &str = "topology={kind='dragonfly',groups=6,routers_per_group=4,endpoints_per_router=2,global_links_per_router=2}";
+
+#[test]
+fn the_outcome_and_the_warnings_reach_the_terminal_and_scripts() {
+    let terminal = Terminal::new();
+    let jam = "run design.toml --sequential --set router.virtual_channels=1";
+    terminal.expect(0, jam, &["OUTCOME: deadlocked", "never arrived", "p99.9"]);
+    assert_eq!(terminal.json(0, &format!("{jam} --json"))["outcome"], "deadlocked");
+
+    let sparse = format!("design.toml --set {SPARSE} --set links.latency.global=1us");
+    let run = format!("run {sparse} --sequential --out sparse");
+    assert!(!terminal.expect(0, &run, &["warning (unused_ports)"]).contains("OUTCOME"));
+    terminal.expect(0, &format!("check {sparse}"), &["warning (unused_ports)"]);
+    let checked = terminal.json(0, &format!("check {sparse} --json"));
+    assert_eq!(checked["inventory"]["routers"], 24);
+    assert_eq!(checked["warnings"][0], terminal.json(0, &format!("{run} --json"))["warnings"][0]);
+}
+
+#[test]
+fn a_sweep_marks_the_runs_that_did_not_complete_and_shows_no_latency_for_them() {
+    let terminal = Terminal::new();
+    terminal
+        .write("stuck.goal", "num_ranks 2\nrank 0 {\nl1: recv 8b from 1 tag 0\n}\nrank 1 {\nl1: calc 5\n}\n");
+    for (axis, word) in [
+        ("router.virtual_channels=1,2", "deadlocked"),
+        ("links.loss=0.1,0.0", "lossy"),
+        ("traffic=[{kind='trace',file='stuck.goal'}],[]", "unfinished"),
+    ] {
+        let sweep = format!("sweep design.toml --workers 1 --vary {axis}");
+        let rows = &terminal.json(0, &format!("{sweep} --json"))["rows"];
+        let words = [&rows[0]["status"], &rows[0]["outcome"], &rows[1]["status"], &rows[1]["outcome"]];
+        assert_eq!(words, [word, word, "done", "completed"]);
+        let dashes = if word == "unfinished" { "" } else { "- - - - -" };
+        terminal.expect(0, &sweep, &[&format!("{word} {dashes}"), "1 of the 2 runs did not complete"]);
+    }
+}
+
+#[test]
+fn a_sweeps_table_has_each_runs_warnings() {
+    let terminal = Terminal::new();
+    let settings = format!("--set {SPARSE} --set links.latency.global=1us --set traffic.0.messages=2");
+    let sweep = format!("sweep design.toml --workers 1 {settings} --vary topology.groups=9,6");
+    terminal.expect(0, &sweep, &["topology.groups=6: warning (unused_ports)"]);
+    let rows = &terminal.json(0, &format!("{sweep} --json"))["rows"];
+    assert_eq!([0, 1].map(|row| rows[row]["warnings"].to_string().contains("unused_ports")), [false, true]);
+}
+
+#[test]
+fn a_finished_run_does_not_show_its_old_timing_as_new() {
+    let terminal = Terminal::new();
+    terminal.expect(0, "run design.toml --workers 1", &["on 1 worker"]);
+    assert!(!terminal.expect(0, "run design.toml --workers 1", &["already finished"]).contains("worker"));
+    assert_eq!(terminal.json(0, "run design.toml --json")["already_finished"], true);
+}
+
+#[test]
+fn verify_finds_a_table_that_is_swapped_spoilt_missing_or_added() {
+    let terminal = Terminal::new();
+    terminal.expect(0, "run design.toml --sequential --out other --set seed=2", &[]);
+    terminal.expect(0, "verify other", &["no checkpoints to compare", "tables match"]);
+    terminal.expect(0, "run design.toml --workers 2 --out out", &[]);
+    terminal.expect(0, "verify out", &["tables match"]);
+    let table = |name: &str| terminal.path().join(format!("{name}.parquet"));
+    let (latency, swapped) = (table("out/tables/latency"), fs::read(table("other/tables/latency")).unwrap());
+    let sound = fs::read(&latency).unwrap();
+    for wrong in [&swapped[..], &sound[..sound.len() - 1], &[&sound[..], b"!"].concat()] {
+        fs::write(&latency, wrong).unwrap();
+        terminal.expect(1, "verify out", &["latency.parquet differs"]);
+    }
+    fs::remove_file(&latency).unwrap();
+    terminal.expect(1, "verify out", &["latency.parquet is missing"]);
+    fs::write(&latency, &sound).unwrap();
+    fs::write(table("out/tables/messages"), &sound).unwrap();
+    terminal.expect(1, "verify out", &["messages.parquet is there"]);
+}

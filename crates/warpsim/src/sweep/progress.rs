@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 
+use super::child::ChildRun;
+use super::overview;
 use super::plan::{Plan, Point};
-use super::standing::Standing;
+use super::status::Status;
 use super::table::Table;
-use super::trial::Trial;
 use crate::display::{print, warn};
 use crate::preemption::STOPPING;
 
@@ -16,7 +17,7 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 /// The bar's steps for each run.
 const STEPS: u64 = 100;
 
-pub(super) struct Board<'a> {
+pub(super) struct Progress<'a> {
     plan: &'a Plan,
     /// `None` if the output is JSON lines.
     bar: Option<ProgressBar>,
@@ -24,33 +25,36 @@ pub(super) struct Board<'a> {
     next_progress: Instant,
 }
 
-impl<'a> Board<'a> {
+impl<'a> Progress<'a> {
     /// `ended` runs were finished before.
     pub fn new(plan: &'a Plan, json: bool, ended: usize, cores: usize) -> Self {
         let runs = plan.points.len();
         let style = ProgressStyle::with_template("{bar:20} {wide_msg}").expect("the template is valid");
         let bar =
             ProgressBar::new(runs as u64 * STEPS).with_style(style).with_finish(ProgressFinish::AndClear);
-        let board = Self { plan, bar: (!json).then_some(bar), ended, next_progress: Instant::now() };
+        let progress = Self { plan, bar: (!json).then_some(bar), ended, next_progress: Instant::now() };
         let before = if ended > 0 { format!(", {ended} of them finished before") } else { String::new() };
-        board.tell(
+        progress.print(
             json!({ "type": "sweep", "runs": runs, "finished": ended, "workers": cores }),
             Some(format!("{runs} runs on {cores} cores{before}")),
         );
-        board
+        progress
     }
 
     pub fn started(&self, point: &Point, workers: usize) {
-        self.tell(self.about(point, json!({ "type": "run_started", "workers": workers })), None);
+        self.print(self.with_run(point, json!({ "type": "run_started", "workers": workers })), None);
     }
 
     pub fn ended(&mut self, point: &Point) {
-        let standing = Standing::of(&self.plan.path(point));
-        self.ended += usize::from(!matches!(standing, Standing::Unfinished));
-        let (status, reason) = (standing.word(), standing.reason());
+        let status = Status::of(&self.plan.path(point));
+        self.ended += usize::from(!matches!(status, Status::Unfinished));
+        let (status, reason, warnings) = (status.word(), status.reason(), status.warnings());
         let why = reason.map(|why| format!(" ({why})")).unwrap_or_default();
-        self.tell(
-            self.about(point, json!({ "type": "run_ended", "status": status, "reason": reason })),
+        self.print(
+            self.with_run(
+                point,
+                json!({ "type": "run_ended", "status": status, "reason": reason, "warnings": warnings }),
+            ),
             Some(format!("[{}/{}] {}: {status}{why}", self.ended, self.plan.points.len(), point.label)),
         );
     }
@@ -59,23 +63,21 @@ impl<'a> Board<'a> {
         self.bar.as_ref().map_or_else(|| warn(STOPPING), |bar| bar.suspend(|| warn(STOPPING)));
     }
 
-    pub fn progress(&mut self, trials: &[&Trial], waiting: usize) {
+    pub fn update(&mut self, running: &[&ChildRun], waiting: usize) {
         if Instant::now() < self.next_progress {
             return;
         }
         self.next_progress = Instant::now() + PROGRESS_EVERY;
-        let runs = trials.iter().map(|trial| (&self.plan.points[trial.index], trial.heard()));
+        let runs = running.iter().map(|run| (&self.plan.points[run.index], run.progress()));
         if let Some(bar) = &self.bar {
-            let shares =
-                runs.filter_map(|(point, heard)| Some(heard.time.0 as f64 / point.expected_end?.0 as f64));
-            let under_way: f64 = shares.map(|share| share.min(0.99)).sum();
+            let under_way: f64 = runs.map(|(_, progress)| progress.share).sum();
             bar.set_position(((self.ended as f64 + under_way) * STEPS as f64) as u64);
-            bar.set_message(format!("{} ended · {} running · {waiting} waiting", self.ended, trials.len()));
+            bar.set_message(format!("{} ended · {} running · {waiting} waiting", self.ended, running.len()));
         } else {
-            let running = Vec::from_iter(runs.map(|(point, heard)| {
-                self.about(point, json!({ "started": heard.has_started, "time_ps": heard.time.0, "committed_ps": heard.committed.0 }))
+            let running = Vec::from_iter(runs.map(|(point, progress)| {
+                self.with_run(point, json!({ "started": progress.has_started, "time_ps": progress.time.0, "committed_ps": progress.committed.0 }))
             }));
-            self.tell(
+            self.print(
                 json!({ "type": "progress", "ended": self.ended, "waiting": waiting, "running": running }),
                 None,
             );
@@ -85,22 +87,22 @@ impl<'a> Board<'a> {
     pub fn conclude(self, table: &Table) {
         self.bar.iter().for_each(ProgressBar::finish_and_clear);
         let [csv, parquet] = Table::FILES.map(|name| self.plan.out.join(name).display().to_string());
-        self.tell(
+        self.print(
             json!({ "type": "table", "csv": csv, "parquet": parquet, "rows": table.rows }),
             Some(format!(
                 "\n{}\nAll the columns are in {csv} and {parquet}",
-                table.overview(&self.plan.keys)
+                overview::render(table, self.plan)
             )),
         );
     }
 
-    fn about(&self, point: &Point, mut line: Value) -> Value {
+    fn with_run(&self, point: &Point, mut line: Value) -> Value {
         let entry = self.plan.entry(point);
         ["folder", "values"].into_iter().for_each(|key| line[key] = entry[key].clone());
         line
     }
 
-    fn tell(&self, line: Value, text: Option<String>) {
+    fn print(&self, line: Value, text: Option<String>) {
         match (&self.bar, text) {
             (None, _) => print(&line.to_string()),
             (Some(bar), Some(text)) => bar.suspend(|| print(&text)),

@@ -14,25 +14,32 @@ const PROCESS: Bytes = Bytes(32 << 20);
 
 /// Cores and memory: those at hand, or those that a run takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Room {
+pub(super) struct Resources {
     pub cores: usize,
     pub memory: Bytes,
 }
 
-pub(super) struct Packing {
-    pub all: Room,
+pub(super) struct Scheduler {
+    pub all: Resources,
     pub workers_per_run: Option<usize>,
-    /// How many processes, with as much room each, share the sweep.
+    /// How many processes, each with the same resources, share the sweep.
     pub tasks: usize,
 }
 
-impl Packing {
-    /// The room for a run, if there is any beside those `running`. `waiting` counts it too.
-    pub fn fit(&self, lps: usize, footprint: Bytes, waiting: usize, running: &[Room]) -> Option<Room> {
+impl Scheduler {
+    /// The resources for a run, if enough are left beside those `running`. `waiting` counts it too.
+    pub fn fit(
+        &self,
+        lps: usize,
+        footprint: Bytes,
+        waiting: usize,
+        running: &[Resources],
+    ) -> Option<Resources> {
         // While a checkpoint is being stored, the state is there twice.
         let need = |cores: usize| Bytes(2 * footprint.0 + PROCESS.0 * (cores as u64 + 1));
-        let free_cores = self.all.cores.saturating_sub(running.iter().map(|room| room.cores).sum());
-        let free_memory = self.all.memory.0.saturating_sub(running.iter().map(|room| room.memory.0).sum());
+        let free_cores = self.all.cores.saturating_sub(running.iter().map(|resources| resources.cores).sum());
+        let free_memory =
+            self.all.memory.0.saturating_sub(running.iter().map(|resources| resources.memory.0).sum());
         let abreast = (waiting + running.len())
             .div_ceil(self.tasks)
             .min((self.all.memory.0 / need(1).0) as usize)
@@ -40,7 +47,7 @@ impl Packing {
         let fair = (self.all.cores / abreast).min(lps / LPS_FOR_A_WORKER).min(free_cores).max(1);
         let cores = self.workers_per_run.unwrap_or(fair);
         let fits = cores <= free_cores && need(cores).0 <= free_memory;
-        (fits || running.is_empty()).then(|| Room { cores, memory: need(cores) })
+        (fits || running.is_empty()).then(|| Resources { cores, memory: need(cores) })
     }
 }
 
@@ -65,15 +72,19 @@ mod tests {
 
     /// The workers of the runs that start at once, on 32 cores and 64 GiB.
     fn first_wave(runs: usize, lps: usize, gibibytes: u64) -> Vec<usize> {
-        let packing =
-            Packing { all: Room { cores: 32, memory: Bytes(64 << 30) }, workers_per_run: None, tasks: 1 };
+        let scheduler = Scheduler {
+            all: Resources { cores: 32, memory: Bytes(64 << 30) },
+            workers_per_run: None,
+            tasks: 1,
+        };
         let mut running = Vec::new();
         while running.len() < runs
-            && let Some(room) = packing.fit(lps, Bytes(gibibytes << 30), runs - running.len(), &running)
+            && let Some(resources) =
+                scheduler.fit(lps, Bytes(gibibytes << 30), runs - running.len(), &running)
         {
-            running.push(room);
+            running.push(resources);
         }
-        running.iter().map(|room| room.cores).collect()
+        running.iter().map(|resources| resources.cores).collect()
     }
 
     #[test]

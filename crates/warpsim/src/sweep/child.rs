@@ -13,8 +13,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use warpsim_model::Time;
 
-use super::packing::Room;
 use super::plan::Point;
+use super::scheduler::Resources;
 use crate::directory;
 use crate::failure::{Failure, While};
 use crate::slurm::Allocation;
@@ -22,33 +22,35 @@ use crate::slurm::Allocation;
 /// Gets the run's standard error.
 const LOG: &str = "log.txt";
 
-pub(super) struct Trial {
+pub(super) struct ChildRun {
     /// Its place in the plan.
     pub index: usize,
-    pub room: Room,
+    pub resources: Resources,
     folder: PathBuf,
     child: Child,
-    heard: Arc<Mutex<Heard>>,
+    progress: Arc<Mutex<ChildProgress>>,
     listener: JoinHandle<()>,
 }
 
 /// What a run's JSON lines have said.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Heard {
-    /// Whether its workers have.
+pub(super) struct ChildProgress {
+    /// Whether its workers have started.
     pub has_started: bool,
     pub time: Time,
+    /// How much of it is done, as it last estimated.
+    pub share: f64,
     /// The last checkpoint that it committed or resumed from.
     pub committed: Time,
     is_preempted: bool,
 }
 
-impl Trial {
+impl ChildRun {
     pub fn start(
         index: usize,
         point: &Point,
         folder: &Path,
-        room: Room,
+        resources: Resources,
         flags: &[OsString],
     ) -> Result<Self, Failure> {
         // The run reads the scenario again, and is so refused if that has been edited meanwhile.
@@ -58,21 +60,21 @@ impl Trial {
         command.arg0(std::env::args_os().next().unwrap_or_default());
         command.arg("run").arg(&point.source.scenario).arg("--out").arg(folder);
         command.args(point.source.overrides.iter().map(|setting| format!("--set={setting}")));
-        command.args(["--json", "--lenient", &format!("--workers={}", room.cores)]).args(flags);
+        command.args(["--json", "--lenient", &format!("--workers={}", resources.cores)]).args(flags);
         Allocation::hide_from(&mut command);
         let log = File::create(folder.join(LOG)).while_("opening its log")?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         let mut child = warpsim_cluster::tether(&mut command).spawn().while_("starting it")?;
 
-        let (lines, heard) =
-            (child.stdout.take().expect("it was just asked for"), Arc::<Mutex<Heard>>::default());
-        let notes = heard.clone();
-        let listener = thread::spawn(move || listen(lines, &notes));
-        Ok(Self { index, room, folder: folder.into(), child, heard, listener })
+        let (lines, progress) =
+            (child.stdout.take().expect("it was just asked for"), Arc::<Mutex<ChildProgress>>::default());
+        let shared = progress.clone();
+        let listener = thread::spawn(move || listen(lines, &shared));
+        Ok(Self { index, resources, folder: folder.into(), child, progress, listener })
     }
 
-    pub fn heard(&self) -> Heard {
-        *lock(&self.heard)
+    pub fn progress(&self) -> ChildProgress {
+        *lock(&self.progress)
     }
 
     /// Has it take a checkpoint and stop.
@@ -88,12 +90,12 @@ impl Trial {
     }
 
     /// Why it has failed, unless it has ended well or was asked to stop.
-    pub fn complaint(&mut self) -> Option<String> {
+    pub fn failure(&mut self) -> Option<String> {
         let requests = [Signal::INT, Signal::TERM, Signal::USR1].map(|signal| Some(signal.as_raw()));
-        let is_preempted = self.heard().is_preempted;
-        let is_excused =
+        let is_preempted = self.progress().is_preempted;
+        let is_expected =
             |status: &ExitStatus| status.success() || is_preempted || requests.contains(&status.signal());
-        let status = self.child.wait().ok().filter(|status| !is_excused(status))?;
+        let status = self.child.wait().ok().filter(|status| !is_expected(status))?;
         let log = fs::read_to_string(self.folder.join(LOG)).unwrap_or_default();
         // An error's report is indented, and its first word is a cross.
         let mut report =
@@ -105,26 +107,27 @@ impl Trial {
     }
 }
 
-impl Drop for Trial {
+impl Drop for ChildRun {
     fn drop(&mut self) {
         _ = self.child.kill();
         _ = self.child.wait();
     }
 }
 
-fn listen(lines: ChildStdout, heard: &Mutex<Heard>) {
+fn listen(lines: ChildStdout, progress: &Mutex<ChildProgress>) {
     let lines = BufReader::new(lines).lines().map_while(Result::ok);
     for line in lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok()) {
-        let (mut heard, time) = (lock(heard), Time(line["time_ps"].as_u64().unwrap_or(0)));
-        heard.time = heard.time.max(time);
-        heard.has_started |= line["type"] == "started";
-        heard.is_preempted |= line["type"] == "preempted";
+        let (mut progress, time) = (lock(progress), Time(line["time_ps"].as_u64().unwrap_or(0)));
+        progress.time = progress.time.max(time);
+        progress.share = line["share_done"].as_f64().unwrap_or(progress.share);
+        progress.has_started |= line["type"] == "started";
+        progress.is_preempted |= line["type"] == "preempted";
         if let Some("commit" | "resumed") = line["type"].as_str() {
-            heard.committed = time;
+            progress.committed = time;
         }
     }
 }
 
-fn lock(heard: &Mutex<Heard>) -> MutexGuard<'_, Heard> {
-    heard.lock().expect("nothing panics with the lock")
+fn lock(progress: &Mutex<ChildProgress>) -> MutexGuard<'_, ChildProgress> {
+    progress.lock().expect("nothing panics with the lock")
 }

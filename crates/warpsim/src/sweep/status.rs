@@ -8,13 +8,15 @@ use serde_json::Value;
 
 use crate::directory::{self, read_json};
 use crate::failure::Failure;
+use crate::outcome::{Assessment, Warning};
 
+pub(super) const DONE: &str = "done";
 const FAILURE: &str = "failure.txt";
 const CLAIM: &str = ".claim";
 
-pub(super) enum Standing {
-    /// With its `result.json`.
-    Done(Value),
+pub(super) enum Status {
+    /// It has a `result.json`, though the network in it may have deadlocked.
+    Published(Value, Assessment),
     /// The design reached an impossible state: where, and why.
     Bug(String),
     Failed(String),
@@ -22,10 +24,11 @@ pub(super) enum Standing {
     Unfinished,
 }
 
-impl Standing {
+impl Status {
     pub fn of(folder: &Path) -> Self {
         if let Ok(result) = read_json(&folder.join("result.json")) {
-            Self::Done(result)
+            let assessment = Assessment::of(&result);
+            Self::Published(result, assessment)
         } else if let Ok(bug) = read_json::<Value>(&folder.join("diagnostic.json")) {
             let text = |key: &str| bug[key].as_str().unwrap_or_default().to_owned();
             Self::Bug(format!("{}: {}", text("lp"), text("reason")))
@@ -34,22 +37,33 @@ impl Standing {
         }
     }
 
-    pub fn word(&self) -> &'static str {
+    /// Only a run that completed is `done`. Any other that has a result goes by its outcome.
+    pub fn word(&self) -> &str {
         match self {
-            Self::Done(_) => "done",
+            Self::Published(_, Assessment { failure: None, .. }) => DONE,
+            Self::Published(_, assessment) => &assessment.outcome,
             Self::Bug(_) => "bug",
             Self::Failed(_) => "failed",
             Self::Unfinished => "unfinished",
         }
     }
 
+    /// Why it is not `done`.
     pub fn reason(&self) -> Option<&str> {
-        if let Self::Bug(why) | Self::Failed(why) = self { Some(why) } else { None }
+        match self {
+            Self::Published(_, assessment) => assessment.failure.as_deref(),
+            Self::Bug(why) | Self::Failed(why) => Some(why),
+            Self::Unfinished => Some("it has not been run to its end yet"),
+        }
+    }
+
+    pub fn warnings(&self) -> &[Warning] {
+        if let Self::Published(_, assessment) = self { &assessment.warnings } else { &[] }
     }
 
     /// Whether running it again could change nothing.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Done(_) | Self::Bug(_))
+        matches!(self, Self::Published(..) | Self::Bug(_))
     }
 }
 

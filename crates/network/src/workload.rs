@@ -1,0 +1,36 @@
+//! A low estimate of how many events a run has, for its progress bar.
+//!
+//! Congestion can stretch a run's virtual time without limit, but it adds few events: each packet
+//! still crosses the same routers.
+
+use warpsim_model::Random;
+
+use crate::traffic::Pattern;
+use crate::{Network, round_trip};
+
+/// How many flows are followed through the network, for all traffic entries together.
+const SAMPLES: usize = 32;
+
+pub fn expected_events(network: &Network) -> u64 {
+    let samples = SAMPLES.div_ceil(network.traffic.len().max(1));
+    let trips = if network.transport.reliable { 2.0 } else { 1.0 };
+    let events = network.traffic.iter().map(|pattern| {
+        // A packet causes an arrival and a credit at each router, and one arrival at its destination.
+        let per_trip = 2.0 * mean_routers(&**pattern, samples, network) + 1.0;
+        let volume = pattern.volume();
+        volume.messages + volume.packets * trips * per_trip
+    });
+    events.sum::<f64>() as u64
+}
+
+/// The routers on a packet's path. Where the flows are not known, it is the least possible.
+fn mean_routers(pattern: &dyn Pattern, samples: usize, network: &Network) -> f64 {
+    let mut random = Random::new(0, 0);
+    let legs = if network.routing.is_always_indirect() { 2.0 } else { 1.0 };
+    let routers = (0..samples).map(|_| {
+        let trip =
+            pattern.sample_flow(&mut random).and_then(|(from, to)| round_trip::idle(from, to, network));
+        trip.map_or(1.0, |trip| 1.0 + legs * f64::from(trip.hops - 1))
+    });
+    routers.sum::<f64>() / samples as f64
+}

@@ -1,0 +1,67 @@
+//! The `outcome` and the `warnings` in a result, which say how far its figures can be trusted.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const COMPLETED: &str = "completed";
+
+/// What a model says of its own result. One that says nothing has completed, with no warnings.
+pub(crate) struct Assessment {
+    pub outcome: String,
+    /// What the outcome means for the figures, unless the run completed.
+    pub failure: Option<String>,
+    pub warnings: Vec<Warning>,
+}
+
+impl Assessment {
+    /// Reads the part of `result.json` that has an `outcome`, such as `network`.
+    pub fn of(result: &Value) -> Self {
+        let mut parts = result.as_object().into_iter().flat_map(|result| result.values());
+        let part = parts.find(|part| part["outcome"].is_string()).unwrap_or(&Value::Null);
+        let outcome = part["outcome"].as_str().unwrap_or(COMPLETED);
+        Self {
+            outcome: outcome.to_owned(),
+            failure: (outcome != COMPLETED).then(|| explain(outcome, &part["messages"])),
+            warnings: serde_json::from_value(part["warnings"].clone()).unwrap_or_default(),
+        }
+    }
+
+    /// The lines that follow a result's summary.
+    pub fn lines(&self) -> Vec<String> {
+        let outcome = self.failure.iter().map(|why| format!("OUTCOME: {}: {why}", self.outcome));
+        outcome.chain(self.warnings.iter().map(Warning::to_string)).collect()
+    }
+}
+
+/// A [`warpsim_model::Warning`] that can also be read back from a file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Warning {
+    pub code: String,
+    pub text: String,
+}
+
+impl From<warpsim_model::Warning> for Warning {
+    fn from(warning: warpsim_model::Warning) -> Self {
+        Self { code: warning.code.to_owned(), text: warning.text }
+    }
+}
+
+impl fmt::Display for Warning {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "warning ({}): {}", self.code, self.text)
+    }
+}
+
+fn explain(outcome: &str, messages: &Value) -> String {
+    match (outcome, messages["failed"].as_u64()) {
+        ("unfinished", _) => {
+            "a trace or a job can never end, so the figures cover only a part of it".to_owned()
+        }
+        (_, Some(failed @ 1..)) => {
+            format!("{failed} of {} messages never arrived, and the figures leave them out", messages["sent"])
+        }
+        _ => "the figures cover only what happened before that".to_owned(),
+    }
+}

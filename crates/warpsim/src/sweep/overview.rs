@@ -1,0 +1,86 @@
+//! The main columns of a sweep's table, lined up for a terminal.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
+use super::formats;
+use super::plan::Plan;
+use super::status::DONE;
+use super::table::Table;
+
+/// A column of numbers: its heading, its name in the table, its unit and its decimals.
+type Column = (&'static str, &'static str, f64, usize);
+
+/// These are shown only for runs that completed. A deadlocked one would look fast, because its slowest
+/// messages never arrive.
+const PERFORMANCE: [Column; 5] = [
+    ("accepted load", "network.accepted_load", 1.0, 3),
+    ("latency mean µs", "network.message_latency_ps.mean", 1e6, 3),
+    ("p99 µs", "network.message_latency_ps.p99", 1e6, 3),
+    ("p99.9 µs", "network.message_latency_ps.p999", 1e6, 3),
+    ("completion µs", "network.completion_time_ps", 1e6, 3),
+];
+const COUNTS: [Column; 4] = [
+    ("lost messages", "network.messages.failed", 1.0, 0),
+    ("events", "events.real", 1.0, 0),
+    ("workers", "workers", 1.0, 0),
+    ("wall s", "wall_s", 1.0, 2),
+];
+
+pub(super) fn render(table: &Table, plan: &Plan) -> String {
+    let as_text = |name: &str| headed(name, table.column(name).map(formats::text));
+    let mut columns = Vec::from_iter(plan.keys.iter().map(|key| as_text(key)));
+    columns.push(as_text("status"));
+    columns.extend(PERFORMANCE.iter().filter_map(|column| numbers(table, column, |status| status == DONE)));
+    columns.extend(COUNTS.iter().filter_map(|column| numbers(table, column, |_| true)));
+    let notes = warning_notes(table, plan);
+    columns.extend((!notes.is_empty()).then(|| as_text("warnings")));
+
+    let mut lines = align(&columns);
+    let failed = table.rows.len() - table.count(DONE);
+    if failed > 0 || !notes.is_empty() {
+        lines.push(String::new());
+    }
+    if failed > 0 {
+        let total = table.rows.len();
+        lines.push(format!(
+            "{failed} of the {total} runs did not complete, and can't be compared with the others."
+        ));
+    }
+    [lines, notes].concat().join("\n") + "\n"
+}
+
+fn headed(heading: &str, cells: impl Iterator<Item = String>) -> Vec<String> {
+    std::iter::once(heading.to_owned()).chain(cells).collect()
+}
+
+/// The column, unless it has nothing but zeros and gaps.
+fn numbers(table: &Table, column: &Column, is_shown: fn(&str) -> bool) -> Option<Vec<String>> {
+    let &(heading, name, unit, decimals) = column;
+    let values = table.column(name).map(Value::as_f64).zip(&table.statuses);
+    let values = Vec::from_iter(values.map(|(value, status)| value.filter(|_| is_shown(status.word()))));
+    let show =
+        |value: &Option<f64>| value.map_or("-".into(), |number| format!("{:.decimals$}", number / unit));
+    values.iter().flatten().any(|&number| number != 0.0).then(|| headed(heading, values.iter().map(show)))
+}
+
+fn align(columns: &[Vec<String>]) -> Vec<String> {
+    let mut lines = vec![String::new(); columns[0].len()];
+    for column in columns {
+        let width = column.iter().map(|cell| cell.chars().count()).max().unwrap_or(0);
+        lines.iter_mut().zip(column).for_each(|(line, cell)| *line += &format!("  {cell:>width$}"));
+    }
+    lines.iter().map(|line| line.trim_end().to_owned()).collect()
+}
+
+/// For each code, what the first run that has it says. The files have the text of every run.
+fn warning_notes(table: &Table, plan: &Plan) -> Vec<String> {
+    let mut notes = BTreeMap::new();
+    for (point, status) in plan.points.iter().zip(&table.statuses) {
+        for warning in status.warnings() {
+            notes.entry(&warning.code).or_insert_with(|| format!("{}: {warning}", point.label));
+        }
+    }
+    notes.into_values().collect()
+}
