@@ -67,7 +67,7 @@ impl Study {
                 }
             } else {
                 titles.push(name.clone());
-                sources.push(Source { folder: folder.clone(), name, values: Default::default() });
+                sources.push(Source::new(folder.clone(), name, Default::default()));
             }
         }
         let company = sources.len();

@@ -22,9 +22,15 @@ pub struct Source {
     pub name: String,
     /// What its sweep set, if it is part of one.
     pub values: Map<String, Value>,
+    /// Why its process failed, as its sweep recorded.
+    crash: Option<String>,
 }
 
 impl Source {
+    pub fn new(folder: PathBuf, name: String, values: Map<String, Value>) -> Self {
+        Self { crash: fs::read_to_string(folder.join("failure.txt")).ok(), folder, name, values }
+    }
+
     pub fn is_over(&self) -> bool {
         [RESULT, DIAGNOSTIC].iter().any(|verdict| self.folder.join(verdict).exists())
     }

@@ -28,8 +28,7 @@ impl Sweep {
     }
 
     pub fn sources(self, home: &Path, name: &str) -> Vec<Source> {
-        let source =
-            |Point { folder, values }| Source { folder: home.join(folder), name: name.to_owned(), values };
+        let source = |Point { folder, values }| Source::new(home.join(folder), name.to_owned(), values);
         self.runs.into_iter().map(source).collect()
     }
 }

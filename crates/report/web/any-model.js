@@ -22,9 +22,12 @@ function timelineCard({ name, timeline: { interval_ps, rows } }) {
 const anyModelView = {
   suits: () => true,
 
-  sections({ result, summary, tables }) {
+  sections(run) {
+    const { result, summary, tables } = run;
     return section(
       "Result",
+      !succeeded(run) && notice("bad", `The outcome is ${failureOf(run).word}.`),
+      warningNotices(run),
       tiles(
         ["logical processes", count(result.logical_processes)],
         ["real events", count(result.events.real)],
@@ -43,6 +46,7 @@ const anyModelView = {
     const results = runs.map((run) => new Map(leaves(run.result)));
     const keys = [...new Set(results.flatMap((result) => [...result.keys()]))];
     const rows = keys.map((key) => [key, ...results.map((result) => result.get(key) ?? "–")]);
-    return card({ title: "Results", wide: true }, table(["key", ...runs.map(badge)], rows));
+    const headings = runs.map((run) => [badge(run), outcomeFlag(run)]);
+    return card({ title: "Results", wide: true }, table(["key", ...headings], rows));
   },
 };

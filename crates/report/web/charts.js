@@ -1,10 +1,16 @@
 // Plotly, in the page's style.
 
-const PALETTE = ["#1f63b5", "#e07b1a", "#1d9a6c", "#c2417a", "#7454c4", "#17a2b8", "#8c6239", "#9aa521"];
+const PALETTE = [
+  ...["#1f63b5", "#e07b1a", "#1d9a6c", "#c2417a", "#7454c4", "#17a2b8", "#8c6239", "#9aa521"],
+  ...["#1b2430", "#e5484d", "#7fb2f0", "#e6b800", "#0b5d3b", "#f08fc0", "#4a1d7a", "#8a94a3"],
+];
+/** Where there are many lines, these tell apart those whose colours are close. */
+const DASHES = ["solid", "dash", "dot"];
+const SYMBOLS = ["circle", "square", "diamond", "triangle-up", "triangle-down"];
+/** So many lines differ clearly by their colours alone, and their legend fits above the chart. */
+const FEW_LINES = 8;
 const FAINT = "#5f6b7a";
 const ALARM = "#b3261e";
-/** A longer legend would crowd out its chart. Lines still give their names under the pointer. */
-const LONGEST_LEGEND = 10;
 /** For an axis of so many decades or more, the ticks in each that leave room for their labels. */
 const LOG_TICKS = [
   [3.5, [1]],
@@ -13,28 +19,54 @@ const LOG_TICKS = [
   [0, [1, 1.2, 1.5, 2, 2.5, 3, 4, 5, 6, 8]],
 ];
 
-const colour = (place) => PALETTE[place % PALETTE.length];
+/** A different colour for every place. Past the palette, hues advance by the golden angle. */
+function colour(place) {
+  if (place < PALETTE.length) return PALETTE[place];
+  const [turn, middle] = [place * Math.PI * (3 - Math.sqrt(5)), place % 2 ? 105 : 150];
+  const channel = (third) => Math.round(middle + 85 * Math.cos(turn - (third * 2 * Math.PI) / 3));
+  return `#${[0, 1, 2].map((third) => channel(third).toString(16).padStart(2, "0")).join("")}`;
+}
+
+/** How one of `total` lines looks. */
+function lineStyle(place, total) {
+  const pick = (options) => options[total > FEW_LINES ? place % options.length : 0];
+  return { colour: colour(place), dash: pick(DASHES), symbol: pick(SYMBOLS) };
+}
 
 /** Plotly reads tags in labels, so all text that came from input goes through this. */
 const plain = (text) => text.replaceAll("&", "&amp;").replaceAll("<", "&lt;").replaceAll(">", "&gt;");
 
 const chartBox = () => element("div.chart");
 
+/** A short legend goes above its chart. A long one goes below, and makes the chart taller. */
+function legendLayout(traces, width, height) {
+  const names = traces.filter((trace) => trace.name && trace.showlegend !== false).map((trace) => trace.name);
+  const entryWidth = 55 + 6.5 * greatest(names.map((name) => name.length));
+  const rows = Math.ceil(names.length / Math.max(1, Math.floor((width - 90) / entryWidth)));
+  const legend = { orientation: "h", x: 0, traceorder: "normal" };
+  if (names.length <= FEW_LINES && rows <= 2) {
+    return { height, showlegend: names.length > 1, legend: { ...legend, y: 1.02, yanchor: "bottom" } };
+  }
+  // Plotly gives a legend that needs more room a scroll bar.
+  const maxheight = Math.min(20 * rows + 14, 500);
+  const below = { ...legend, yref: "container", y: 0, yanchor: "bottom", maxheight };
+  return { height: height + maxheight, showlegend: true, legend: below };
+}
+
 /** Draws in a box, or redraws. It waits until the box is on the page, and so has a width. */
-function draw(box, traces, layout) {
-  const named = traces.filter((trace) => trace.name && trace.showlegend !== false).length;
-  const styled = {
-    height: 320,
+function draw(box, traces, { height = 320, ...layout }) {
+  const style = {
     margin: { l: 10, r: 16, t: 24, b: 10 },
     font: { family: getComputedStyle(document.body).fontFamily, size: 12, color: FAINT },
-    showlegend: named > 1 && named <= LONGEST_LEGEND,
-    legend: { orientation: "h", x: 0, y: 1.02, yanchor: "bottom", traceorder: "normal" },
     hovermode: "closest",
     hoverlabel: { namelength: -1 },
-    ...layout,
   };
   const tools = { responsive: true, displaylogo: false, modeBarButtons: [["toImage", "resetScale2d"]] };
-  queueMicrotask(() => Plotly.react(box, traces, styled, tools));
+  queueMicrotask(() => {
+    const whole = { ...style, ...legendLayout(traces, box.clientWidth, height), ...layout };
+    box.style.height = `${whole.height}px`;
+    Plotly.react(box, traces, whole, tools);
+  });
   return box;
 }
 
@@ -80,8 +112,8 @@ function line(name, shade, points, describe, more) {
     hovertext: points.map((point) => describe(...point)),
     hoverinfo: "text+name",
     mode: points.length > 1 ? "lines" : "markers",
-    marker: { color: shade, size: 7 },
     ...more,
+    marker: { color: shade, size: 7, ...more?.marker },
     line: { color: shade, width: 2, ...more?.line },
   };
 }

@@ -12,9 +12,29 @@ function describeSettings(settings) {
   return settings.map(phrase).join(", ");
 }
 
-function labelOf({ name, values }) {
-  return [name, describeSettings(Object.entries(values))].filter(Boolean).join(": ") || "run";
+/** Of the settings within the table `key`, a few that tell its values apart. Its `kind` is tried first. */
+function distinguishingKeys(runs, key) {
+  const inner = differingKeys(runs).filter((other) => other.startsWith(`${key}.`));
+  const variety = (keys) => new Set(runs.map((run) => JSON.stringify(keys.map((one) => run.settings[one])))).size;
+  const isKind = (one) => one.endsWith(".kind");
+  const candidates = [...inner.filter(isKind), ...inner.filter((one) => !isKind(one))];
+  return candidates.reduce((kept, one) => (variety([...kept, one]) > variety(kept) ? [...kept, one] : kept), []);
 }
+
+/** Gives each run its `label`, and its sweep's values as `varied`, with a whole table cut down to what matters. */
+function labelRuns(runs) {
+  const keys = new Set(runs.flatMap((run) => Object.keys(run.values)));
+  const parts = new Map([...keys].map((key) => [key, distinguishingKeys(runs, key)]));
+  for (const run of runs) {
+    run.varied = Object.entries(run.values).flatMap(([key, value]) => {
+      const given = parts.get(key).filter((part) => part in run.settings);
+      return given.length ? given.map((part) => [part, run.settings[part]]) : [[key, value]];
+    });
+    run.label = labelOf(run.name, run.varied);
+  }
+}
+
+const labelOf = (name, settings) => [name, describeSettings(settings)].filter(Boolean).join(": ") || "run";
 
 /** The keys that are not the same in all runs. */
 function differingKeys(runs) {
@@ -29,18 +49,20 @@ function designsOf(runs, free) {
   for (const run of runs) {
     const settings = keys.filter((key) => key in run.settings).map((key) => [key, run.settings[key]]);
     const identity = JSON.stringify(settings);
-    const label = keys.length > 3 ? run.label : describeSettings(settings) || "as given";
+    const varied = run.varied.filter(([key]) => !free.includes(key));
+    const isNamed = keys.length > 3 || (varied.length > 0 && !run.name);
+    const label = isNamed ? labelOf(run.name, varied) : describeSettings(settings) || "as given";
     if (!designs.has(identity)) designs.set(identity, { label, runs: [] });
     designs.get(identity).runs.push(run);
   }
   return [...designs.values()];
 }
 
-/** A colour for each design, if several were tried under various `conditions`; otherwise for each run. */
-function colourRuns(runs, conditions) {
+/** A line style for each design, if several were tried under various `conditions`; otherwise for each run. */
+function styleRuns(runs, conditions) {
   const designs = designsOf(runs, conditions).map((design) => design.runs);
   const groups = conditions.length && designs.length > 1 ? designs : runs.map((run) => [run]);
-  groups.forEach((group, place) => group.forEach((run) => (run.colour = colour(place))));
+  groups.forEach((group, place) => group.forEach((run) => Object.assign(run, lineStyle(place, groups.length))));
 }
 
 const badge = (run) => [swatch(run.colour), run.label];

@@ -13,13 +13,18 @@ function comparisonSection(runs) {
   const finished = runs.filter((run) => run.result);
   const views = [...new Set(finished.map(viewOf))];
   const results = views.map((view) => view.comparison(finished.filter((run) => viewOf(run) === view)));
-  return section("Side by side", differencesCard(runs), results, executionsCard(runs));
+  const notices = [failuresNotice(runs), warningsNotice(runs)];
+  return section("Side by side", notices, differencesCard(runs), results, executionsCard(runs));
 }
 
 function pendingSection(pending) {
-  if (!pending.length) return null;
-  const title = `Left out, as not finished: ${plural(pending.length, "run")}.`;
-  return section("Still to come", notice("wary", title, element("pre", pending.map(labelOf).join("\n"))));
+  const name = (run) => labelOf(run.name, Object.entries(run.values));
+  const list = (severity, why, lines) =>
+    lines.length > 0 &&
+    notice(severity, `Left out, as ${why}: ${plural(lines.length, "run")}.`, element("pre", lines.join("\n")));
+  const crashed = pending.filter((run) => run.crash).map((run) => `${name(run)}: ${run.crash}`);
+  const waiting = pending.filter((run) => !run.crash).map(name);
+  return section("Still to come", list("bad", "crashed", crashed), list("wary", "not finished", waiting));
 }
 
 function showRun(box, run) {
@@ -42,9 +47,9 @@ function runPicker(runs, box) {
 function showStudy({ title, runs, pending }) {
   document.title = `${title} · warpsim`;
   document.querySelector("h1").textContent = title;
-  runs.forEach((run) => (run.label = labelOf(run)));
+  labelRuns(runs);
   const conditions = VIEWS.flatMap((view) => view.conditions(runs));
-  colourRuns(runs, conditions);
+  styleRuns(runs, conditions);
   const box = element("div");
   const several = runs.length > 1 && [comparisonSection(runs), runPicker(runs, box)];
   document.querySelector("main").replaceChildren(element("div", pendingSection(pending), several, box));

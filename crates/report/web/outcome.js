@@ -1,4 +1,53 @@
-// How a run ended, if not with a result, and what it was given and left.
+// How a run ended, what its model warns of, and what it was given and left.
+
+const OUTCOMES = {
+  deadlocked: "The network deadlocked, so only the messages that arrived before that were measured.",
+  unfinished: "A trace or a job can never end, so only the part that did run was measured.",
+  lossy: "Some messages never arrived, and the latencies leave them out.",
+};
+
+/** The part of a result in which the model gives its `outcome` and `warnings`, if it does. */
+const assessmentOf = (run) => Object.values(run.result ?? {}).find((part) => part?.outcome) ?? {};
+
+const warningsOf = (run) => assessmentOf(run).warnings ?? [];
+
+/** A `word` and a `reason` for a run whose figures can't be compared with others'; or else null. */
+function failureOf(run) {
+  if (run.diagnostic) return { word: "impossible state", reason: `${run.diagnostic.lp}: ${run.diagnostic.reason}` };
+  if (!run.result && run.crash) return { word: "crashed", reason: run.crash };
+  if (!run.result) return { word: "not finished", reason: "It has no result yet." };
+  const { outcome = "completed" } = assessmentOf(run);
+  return outcome === "completed" ? null : { word: outcome, reason: OUTCOMES[outcome] ?? "" };
+}
+
+const succeeded = (run) => !failureOf(run);
+
+function failuresNotice(runs) {
+  const failed = runs.filter((run) => !succeeded(run));
+  const row = (run) => [run.label, outcomeFlag(run), failureOf(run).reason];
+  const title = `Left out of the charts, because they did not complete: ${failed.length} of the ${runs.length} runs.`;
+  return failed.length > 0 && notice("bad", title, table(null, failed.map(row), { words: true }));
+}
+
+function warningNotices(run) {
+  return warningsOf(run).map(({ code, text }) => notice("wary", `Warning: ${code}`, element("p", text)));
+}
+
+/** For each kind of warning: how many runs have it, and what the first of them says. */
+function warningsNotice(runs) {
+  const codes = [...new Set(runs.flatMap(warningsOf).map(({ code }) => code))];
+  const row = (code) => {
+    const textOf = (run) => warningsOf(run).find((warning) => warning.code === code)?.text;
+    const warned = runs.filter(textOf);
+    return [code, plural(warned.length, "run"), `${warned[0].label}: ${textOf(warned[0])}`];
+  };
+  return codes.length > 0 && notice("wary", "Warnings", table(null, codes.map(row), { words: true }));
+}
+
+/** A run's warnings for a table, each with its text under the pointer. */
+function warningFlags(run) {
+  return warningsOf(run).map(({ code, text }) => Object.assign(element("span.flag.wary", code), { title: text }));
+}
 
 function outcomeNotice(run) {
   if (run.diagnostic) {
@@ -31,9 +80,9 @@ function outcomeNotice(run) {
   );
 }
 
-/** A word for a table of runs, if a run has no result. */
+/** A word for a table of runs, if a run has failed. */
 function outcomeFlag(run) {
-  return !run.result && element("span.flag", run.diagnostic ? "impossible state" : "unfinished");
+  return !succeeded(run) && element("span.flag", failureOf(run).word);
 }
 
 function recordSection(run) {

@@ -17,12 +17,17 @@ function loadKeys(runs) {
   return differingKeys(runs).filter(isLoad).slice(0, 1);
 }
 
-/** A line for each design, through `measure` of its runs in order of `load`. */
+const isSaturated = (run) => warningsOf(run).some(({ code }) => code === "saturated");
+
+/** A line for each design, through `measure` of its runs in order of `load`. A failed run leaves a gap. */
 function designLines(designs, load, measure, format) {
   return designs.map(({ label, runs }) => {
-    const points = runs.map((run) => [load(run), measure(run.result.network), run]).sort(([a], [b]) => a - b);
+    const point = (run) => [load(run), succeeded(run) ? measure(run.result.network) : null, run];
+    const points = runs.map(point).sort(([a], [b]) => a - b);
     const describe = (_, value, run) => `${plain(run.label)}: ${format(value)}`;
-    return line(label, runs[0].colour, points, describe, { mode: "lines+markers", hoverinfo: "text" });
+    const symbol = points.map(([, , run]) => run.symbol + (isSaturated(run) ? "-open" : ""));
+    const style = { mode: "lines+markers", hoverinfo: "text", line: { dash: runs[0].dash }, marker: { symbol } };
+    return line(label, runs[0].colour, points, describe, style);
   });
 }
 
@@ -30,7 +35,7 @@ function designLines(designs, load, measure, format) {
 function loadCards(runs) {
   const keys = loadKeys(runs);
   const [key] = keys;
-  const designs = designsOf(runs, keys);
+  const designs = designsOf(runs, keys).filter((design) => design.runs.some(succeeded));
   const load = (run) => (key ? Number(run.settings[key]) : run.result.network.accepted_load);
   const xaxis = () => shareAxis(key ? `offered load (${key})` : "accepted load");
 
@@ -40,8 +45,9 @@ function loadCards(runs) {
     const lines = designLines(designs, load, measure, time);
     draw(box, lines, { xaxis: xaxis(), yaxis: logTimeAxis(`${of} latency`, lines) });
   });
-  const latency = card({ title: "Latency against load", controls: pickers }, box);
-  if (!key) return [latency, completionCard(runs)];
+  const hollow = runs.some(isSaturated) && "A hollow point is saturated: its latency grows with the run's length.";
+  const latency = card({ title: "Latency against load", caption: hollow, controls: pickers }, box);
+  if (!key) return [latency, completionCard(runs.filter(succeeded))];
   const accepted = designLines(designs, load, (network) => network.accepted_load, percent);
   const layout = { xaxis: xaxis(), yaxis: shareAxis("accepted load") };
   const hasWindow = runs.every((run) => run.network.timetable.measure_to_ps !== null);
@@ -83,17 +89,18 @@ function overlays(runs) {
 
 function overlayCards(all) {
   const [tails, throughputs] = [chartBox(), chartBox()];
+  const dashed = (run) => ({ line: { dash: run.dash } });
   const tailControls = choices({ of: LATENCIES, runs: overlays(all) }, ({ of, runs }) => {
     const whole = (run) => run.network.latency.filter((found) => found.of === of && found.traffic === null);
     drawTails(
       tails,
-      runs.flatMap((run) => whole(run).map((found) => tailLine(run.label, run.colour, found))),
+      runs.flatMap((run) => whole(run).map((found) => tailLine(run.label, run.colour, found, dashed(run)))),
     );
   });
   const throughputControls = choice(overlays(all), (runs) => {
     const end = greatest(runs.map(seriesEnd));
     const { unit, axis: xaxis } = clock(end);
-    const lines = runs.map((run) => loadLine(run.label, run.colour, run.network, unit));
+    const lines = runs.map((run) => loadLine(run.label, run.colour, run.network, unit, dashed(run)));
     draw(throughputs, lines, { xaxis, yaxis: loadAxis(lines), ...faultMarks(runs, end, unit) });
   });
   return [
@@ -102,29 +109,28 @@ function overlayCards(all) {
   ];
 }
 
+/** A failed run shows no load or latency: it would look fast, because its slowest messages never arrived. */
 function resultsCard(runs) {
   const row = (run) => {
     const { network } = run.result;
-    return [
-      [badge(run), network.deadlocked && element("span.flag", "deadlocked")],
+    const figures = [
       percent(network.accepted_load),
       ...["p50", "p99"].map((statistic) => time(measured(network.packet_latency_ps, statistic))),
       ...["p50", "p99", "p999"].map((statistic) => time(measured(network.message_latency_ps, statistic))),
       time(network.completion_time_ps),
       figure(network.mean_hops),
+    ];
+    return [
+      badge(run),
+      outcomeFlag(run) || "completed",
+      ...figures.map((text) => (succeeded(run) ? text : "–")),
       count(network.packets.dropped),
       count(network.messages.failed),
+      warningFlags(run),
     ];
   };
   const latencies = ["packet p50", "packet p99", "message p50", "message p99", "message p99.9"];
-  const headings = [
-    "run",
-    "accepted load",
-    ...latencies,
-    "last delivery",
-    "hops",
-    "packets dropped",
-    "messages failed",
-  ];
+  const losses = ["packets dropped", "messages failed"];
+  const headings = ["run", "outcome", "accepted load", ...latencies, "last delivery", "hops", ...losses, "warnings"];
   return card({ title: "Results", wide: true }, table(headings, runs.map(row)));
 }

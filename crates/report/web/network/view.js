@@ -2,20 +2,24 @@
 
 const hasTraffic = (run) => run.result.network.messages.sent > 0;
 
-function networkNotice({ deadlocked, deadlock_cycle, packets, messages, traffic }, summary) {
+function networkNotice({ outcome, deadlocked, deadlock_cycle, packets, messages, traffic }, summary) {
   if (deadlocked) {
     const story = "Each of these buffers waits for room in the next, and the last for the first.";
     const title = `The network deadlocked, with ${plural(packets.stuck, "packet")} stuck in it.`;
     return notice("bad", title, element("p", story), element("pre", deadlock_cycle.join("\n")));
   }
-  if (traffic.some((entry) => entry.trace?.finished === false)) {
-    return notice("bad", "A trace could not finish.", element("pre", summary));
+  if (outcome === "unfinished") {
+    const what = traffic.some((entry) => entry.trace?.finished === false) ? "trace" : "job";
+    return notice("bad", `A ${what} could not finish.`, element("p", OUTCOMES.unfinished), element("pre", summary));
   }
   if (!messages.sent) return notice("wary", "This scenario has no traffic, so there is nothing to measure.");
-  return messages.failed > 0 && notice("wary", `${plural(messages.failed, "message")} never arrived whole.`);
+  const title = `The run was lossy: ${plural(messages.failed, "message")} never arrived whole.`;
+  return messages.failed > 0 && notice("bad", title, element("p", "The latencies leave them out."));
 }
 
-function overviewSection({ result, settings, summary, network: { routing } }) {
+function overviewSection(run) {
+  const { result, settings, summary } = run;
+  const { routing } = run.network;
   const { network } = result;
   const { messages, packets } = network;
   const tail = (of, latency) => [
@@ -26,6 +30,7 @@ function overviewSection({ result, settings, summary, network: { routing } }) {
   return section(
     "Overview",
     networkNotice(network, summary),
+    warningNotices(run),
     tiles(
       [
         `${settings["topology.kind"]} endpoints`,
@@ -65,6 +70,7 @@ const networkView = {
 
   comparison(runs) {
     const busy = runs.filter(hasTraffic);
-    return [busy.length > 0 && [loadCards(busy), overlayCards(busy)], resultsCard(runs)];
+    const ranked = busy.filter(succeeded);
+    return [ranked.length > 0 && [loadCards(busy), overlayCards(ranked)], resultsCard(runs)];
   },
 };
