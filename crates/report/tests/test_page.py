@@ -190,7 +190,12 @@ def test_a_run_that_failed_is_marked_and_in_no_chart(warpsim, report, tmp_path):
     for title in "Latency against load", "Tails", "Accepted load over time":
         assert [trace["name"] for trace in traces(page, title)] == sound
     assert len(traces(page, "Time to the last delivery")[0]["x"]) == 2
-    assert card(page, "Results").locator("td").all_inner_texts()[:4] == ["virtual_channels 1", "deadlocked", "–", "–"]
+    assert card(page, "Results").locator("td").all_inner_texts()[:4] == [
+        "virtual_channels 1",
+        "deadlocked",
+        "–",
+        "–",
+    ]
     assert "virtual_channels 1" in page.inner_text("#side-by-side .notice.bad")
     assert "the disk is full" in page.inner_text("#still-to-come .notice.bad")
 
@@ -200,19 +205,33 @@ def test_many_curves_have_a_legend_and_each_its_own_colour_and_name(warpsim, rep
     shapes += ["{kind='fat-tree',radix=6,tiers=2}"]
     axes = ["topology=" + ",".join(shapes), "seed=1,2,3,4,5,6", "traffic.0.load=0.2,0.4"]
     few = ["--set=traffic=[{ kind='uniform', messages=5, size='1KiB' }]", "--set=faults=[]"]
-    warpsim("sweep", HERE / "design.toml", *few, *(f"--vary={axis}" for axis in axes), "--workers=2", "--out=sweep")
+    warpsim(
+        "sweep",
+        HERE / "design.toml",
+        *few,
+        *(f"--vary={axis}" for axis in axes),
+        "--workers=2",
+        "--out=sweep",
+    )
     page = report(tmp_path / "sweep")
     legend = card(page, "Latency against load").locator(".legendtext").all_text_contents()
-    assert legend == [f"{kind}, seed {seed}" for kind in ("torus", "mesh", "fat-tree") for seed in range(1, 7)]
+    assert legend == [
+        f"{kind}, seed {seed}" for kind in ("torus", "mesh", "fat-tree") for seed in range(1, 7)
+    ]
     assert len({trace["line"]["color"] for trace in traces(page, "Latency against load")}) == 18
 
 
 def test_warnings_are_shown_for_one_run_and_beside_others(run, report):
     sparse = "topology={ kind='dragonfly', groups=6, routers_per_group=4, endpoints_per_router=2, global_links_per_router=2 }"
     warned = run("warned", sparse)
-    text = next(warning["text"] for warning in network(warned)["warnings"] if warning["code"] == "unused_ports")
+    text = next(
+        warning["text"] for warning in network(warned)["warnings"] if warning["code"] == "unused_ports"
+    )
     page = report(warned, run("other"))
-    assert text in page.inner_text("#overview") and "unused_ports" in card(page, "Results").inner_text()
+    assert (
+        text.replace("`", "") in page.inner_text("#overview")
+        and "unused_ports" in card(page, "Results").inner_text()
+    )
 
 
 def test_a_sweep_that_has_only_begun_says_so(report, tmp_path):

@@ -15,10 +15,14 @@ function describeSettings(settings) {
 /** Of the settings within the table `key`, a few that tell its values apart. Its `kind` is tried first. */
 function distinguishingKeys(runs, key) {
   const inner = differingKeys(runs).filter((other) => other.startsWith(`${key}.`));
-  const variety = (keys) => new Set(runs.map((run) => JSON.stringify(keys.map((one) => run.settings[one])))).size;
+  const variety = (keys) =>
+    new Set(runs.map((run) => JSON.stringify(keys.map((one) => run.settings[one])))).size;
   const isKind = (one) => one.endsWith(".kind");
   const candidates = [...inner.filter(isKind), ...inner.filter((one) => !isKind(one))];
-  return candidates.reduce((kept, one) => (variety([...kept, one]) > variety(kept) ? [...kept, one] : kept), []);
+  return candidates.reduce(
+    (kept, one) => (variety([...kept, one]) > variety(kept) ? [...kept, one] : kept),
+    [],
+  );
 }
 
 /** Gives each run its `label`, and its sweep's values as `varied`, with a whole table cut down to what matters. */
@@ -62,7 +66,9 @@ function designsOf(runs, free) {
 function styleRuns(runs, conditions) {
   const designs = designsOf(runs, conditions).map((design) => design.runs);
   const groups = conditions.length && designs.length > 1 ? designs : runs.map((run) => [run]);
-  groups.forEach((group, place) => group.forEach((run) => Object.assign(run, lineStyle(place, groups.length))));
+  groups.forEach((group, place) =>
+    group.forEach((run) => Object.assign(run, lineStyle(place, groups.length))),
+  );
 }
 
 const badge = (run) => [swatch(run.colour), run.label];

@@ -21,7 +21,11 @@ function pendingSection(pending) {
   const name = (run) => labelOf(run.name, Object.entries(run.values));
   const list = (severity, why, lines) =>
     lines.length > 0 &&
-    notice(severity, `Left out, as ${why}: ${plural(lines.length, "run")}.`, element("pre", lines.join("\n")));
+    notice(
+      severity,
+      `Left out, as ${why}: ${plural(lines.length, "run")}.`,
+      element("pre", lines.join("\n")),
+    );
   const crashed = pending.filter((run) => run.crash).map((run) => `${name(run)}: ${run.crash}`);
   const waiting = pending.filter((run) => !run.crash).map(name);
   return section("Still to come", list("bad", "crashed", crashed), list("wary", "not finished", waiting));

@@ -13,7 +13,8 @@ const warningsOf = (run) => assessmentOf(run).warnings ?? [];
 
 /** A `word` and a `reason` for a run whose figures can't be compared with others'; or else null. */
 function failureOf(run) {
-  if (run.diagnostic) return { word: "impossible state", reason: `${run.diagnostic.lp}: ${run.diagnostic.reason}` };
+  if (run.diagnostic)
+    return { word: "impossible state", reason: `${run.diagnostic.lp}: ${run.diagnostic.reason}` };
   if (!run.result && run.crash) return { word: "crashed", reason: run.crash };
   if (!run.result) return { word: "not finished", reason: "It has no result yet." };
   const { outcome = "completed" } = assessmentOf(run);
@@ -29,8 +30,13 @@ function failuresNotice(runs) {
   return failed.length > 0 && notice("bad", title, table(null, failed.map(row), { words: true }));
 }
 
+/** A text in which what stands between backticks is set as code. */
+const withCode = (text) => text.split("`").map((part, place) => (place % 2 ? element("code", part) : part));
+
 function warningNotices(run) {
-  return warningsOf(run).map(({ code, text }) => notice("wary", `Warning: ${code}`, element("p", text)));
+  return warningsOf(run).map(({ code, text }) =>
+    notice("wary", `Warning: ${code}`, element("p", withCode(text))),
+  );
 }
 
 /** For each kind of warning: how many runs have it, and what the first of them says. */
@@ -39,14 +45,20 @@ function warningsNotice(runs) {
   const row = (code) => {
     const textOf = (run) => warningsOf(run).find((warning) => warning.code === code)?.text;
     const warned = runs.filter(textOf);
-    return [code, plural(warned.length, "run"), `${warned[0].label}: ${textOf(warned[0])}`];
+    return [
+      code,
+      element("span.unbroken", plural(warned.length, "run")),
+      [`${warned[0].label}: `, withCode(textOf(warned[0]))],
+    ];
   };
   return codes.length > 0 && notice("wary", "Warnings", table(null, codes.map(row), { words: true }));
 }
 
 /** A run's warnings for a table, each with its text under the pointer. */
 function warningFlags(run) {
-  return warningsOf(run).map(({ code, text }) => Object.assign(element("span.flag.wary", code), { title: text }));
+  return warningsOf(run).map(({ code, text }) =>
+    Object.assign(element("span.flag.wary", code), { title: text }),
+  );
 }
 
 function outcomeNotice(run) {

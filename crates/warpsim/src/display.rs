@@ -47,7 +47,7 @@ pub(crate) struct Display {
     bar: Option<ProgressBar>,
     forecast: Forecast,
     /// The first progress since the workers last started, from which rates are measured.
-    baseline: Option<(Instant, Progress)>,
+    first_progress: Option<(Instant, Progress)>,
     next_line: Instant,
     /// Whether the run was over before this command began.
     was_finished: bool,
@@ -56,7 +56,7 @@ pub(crate) struct Display {
 impl Display {
     pub fn new(json: bool, forecast: Forecast) -> Self {
         let bar = (!json).then(|| ProgressBar::new(BAR_STEPS).with_style(bar_style(None)));
-        Self { bar, forecast, baseline: None, next_line: Instant::now(), was_finished: false }
+        Self { bar, forecast, first_progress: None, next_line: Instant::now(), was_finished: false }
     }
 
     /// Notes that an earlier command finished the run, so that its timing is not shown as new.
@@ -77,11 +77,11 @@ impl Display {
                 self.started(leader, &Vec::from_iter(hosts), &Vec::from_iter(workers));
             }
             Item::Announcement(Announcement::Resumed(time)) => {
-                self.json(&json!({ "type": "resumed", "time_ps": time.0 }));
+                self.print_json(&json!({ "type": "resumed", "time_ps": time.0 }));
                 self.note(&format!("going on from {time}"));
             }
             Item::Announcement(Announcement::Recomputing { from, to }) => {
-                self.json(&json!({ "type": "recomputing", "from_ps": from.0, "to_ps": to.0 }));
+                self.print_json(&json!({ "type": "recomputing", "from_ps": from.0, "to_ps": to.0 }));
                 self.warn(&format!(
                     "part of the checkpoint at {to} is lost, so it is computed again from {from}"
                 ));
@@ -94,8 +94,8 @@ impl Display {
     }
 
     pub fn started(&mut self, leader: HostId, hosts: &[Process], workers: &[Process]) {
-        self.baseline = None;
-        self.json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
+        self.first_progress = None;
+        self.print_json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
     }
 
     fn moving(&self, reason: Move) {
@@ -114,13 +114,13 @@ impl Display {
                 (json!({ "type": "moving", "reason": "retry" }), "trying a host that was slow again".into())
             }
         };
-        self.json(&line);
+        self.print_json(&line);
         self.note(&text);
     }
 
     pub fn progress(&mut self, progress: Progress) {
         let now = Instant::now();
-        let (since, first) = *self.baseline.get_or_insert((now, progress));
+        let (since, first) = *self.first_progress.get_or_insert((now, progress));
         let seconds = (now - since).as_secs_f64().max(1e-9);
         let rate = progress.committed.saturating_sub(first.committed) as f64 / seconds;
         let rolled_back = progress.rolled_back as f64 / progress.processed.max(1) as f64;
@@ -136,7 +136,7 @@ impl Display {
             bar.set_position((share.unwrap_or(0.0) * BAR_STEPS as f64) as u64);
         } else if now >= self.next_line {
             self.next_line = now + JSON_PROGRESS_EVERY;
-            self.json(&json!({
+            self.print_json(&json!({
                 "type": "progress",
                 "time_ps": progress.time.0,
                 "events": progress.committed,
@@ -151,12 +151,12 @@ impl Display {
     /// Announces the events before `time`.
     pub fn commit(&self, time: Time, totals: Totals) {
         let (events, digest) = (totals.events(), totals.digest.to_string());
-        self.json(&json!({ "type": "commit", "time_ps": time.0, "events": events, "digest": digest }));
+        self.print_json(&json!({ "type": "commit", "time_ps": time.0, "events": events, "digest": digest }));
     }
 
     /// The bar shows only the commit that a run stops at.
     pub fn stopped_at(&self, time: Time, totals: Totals) {
-        self.say(&format!(
+        self.print_final(&format!(
             "commit: {} events before {}ps, digest {}",
             totals.events(),
             time.0,
@@ -166,7 +166,7 @@ impl Display {
 
     /// Tells scripts that a signal has stopped the run, and at which commit if it has made one since.
     pub fn preempted(&self, saved: Option<Time>) {
-        self.json(&json!({ "type": "preempted", "time_ps": saved.map(|time| time.0) }));
+        self.print_json(&json!({ "type": "preempted", "time_ps": saved.map(|time| time.0) }));
     }
 
     /// Tells how the hosts' run has ended.
@@ -186,8 +186,8 @@ impl Display {
             return Err(Failure::Impossible(read_json(&out.join("diagnostic.json"))?));
         }
         let read = |name: &str| fs::read(out.join(name)).ok();
-        let place = ("result", json!(result.to_string_lossy()));
-        self.done(&read_json(&result)?, read, place, &format!("in {}", result.display()));
+        let location_json = ("result", json!(result.to_string_lossy()));
+        self.summarise(&read_json(&result)?, read, location_json, &format!("in {}", result.display()));
         Ok(())
     }
 
@@ -197,25 +197,30 @@ impl Display {
         let result = serde_json::from_slice(&read("result.json").unwrap_or_default());
         let name = |host: &HostId| Some(format!("{host} ({})", hosts.0.get(host.index())?.name));
         let keepers = Vec::from_iter(tidings.keepers.iter().filter_map(name)).join(", ");
-        let place = ("result_hosts", json!(tidings.keepers));
-        self.done(&result.while_("reading how the run ended")?, read, place, &format!("on {keepers}"));
+        let location_json = ("result_hosts", json!(tidings.keepers));
+        self.summarise(
+            &result.while_("reading how the run ended")?,
+            read,
+            location_json,
+            &format!("on {keepers}"),
+        );
         Ok(())
     }
 
-    /// Sums a result up. `place` says where it is to scripts, and `whereabouts` to people.
-    fn done(
+    /// Prints a result's summary, outcome and warnings, and where the result is.
+    fn summarise(
         &self,
         published: &Value,
         read: impl Fn(&str) -> Option<Vec<u8>>,
-        place: (&str, Value),
-        whereabouts: &str,
+        location_json: (&str, Value),
+        location_text: &str,
     ) {
         let read = |name| read(name).unwrap_or_default();
         let account: Account = serde_json::from_slice(&read("run.json")).unwrap_or_default();
         let number = |pointer| published.pointer(pointer).and_then(Value::as_u64).unwrap_or(0);
         let (end, events) = (number("/end_time_ps"), number("/events/real") + number("/events/maintenance"));
         let assessment = Assessment::of(published);
-        self.json(&json!({
+        self.print_json(&json!({
             "type": "done",
             "end_time_ps": end,
             "events": events,
@@ -224,27 +229,27 @@ impl Display {
             "already_finished": self.was_finished,
             "outcome": assessment.outcome,
             "warnings": assessment.warnings,
-            place.0: place.1,
+            location_json.0: location_json.1,
         }));
         let summary = String::from_utf8(read("summary.txt")).unwrap_or_default();
         if !summary.is_empty() {
-            self.say(summary.trim_end());
+            self.print_final(summary.trim_end());
         }
         let extent = format!("{} events to {:.3} µs", HumanCount(events), end as f64 / 1e6);
         if self.was_finished {
-            self.say(&extent);
+            self.print_final(&extent);
         } else {
-            self.say(&format!(
+            self.print_final(&format!(
                 "{extent} in {:.2} s on {} worker{}, {:.1}% rolled back",
                 account.wall_s,
                 account.workers,
                 if account.workers == 1 { "" } else { "s" },
                 100.0 * account.events_rolled_back as f64 / account.events_processed.max(1) as f64,
             ));
-            account.worker_time_s.describe(account.workers).iter().for_each(|line| self.say(line));
+            account.worker_time_s.describe(account.workers).iter().for_each(|line| self.print_final(line));
         }
-        assessment.lines().iter().for_each(|line| self.say(line));
-        self.say(&format!("The result is {whereabouts}"));
+        assessment.lines().iter().for_each(|line| self.print_final(line));
+        self.print_final(&format!("The result is {location_text}"));
     }
 
     /// Prints a line above the bar, if there is one.
@@ -257,13 +262,14 @@ impl Display {
         self.bar.as_ref().map_or_else(|| warn(text), |bar| bar.suspend(|| warn(text)));
     }
 
-    fn json(&self, line: &Value) {
+    fn print_json(&self, line: &Value) {
         if self.bar.is_none() {
             print(&line.to_string());
         }
     }
 
-    fn say(&self, text: &str) {
+    /// Removes the bar, and prints a line in its place.
+    fn print_final(&self, text: &str) {
         if let Some(bar) = &self.bar {
             bar.finish_and_clear();
             print(text);

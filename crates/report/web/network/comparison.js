@@ -17,6 +17,7 @@ function loadKeys(runs) {
   return differingKeys(runs).filter(isLoad).slice(0, 1);
 }
 
+const hasLatency = (run) => succeeded(run) && run.result.network.packet_latency_ps.max > 0;
 const isSaturated = (run) => warningsOf(run).some(({ code }) => code === "saturated");
 
 /** A line for each design, through `measure` of its runs in order of `load`. A failed run leaves a gap. */
@@ -26,7 +27,12 @@ function designLines(designs, load, measure, format) {
     const points = runs.map(point).sort(([a], [b]) => a - b);
     const describe = (_, value, run) => `${plain(run.label)}: ${format(value)}`;
     const symbol = points.map(([, , run]) => run.symbol + (isSaturated(run) ? "-open" : ""));
-    const style = { mode: "lines+markers", hoverinfo: "text", line: { dash: runs[0].dash }, marker: { symbol } };
+    const style = {
+      mode: "lines+markers",
+      hoverinfo: "text",
+      line: { dash: runs[0].dash },
+      marker: { symbol },
+    };
     return line(label, runs[0].colour, points, describe, style);
   });
 }
@@ -45,8 +51,10 @@ function loadCards(runs) {
     const lines = designLines(designs, load, measure, time);
     draw(box, lines, { xaxis: xaxis(), yaxis: logTimeAxis(`${of} latency`, lines) });
   });
-  const hollow = runs.some(isSaturated) && "A hollow point is saturated: its latency grows with the run's length.";
-  const latency = card({ title: "Latency against load", caption: hollow, controls: pickers }, box);
+  const hollow =
+    runs.some(isSaturated) && "A hollow point is saturated: its latency grows with the run's length.";
+  const heading = { title: "Latency against load", caption: hollow, controls: pickers };
+  const latency = runs.some(hasLatency) && card(heading, box);
   if (!key) return [latency, completionCard(runs.filter(succeeded))];
   const accepted = designLines(designs, load, (network) => network.accepted_load, percent);
   const layout = { xaxis: xaxis(), yaxis: shareAxis("accepted load") };
@@ -104,7 +112,7 @@ function overlayCards(all) {
     draw(throughputs, lines, { xaxis, yaxis: loadAxis(lines), ...faultMarks(runs, end, unit) });
   });
   return [
-    card({ title: "Tails", controls: tailControls }, tails),
+    all.some(hasLatency) && card({ title: "Tails", controls: tailControls }, tails),
     card({ title: "Accepted load over time", controls: throughputControls }, throughputs),
   ];
 }
@@ -131,6 +139,15 @@ function resultsCard(runs) {
   };
   const latencies = ["packet p50", "packet p99", "message p50", "message p99", "message p99.9"];
   const losses = ["packets dropped", "messages failed"];
-  const headings = ["run", "outcome", "accepted load", ...latencies, "last delivery", "hops", ...losses, "warnings"];
+  const headings = [
+    "run",
+    "outcome",
+    "accepted load",
+    ...latencies,
+    "last delivery",
+    "hops",
+    ...losses,
+    "warnings",
+  ];
   return card({ title: "Results", wide: true }, table(headings, runs.map(row)));
 }

@@ -10,7 +10,12 @@ function networkNotice({ outcome, deadlocked, deadlock_cycle, packets, messages,
   }
   if (outcome === "unfinished") {
     const what = traffic.some((entry) => entry.trace?.finished === false) ? "trace" : "job";
-    return notice("bad", `A ${what} could not finish.`, element("p", OUTCOMES.unfinished), element("pre", summary));
+    return notice(
+      "bad",
+      `A ${what} could not finish.`,
+      element("p", OUTCOMES.unfinished),
+      element("pre", summary),
+    );
   }
   if (!messages.sent) return notice("wary", "This scenario has no traffic, so there is nothing to measure.");
   const title = `The run was lossy: ${plural(messages.failed, "message")} never arrived whole.`;
