@@ -12,7 +12,7 @@ use warpsim_store::{Parcel, Piece};
 use warpsim_transport::{Channel, Link};
 
 use crate::context::{Context, Event, offload};
-use crate::{Publication, parcels, rows};
+use crate::{parcels, rows, transfer};
 
 /// How long to wait for a link. A host that is lost is noticed sooner, by its heartbeats.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -29,10 +29,17 @@ pub(crate) enum Request {
     FetchPiece(PieceId),
     /// Here is what my workers have left.
     Harvest(Round),
-    /// Publish these files.
+    /// Publish the files that I send, by a [`transfer`].
     Install,
-    /// Send me the files that you have published.
+    /// Send me the files that you have published, by a [`transfer`].
     Files,
+}
+
+/// Opens a link, and sends the request alone.
+pub(crate) async fn open(context: &Context, peer: HostId, request: Request) -> Result<Link, Trouble> {
+    let link = context.network().dial(peer, Channel::Bulk, PATIENCE).await;
+    let mut link = link.map_err(|_| Trouble::Unreachable(peer))?;
+    link.send_value(&request).await.map(|()| link).map_err(|_| Trouble::Unreachable(peer))
 }
 
 pub(crate) async fn ask(
@@ -41,10 +48,8 @@ pub(crate) async fn ask(
     request: Request,
     cargo: &[u8],
 ) -> Result<Vec<u8>, Trouble> {
-    let link = context.network().dial(peer, Channel::Bulk, PATIENCE).await;
-    let mut link = link.map_err(|_| Trouble::Unreachable(peer))?;
+    let mut link = open(context, peer, request).await?;
     let exchange = async {
-        link.send_value(&request).await?;
         link.send(cargo).await?;
         io::Result::Ok((link.receive_value::<Result<(), String>>().await?, link.receive().await?))
     };
@@ -53,7 +58,15 @@ pub(crate) async fn ask(
 }
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
-    let (request, cargo) = (link.receive_value().await?, link.receive().await?);
+    let (request, cargo) = match link.receive_value().await? {
+        Request::Files => return transfer::send(link, &context.settings.out).await,
+        Request::Install => {
+            // If that fails, this host fetches the files once it hears that the run is over.
+            _ = transfer::receive(link, &context.settings.out).await;
+            return Ok(());
+        }
+        request => (request, link.receive().await?),
+    };
     let answer = fulfil(&context, from, request, cargo).await;
     link.send_value(&answer.as_ref().map(drop)).await?;
     link.send(&answer.unwrap_or_default()).await
@@ -86,16 +99,7 @@ async fn fulfil(
         Request::Harvest(round) => {
             context.raise(Event::Harvest(round, from, postcard::from_bytes(&cargo).map_err(garbled)?));
         }
-        Request::Files => {
-            let out = context.settings.out.clone();
-            let files = offload(move || Publication::read(&out).map(|files| files.to_bytes()));
-            return files.await.map_err(|error| error.to_string());
-        }
-        Request::Install => {
-            let files: Publication = postcard::from_bytes(&cargo).map_err(garbled)?;
-            let out = context.settings.out.clone();
-            offload(move || files.install(&out)).await.map_err(|error| error.to_string())?;
-        }
+        Request::Files | Request::Install => unreachable!("a transfer has no cargo"),
     }
     Ok(Vec::new())
 }

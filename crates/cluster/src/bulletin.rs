@@ -33,6 +33,6 @@ pub enum Item {
     Announcement(Announcement),
     /// From the workers.
     Progress(Progress),
-    /// All the files of a run that is over, for a launcher that can't see this host's disk.
+    /// The files of a run that is over, for a launcher that can't see this host's disk.
     Files(Publication),
 }

@@ -190,7 +190,7 @@ pub(crate) async fn publish(
         Ok(files) => files,
         Err(why) => return context.raise(Event::Fatal(Error::Other(why))),
     };
-    let (cargo, tidings) = (files.to_bytes(), Tidings::new(context.me, &files));
+    let tidings = Tidings::new(context.me, &files);
     context.raise(Event::Show(Item::Files(files)));
-    tidings.spread(&context, &plan, &cargo).await;
+    tidings.spread(&context, &plan).await;
 }

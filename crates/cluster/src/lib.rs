@@ -11,7 +11,7 @@
 //! | send a letter | `peers` |
 //! | list, record and prune | `clerk` |
 //! | register an epoch or a commit | `etcd` |
-//! | publish | `harvest`, `career`, `publication`, `tidings` |
+//! | publish | `harvest`, `career`, `publication`, `tidings`, `transfer`, `installation` |
 //!
 //! Parcels, harvests and files go from host to host through `bulk`.
 
@@ -24,6 +24,7 @@ mod etcd;
 mod folder;
 mod harvest;
 mod host;
+mod installation;
 mod parcels;
 mod peers;
 mod publication;
@@ -31,6 +32,7 @@ mod rows;
 mod settings;
 mod shift;
 mod tidings;
+mod transfer;
 
 pub use bulletin::{Bulletin, Item, Voice};
 pub use etcd::require_program as require_etcd;
@@ -38,6 +40,7 @@ pub use etcd::tether::tether;
 pub use folder::{Folder, lock};
 pub use harvest::{Outcome, Publisher, Tally};
 pub use host::{Dismissal, Host};
+pub use installation::{Installation, TableChunks};
 pub use publication::{Publication, draft_of, write_atomically};
 pub use settings::{Place, Settings};
 pub use tidings::Tidings;

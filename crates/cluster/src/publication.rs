@@ -10,20 +10,28 @@ use serde_bytes::ByteBuf;
 /// A run is over once either of these is in its folder, so they are written last.
 const VERDICTS: [&str; 2] = ["result.json", "diagnostic.json"];
 const COMPANIONS: [&str; 2] = ["run.json", "summary.txt"];
-const TABLES: &str = "tables";
+pub(crate) const TABLES: &str = "tables";
 
-/// Each file's name and contents.
+/// The published files. Tables may be large, so their bytes travel apart: see [`Installation`](crate::Installation).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Publication {
-    tables: Vec<(TableName, ByteBuf)>,
-    files: Vec<(FileName, ByteBuf)>,
+    /// Each table's name and size.
+    pub(crate) tables: Vec<(TableName, u64)>,
+    /// Each other file's name and contents.
+    pub(crate) files: Vec<(FileName, ByteBuf)>,
 }
 
 /// The name of one of the files that a run publishes beside its tables. A publication may come from
 /// another machine, and one with any other name in it can't be deserialised.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String")]
-struct FileName(String);
+pub(crate) struct FileName(String);
+
+impl FileName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
 
 impl TryFrom<String> for FileName {
     type Error = &'static str;
@@ -37,7 +45,13 @@ impl TryFrom<String> for FileName {
 /// The name of a table's file. Models name their tables, so it is any `NAME.parquet` that is not a path.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String")]
-struct TableName(String);
+pub(crate) struct TableName(String);
+
+impl TableName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
 
 impl TryFrom<String> for TableName {
     type Error = &'static str;
@@ -48,11 +62,14 @@ impl TryFrom<String> for TableName {
     }
 }
 
-/// Reads the files of a folder whose names are an `N`.
-fn read_files<N: TryFrom<String>>(paths: impl Iterator<Item = PathBuf>) -> io::Result<Vec<(N, ByteBuf)>> {
+/// Reads something of each file whose name is an `N`.
+fn read_files<N: TryFrom<String>, T>(
+    paths: impl Iterator<Item = PathBuf>,
+    read: impl Fn(PathBuf) -> io::Result<T>,
+) -> io::Result<Vec<(N, T)>> {
     let named =
         paths.filter_map(|path| Some((N::try_from(path.file_name()?.to_str()?.to_owned()).ok()?, path)));
-    named.map(|(name, path)| Ok((name, fs::read(path)?.into()))).collect()
+    named.map(|(name, path)| Ok((name, read(path)?))).collect()
 }
 
 /// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
@@ -93,24 +110,10 @@ impl Publication {
         let tables: Vec<_> = tables.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
         let files =
             COMPANIONS.iter().chain(&VERDICTS).map(|name| out.join(name)).filter(|path| path.exists());
-        Ok(Self { tables: read_files(tables.into_iter())?, files: read_files(files)? })
-    }
-
-    /// Publishes the files in another folder, unless they are there.
-    pub fn install(&self, out: &Path) -> io::Result<()> {
-        warpsim_store::make_folder(out)?;
-        if !self.tables.is_empty() && !Self::has_tables(out) {
-            let draft = draft_of(out, TABLES);
-            fs::create_dir(&draft)?;
-            self.tables
-                .iter()
-                .try_for_each(|(name, contents)| write_atomically(&draft, &name.0, contents))?;
-            Self::reveal_tables(&draft, out)?;
-        }
-        if Self::is_in(out) {
-            return Ok(());
-        }
-        self.files.iter().try_for_each(|(name, contents)| write_atomically(out, &name.0, contents))
+        Ok(Self {
+            tables: read_files(tables.into_iter(), |path| Ok(fs::metadata(path)?.len()))?,
+            files: read_files(files, |path| Ok(fs::read(path)?.into()))?,
+        })
     }
 
     /// Makes a draft folder the run's tables. Any that are there already have the same rows.
@@ -126,16 +129,12 @@ impl Publication {
         self.files.iter().find(|(found, _)| found.0 == name).map(|(_, contents)| contents.as_slice())
     }
 
-    pub(crate) fn table_bytes(&self) -> usize {
-        self.tables.iter().map(|(_, contents)| contents.len()).sum()
+    pub(crate) fn table_bytes(&self) -> u64 {
+        self.tables.iter().map(|(_, size)| size).sum()
     }
 
     pub(crate) fn without_tables(&self) -> Self {
         Self { tables: Vec::new(), files: self.files.clone() }
-    }
-
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("it is plain data")
     }
 }
 
@@ -146,7 +145,7 @@ mod tests {
     #[test]
     fn a_peer_can_name_no_path_and_no_file_that_a_run_does_not_publish() {
         let is_accepted = |table: &str, file: &str| {
-            let sent = postcard::to_stdvec(&(vec![(table, "rows")], vec![(file, "text")])).unwrap();
+            let sent = postcard::to_stdvec(&(vec![(table, 4u64)], vec![(file, "text")])).unwrap();
             postcard::from_bytes::<Publication>(&sent).is_ok()
         };
         assert!(is_accepted("links.parquet", "result.json"));
@@ -155,14 +154,5 @@ mod tests {
         {
             assert!(!is_accepted(name, "result.json") && !is_accepted("links.parquet", name), "{name}");
         }
-    }
-
-    #[test]
-    fn an_empty_folder_does_not_pass_for_the_tables() {
-        let out = tempfile::tempdir().unwrap();
-        fs::create_dir(out.path().join(TABLES)).unwrap();
-        let tables = vec![(TableName("links.parquet".into()), ByteBuf::new())];
-        Publication { tables, files: Vec::new() }.install(out.path()).unwrap();
-        assert!(out.path().join("tables/links.parquet").exists());
     }
 }

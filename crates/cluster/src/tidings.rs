@@ -14,16 +14,15 @@ use warpsim_recovery::{HostId, Input, Plan};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
-use crate::{Error, Publication};
+use crate::transfer::{self, Failure};
+use crate::{Error, Installation, Publication};
 
 /// How many hosts get the files, however large.
 const KEEPERS: usize = 3;
 /// As many more get them as can for this many bytes.
-const TABLE_BUDGET: usize = 8 << 20;
+const TABLE_BUDGET: u64 = 8 << 20;
 /// How long the leader waits for its copies. A host that is left without can still fetch one.
 const COPY_TIME: Duration = Duration::from_secs(3);
-/// How long a host tries to fetch them.
-const FETCH_TIME: Duration = Duration::from_secs(60);
 
 /// What every host is told of a run that is over.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,7 +31,7 @@ pub struct Tidings {
     pub keepers: Vec<HostId>,
     /// All the files but the tables.
     pub brief: Publication,
-    table_bytes: usize,
+    table_bytes: u64,
 }
 
 impl Tidings {
@@ -51,20 +50,21 @@ impl Tidings {
 
     /// How many hosts are to have the files. They are the first, since users look on host 0.
     fn quota(&self) -> usize {
-        KEEPERS + TABLE_BUDGET / self.table_bytes.max(1)
+        KEEPERS + (TABLE_BUDGET / self.table_bytes.max(1)) as usize
     }
 
     /// Copies the files to some other members, and then lets the protocol tell all.
-    pub(crate) async fn spread(mut self, context: &Context, plan: &Plan, cargo: &[u8]) {
+    pub(crate) async fn spread(mut self, context: &Context, plan: &Plan) {
         let copies = match self.table_bytes {
             0 => KEEPERS - 1,
             _ => self.quota() - usize::from(context.me.index() < self.quota()),
         };
         let others = plan.members.iter().map(|share| share.host).filter(|&host| host != context.me);
-        let copy = async |host| {
-            let answer = timeout(COPY_TIME, bulk::ask(context, host, Request::Install, cargo)).await;
-            matches!(answer, Ok(Ok(_))).then_some(host)
+        let install = async |host| {
+            let link = bulk::open(context, host, Request::Install).await.ok()?;
+            transfer::send(link, &context.settings.out).await.ok().map(|()| host)
         };
+        let copy = async |host| timeout(COPY_TIME, install(host)).await.ok().flatten();
         self.keepers.extend(join_all(others.take(copies).map(copy)).await.into_iter().flatten());
         context.tell(Input::Published(self.to_bytes()));
     }
@@ -78,14 +78,17 @@ impl Tidings {
         };
         self.keepers.retain(|&keeper| keeper != me);
         if me.index() < self.quota() && !is_here().await {
-            let Ok(Some(files)) = timeout(FETCH_TIME, self.fetch(&context, informant)).await else {
-                context.notice("the run is over, but its files could not be fetched, so this host goes on");
-                return context.tell(Input::EmptyHanded);
-            };
-            let folder = out.clone();
-            if let Err(error) = offload(move || files.install(&folder)).await {
-                let why = format!("writing the result in {}: {error}", out.display());
-                return context.raise(Event::Fatal(Error::Other(why)));
+            match self.fetch(&context, informant).await {
+                Ok(()) => {}
+                Err(Failure::Sender) => {
+                    context
+                        .notice("the run is over, but its files could not be fetched, so this host goes on");
+                    return context.tell(Input::EmptyHanded);
+                }
+                Err(Failure::Disk(error)) => {
+                    let why = format!("writing the result in {}: {error}", out.display());
+                    return context.raise(Event::Fatal(Error::Other(why)));
+                }
             }
         }
         self.keepers.extend(is_here().await.then_some(me));
@@ -93,17 +96,21 @@ impl Tidings {
     }
 
     /// Asks the informant first, for only it is sure to stay up.
-    async fn fetch(&self, context: &Context, informant: HostId) -> Option<Publication> {
+    async fn fetch(&self, context: &Context, informant: HostId) -> Result<(), Failure> {
+        let out = context.settings.out.clone();
         if self.table_bytes == 0 {
-            return Some(self.brief.clone());
+            let files = self.brief.clone();
+            return offload(move || Installation::begin(files, &out)?.finish()).await.map_err(Failure::Disk);
         }
         let mut keepers = self.keepers.clone();
         keepers.sort_by_key(|&keeper| keeper != informant);
         for keeper in keepers.into_iter().take(KEEPERS) {
-            if let Ok(cargo) = bulk::ask(context, keeper, Request::Files, &[]).await {
-                return postcard::from_bytes(&cargo).ok();
+            let Ok(link) = bulk::open(context, keeper, Request::Files).await else { continue };
+            match transfer::receive(link, &out).await {
+                Err(Failure::Sender) => {}
+                outcome => return outcome,
             }
         }
-        None
+        Err(Failure::Sender)
     }
 }

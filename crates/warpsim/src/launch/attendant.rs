@@ -85,6 +85,7 @@ fn serve(
         }
         thread::spawn(move || orderly.obey(io::stdin().lock(), is_local));
     };
+    let out = settings.out.clone();
     let pass_on = |bulletin: Option<Bulletin>, dismissal: &Dismissal| {
         reprieve.mind(audience, dismissal);
         let Some(bulletin) = bulletin else { return };
@@ -94,7 +95,7 @@ fn serve(
             _ => bulletin.voice != Voice::Follower,
         };
         if is_wanted {
-            audience.tell(&Dispatch::Bulletin(bulletin));
+            audience.tell_bulletin(bulletin, &out);
         }
     };
     host::serve(settings, place, simulation, launch, &folder, on_start, pass_on)

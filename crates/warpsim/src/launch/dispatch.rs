@@ -6,6 +6,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use warpsim_cluster::{Bulletin, Error, Settings};
 use warpsim_recovery::Ending;
 use warpsim_transport::{Hosts, Secret};
@@ -35,6 +36,11 @@ pub(super) enum Dispatch {
     /// It is running, so the command that starts it works. It says so every [`PULSE`].
     Ready,
     Bulletin(Bulletin),
+    /// A part of the tables of the files that it has just listed. Parts are numbered from zero.
+    TableChunk {
+        index: u64,
+        bytes: ByteBuf,
+    },
     /// A signal has told it to stop.
     Noticed(Notice),
     /// A line that is not marked.

@@ -7,6 +7,7 @@
 mod attendant;
 mod audience;
 mod dispatch;
+mod download;
 mod fleet;
 mod reprieve;
 mod slot;
@@ -62,7 +63,8 @@ pub(crate) fn run(
     let recorder = is_remote.then(|| Recorder::open(out, &briefing.settings.job)).transpose()?;
 
     let (post, inbox) = mpsc::channel();
-    let slots = (0..fleet.hosts.0.len() as u32).map(|host| Slot::new(HostId(host), post.clone())).collect();
+    let slots =
+        (0..fleet.hosts.0.len() as u32).map(|host| Slot::new(HostId(host), out, post.clone())).collect();
     let mut launcher = Launcher {
         fleet,
         out,
@@ -148,11 +150,14 @@ impl Launcher<'_> {
         while let Some(left) = deadline.checked_duration_since(Instant::now())
             && let Ok((host, heard)) = self.inbox.recv_timeout(left)
         {
+            if let Heard::DownloadFailed(error) = heard {
+                return Err(error).while_(format_args!("writing the result in {}", self.out.display()));
+            }
             let slot = &mut self.slots[host.index()];
             match slot.hear(heard) {
-                None | Some(Dispatch::Ready | Dispatch::Noticed(_)) => {}
+                None | Some(Dispatch::Ready | Dispatch::Noticed(_) | Dispatch::TableChunk { .. }) => {}
                 Some(Dispatch::Remark(text)) => self.display.warn(&format!("{host}: {text}")),
-                Some(Dispatch::Bulletin(bulletin)) => self.relay(bulletin)?,
+                Some(Dispatch::Bulletin(bulletin)) => self.relay(bulletin),
                 Some(Dispatch::Ended(Ok(Ending::Failed(why)))) => {
                     slot.retire(Error::Other(why.clone()));
                     // It has waited for the hosts that are down, and nobody is left who knows better.
@@ -178,7 +183,7 @@ impl Launcher<'_> {
         Ok(None)
     }
 
-    fn relay(&mut self, Bulletin { voice, item }: Bulletin) -> Result<(), Failure> {
+    fn relay(&mut self, Bulletin { voice, item }: Bulletin) {
         self.preemption.observe(&item);
         if voice == Voice::Leader {
             self.quorum_heard = Some(Instant::now());
@@ -186,15 +191,11 @@ impl Launcher<'_> {
         let is_aside = voice == Voice::Minority
             && self.quorum_heard.is_some_and(|heard| heard.elapsed() < QUORUM_MEMORY);
         match item {
-            Item::Files(files) => files
-                .install(self.out)
-                .while_(format_args!("writing the result in {}", self.out.display()))?,
             Item::Announcement(Announcement::Commit(commit)) => self.announce(commit),
             Item::Announcement(Announcement::Resumed(time)) if Some(time) < self.committed => {}
             _ if is_aside => {}
             item => self.display.show(item),
         }
-        Ok(())
     }
 
     /// Shows a commit, unless the word of a later leader has overtaken it.
@@ -230,7 +231,7 @@ mod tests {
             fleet: Fleet::local(2).unwrap(),
             out: Path::new("unused"),
             display: &mut Display::new(true, Default::default()),
-            slots: Vec::from([0, 1].map(|host| Slot::new(HostId(host), post.clone()))),
+            slots: Vec::from([0, 1].map(|host| Slot::new(HostId(host), Path::new("unused"), post.clone()))),
             inbox,
             recorder: None,
             quorum_heard: None,

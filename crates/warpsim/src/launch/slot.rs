@@ -1,6 +1,7 @@
 //! The launcher's hold on one host: its process, and when to start it again.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -12,6 +13,7 @@ use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 
 use super::dispatch::{Dispatch, HURRY, PULSE};
+use super::download::Download;
 use crate::preemption::Notice;
 
 /// The wait before a restart, which doubles while the host keeps dying young.
@@ -25,12 +27,16 @@ const PANIC_STATUS: i32 = 101;
 
 pub(super) enum Heard {
     Line(Dispatch),
+    /// The files that it sent can't be written.
+    DownloadFailed(io::Error),
     /// The end of its standard output.
     HangUp,
 }
 
 pub(super) struct Slot {
     pub host: HostId,
+    /// The launcher's folder.
+    out: PathBuf,
     post: mpsc::Sender<(HostId, Heard)>,
     process: Option<Process>,
     /// When to start it, unless it is running or retired.
@@ -57,10 +63,11 @@ struct Process {
 }
 
 impl Slot {
-    pub fn new(host: HostId, post: mpsc::Sender<(HostId, Heard)>) -> Self {
+    pub fn new(host: HostId, out: &Path, post: mpsc::Sender<(HostId, Heard)>) -> Self {
         let due = Some(Instant::now());
         Self {
             host,
+            out: out.to_owned(),
             post,
             process: None,
             due,
@@ -104,7 +111,12 @@ impl Slot {
     fn relay(&self, pipe: impl Read + Send + 'static, at_end: Option<Heard>) -> io::Result<()> {
         let (host, post) = (self.host, self.post.clone());
         let lines = BufReader::new(pipe).split(b'\n').map_while(Result::ok).filter(|line| !line.is_empty());
-        let heard = lines.map(|line| Heard::Line(Dispatch::from_line(&line))).chain(at_end);
+        let mut download = Download::new(self.out.clone());
+        let heard = lines.filter_map(move |line| match download.filter(Dispatch::from_line(&line)) {
+            Ok(dispatch) => dispatch.map(Heard::Line),
+            Err(error) => Some(Heard::DownloadFailed(error)),
+        });
+        let heard = heard.chain(at_end);
         spawn(move || heard.for_each(|heard| drop(post.send((host, heard)))))
     }
 
@@ -215,7 +227,7 @@ impl Process {
     }
 }
 
-/// A pipe that shows each sign of life, since a line that holds the tables may take long.
+/// A pipe that shows each sign of life, since the lines that hold the tables may take long.
 struct Watched<R>(R, Arc<AtomicBool>);
 
 impl<R: Read> Read for Watched<R> {

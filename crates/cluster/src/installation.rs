@@ -1,0 +1,173 @@
+//! Copying a publication's tables from one folder to another in chunks, since they may not fit in memory.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use crate::publication::{TABLES, TableName};
+use crate::{Publication, draft_of, write_atomically};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// The bytes of a publication's tables, one table after another. No chunk spans two tables.
+pub struct TableChunks {
+    folder: PathBuf,
+    /// The tables that have not been opened, the next one last.
+    unopened: Vec<(TableName, u64)>,
+    open: Option<io::Take<File>>,
+}
+
+/// A publication on its way into a folder. If it is dropped before it is finished, it leaves nothing.
+pub struct Installation {
+    publication: Publication,
+    out: PathBuf,
+    /// Where the tables are written, unless the folder has them already.
+    draft: Option<PathBuf>,
+    chunks_written: u64,
+    /// How many tables have been started.
+    started: usize,
+    /// The last of those, and how many bytes it lacks.
+    open: Option<(File, u64)>,
+}
+
+impl Publication {
+    /// Reads the tables from the folder that this was read from.
+    pub fn table_chunks(&self, out: &Path) -> TableChunks {
+        TableChunks {
+            folder: out.join(TABLES),
+            unopened: self.tables.iter().rev().cloned().collect(),
+            open: None,
+        }
+    }
+}
+
+impl TableChunks {
+    /// The next chunk, or nothing after the last.
+    pub fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
+        loop {
+            if let Some(file) = self.open.as_mut().filter(|file| file.limit() > 0) {
+                let mut chunk = vec![0; file.limit().min(CHUNK_BYTES) as usize];
+                return file.read_exact(&mut chunk).map(|()| Some(chunk));
+            }
+            let Some((name, size)) = self.unopened.pop() else { return Ok(None) };
+            self.open = Some(File::open(self.folder.join(name.as_str()))?.take(size));
+        }
+    }
+}
+
+impl Installation {
+    /// Begins to publish in another folder.
+    pub fn begin(publication: Publication, out: &Path) -> io::Result<Self> {
+        warpsim_store::make_folder(out)?;
+        let needs_tables = !publication.tables.is_empty() && !Publication::has_tables(out);
+        let draft = needs_tables.then(|| draft_of(out, TABLES));
+        draft.as_ref().map_or(Ok(()), fs::create_dir)?;
+        let mut installation =
+            Self { publication, out: out.to_owned(), draft, chunks_written: 0, started: 0, open: None };
+        installation.open_next_table()?;
+        Ok(installation)
+    }
+
+    /// Whether more of the [`TableChunks`] must be written before it can be finished.
+    pub fn needs_chunk(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// How many chunks have been written.
+    pub fn chunks_written(&self) -> u64 {
+        self.chunks_written
+    }
+
+    /// Writes the next chunk.
+    pub fn write(&mut self, chunk: &[u8]) -> io::Result<()> {
+        let open = self.open.as_mut().filter(|(_, missing)| chunk.len() as u64 <= *missing);
+        let (file, missing) =
+            open.ok_or_else(|| io::Error::other("a table is longer than it was said to be"))?;
+        file.write_all(chunk)?;
+        *missing -= chunk.len() as u64;
+        self.chunks_written += 1;
+        self.open_next_table()
+    }
+
+    /// Syncs each table that is complete, and goes on to the first that is not.
+    fn open_next_table(&mut self) -> io::Result<()> {
+        let Some(draft) = &self.draft else { return Ok(()) };
+        while self.open.as_ref().is_none_or(|&(_, missing)| missing == 0) {
+            self.open.take().map_or(Ok(()), |(file, _)| file.sync_all())?;
+            let Some((name, size)) = self.publication.tables.get(self.started) else { break };
+            self.open = Some((File::create(draft.join(name.as_str()))?, *size));
+            self.started += 1;
+        }
+        Ok(())
+    }
+
+    /// Reveals the tables and then the other files, unless they are there.
+    pub fn finish(self) -> io::Result<()> {
+        if self.needs_chunk() {
+            return Err(io::Error::other("the tables have not all arrived"));
+        }
+        if let Some(draft) = &self.draft {
+            File::open(draft)?.sync_all()?;
+            Publication::reveal_tables(draft, &self.out)?;
+        }
+        if Publication::is_in(&self.out) {
+            return Ok(());
+        }
+        let mut files = self.publication.files.iter();
+        files.try_for_each(|(name, contents)| write_atomically(&self.out, name.as_str(), contents))
+    }
+}
+
+impl Drop for Installation {
+    fn drop(&mut self) {
+        _ = self.draft.as_ref().map(fs::remove_dir_all);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const SIZES: [(&str, u64); 3] = [("a.parquet", 2 * CHUNK_BYTES + 1), ("b.parquet", 0), ("c.parquet", 9)];
+
+    fn published() -> TempDir {
+        let out = TempDir::new().unwrap();
+        fs::create_dir(out.path().join(TABLES)).unwrap();
+        for (name, size) in SIZES {
+            let contents = Vec::from_iter((0..size).map(|place| (place % 251) as u8));
+            fs::write(out.path().join(TABLES).join(name), contents).unwrap();
+        }
+        fs::write(out.path().join("result.json"), "{}").unwrap();
+        out
+    }
+
+    fn copy(from: &Path, to: &Path, most_chunks: usize) -> io::Result<()> {
+        let publication = Publication::read(from)?;
+        let mut chunks = publication.table_chunks(from);
+        let mut installation = Installation::begin(publication, to)?;
+        for chunk in std::iter::from_fn(|| chunks.read().unwrap()).take(most_chunks) {
+            assert!(chunk.len() as u64 <= CHUNK_BYTES);
+            installation.write(&chunk)?;
+        }
+        installation.finish()
+    }
+
+    #[test]
+    fn tables_arrive_whole_even_where_an_empty_folder_has_their_name() {
+        let (from, to) = (published(), TempDir::new().unwrap());
+        fs::create_dir(to.path().join(TABLES)).unwrap();
+        copy(from.path(), to.path(), usize::MAX).unwrap();
+        let table = |out: &TempDir, name| fs::read(out.path().join(TABLES).join(name)).unwrap();
+        assert!(SIZES.iter().all(|(name, _)| table(&from, name) == table(&to, name)));
+        assert!(Publication::is_in(to.path()));
+    }
+
+    #[test]
+    fn a_copy_that_is_cut_short_leaves_nothing() {
+        let (from, to) = (published(), TempDir::new().unwrap());
+        assert!(copy(from.path(), to.path(), 3).is_err());
+        assert_eq!(fs::read_dir(to.path()).unwrap().count(), 0);
+    }
+}

@@ -1,0 +1,65 @@
+//! Sending a run's published files to another host, over one link.
+//!
+//! The sender lists the files. The receiver says whether it needs the tables, which then follow in chunks, and
+//! at last it confirms that all is synced.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use warpsim_transport::Link;
+
+use crate::context::offload;
+use crate::{Installation, Publication};
+
+/// How long the sender may be silent. The whole transfer may take any time, since tables have any size.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why files did not arrive.
+pub(crate) enum Failure {
+    /// The sender or the link failed. Another host may do better.
+    Sender,
+    /// They can't be written here.
+    Disk(io::Error),
+}
+
+/// Returns once the other host has the files that are published in `out`.
+pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
+    let folder = out.to_owned();
+    let publication = offload(move || Publication::read(&folder)).await?;
+    link.send_value(&publication).await?;
+    if link.receive_value().await? {
+        let mut chunks = publication.table_chunks(out);
+        while let (Some(chunk), rest) = offload(move || chunks.read().map(|chunk| (chunk, chunks))).await? {
+            link.send(&chunk).await?;
+            chunks = rest;
+        }
+    }
+    link.receive_value().await
+}
+
+/// Publishes in `out` what the other host sends.
+pub(crate) async fn receive(mut link: Link, out: &Path) -> Result<(), Failure> {
+    let (publication, out) = (on_link(link.receive_value()).await?, out.to_owned());
+    let mut installation = on_disk(move || Installation::begin(publication, &out)).await?;
+    on_link(link.send_value(&installation.needs_chunk())).await?;
+    while installation.needs_chunk() {
+        let chunk = on_link(link.receive()).await?;
+        installation = on_disk(move || installation.write(&chunk).map(|()| installation)).await?;
+    }
+    on_disk(move || installation.finish()).await?;
+    // The files are here, whether or not the sender hears of it.
+    _ = on_link(link.send_value(&())).await;
+    Ok(())
+}
+
+async fn on_link<T>(step: impl Future<Output = io::Result<T>>) -> Result<T, Failure> {
+    timeout(IDLE_TIMEOUT, step).await.ok().and_then(Result::ok).ok_or(Failure::Sender)
+}
+
+async fn on_disk<T: Send + 'static>(
+    step: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, Failure> {
+    offload(step).await.map_err(Failure::Disk)
+}

@@ -1,0 +1,47 @@
+//! Writing the files that a host sends into the launcher's folder, as they arrive.
+
+use std::io;
+use std::path::PathBuf;
+
+use warpsim_cluster::{Bulletin, Installation, Item, Publication};
+
+use super::dispatch::Dispatch;
+
+/// It runs on the thread that reads the host's output, so a slow disk slows the host and does not fill memory.
+pub(super) struct Download {
+    out: PathBuf,
+    installation: Option<Installation>,
+}
+
+impl Download {
+    pub fn new(out: PathBuf) -> Self {
+        Self { out, installation: None }
+    }
+
+    /// Takes the lines that hold files, and gives back any other.
+    pub fn filter(&mut self, dispatch: Dispatch) -> io::Result<Option<Dispatch>> {
+        let installation = match (dispatch, self.installation.take()) {
+            (Dispatch::Bulletin(Bulletin { item: Item::Files(files), .. }), _) => {
+                Installation::begin(files, &self.out)?
+            }
+            (Dispatch::TableChunk { index, bytes }, Some(mut installation))
+                if index == installation.chunks_written() && !Publication::is_in(&self.out) =>
+            {
+                installation.write(&bytes)?;
+                installation
+            }
+            // The tables are here already. Or else a line was lost, and the host will be asked again.
+            (Dispatch::TableChunk { .. }, _) => return Ok(None),
+            (other, installation) => {
+                self.installation = installation;
+                return Ok(Some(other));
+            }
+        };
+        if installation.needs_chunk() {
+            self.installation = Some(installation);
+        } else {
+            installation.finish()?;
+        }
+        Ok(None)
+    }
+}
