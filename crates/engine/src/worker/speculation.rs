@@ -64,6 +64,7 @@ impl<M: Model> Worker<'_, M> {
         }
         let (before, work) = self.history.save(&self.lps[self.reach.index(envelope.to)]);
         self.note_waste(work);
+        self.window.note_saving(work);
         self.activity.speculated += 1;
         self.window.note_speculative();
 

@@ -23,6 +23,13 @@ const STORMY: u64 = 2;
 const ROUGH: u64 = 8;
 const CHOPPY: u64 = 32;
 
+/// Saving a state is allowed to take this much work, in events. Larger states are saved on credit: the
+/// worker speculates no more until it has run [`REPAYMENT`] events for each one of the excess. So saving takes
+/// a bounded share of the time however long a queue grows. Waiting does not repay, since workers wait for
+/// each other's saving.
+const FREE_SAVING: usize = 32;
+const REPAYMENT: usize = 8;
+
 /// A window is never wider than so many strides of GVT, since the rest could only be far ahead of whoever
 /// holds GVT back.
 const WIDEST: u64 = 6;
@@ -45,6 +52,8 @@ pub(super) struct Window {
     /// Recent speculative events, and recent work on saving and undoing. Both fade by the round.
     done: u64,
     wasted: u64,
+    /// The events that must be run before any more is saved.
+    saving_debt: usize,
     /// The events that the whole run has processed, and undone.
     processed: Trend,
     rolled_back: Trend,
@@ -78,6 +87,7 @@ impl Window {
             leisure: 0,
             done: 0,
             wasted: 0,
+            saving_debt: 0,
             processed: Trend::default(),
             rolled_back: Trend::default(),
         }
@@ -94,6 +104,7 @@ impl Window {
     /// No event at or after this key may run on speculation.
     pub fn limit(&self, gvt: Key, safe: Key) -> Key {
         match self.optimism {
+            Optimism::Auto if self.saving_debt > 0 => Key::ZERO,
             Optimism::Auto => safe.max(Key::at(safe.time().saturating_add(Time(self.width)))),
             Optimism::Unbounded | Optimism::Within(_) => self.ceiling(gvt),
             Optimism::None => Key::ZERO,
@@ -110,6 +121,7 @@ impl Window {
     #[inline]
     pub fn note_safe(&mut self, events: usize) {
         self.events += events;
+        self.saving_debt = self.saving_debt.saturating_sub(events);
     }
 
     #[inline]
@@ -121,6 +133,12 @@ impl Window {
     #[inline]
     pub fn note_waste(&mut self, events: usize) {
         self.wasted += events as u64;
+    }
+
+    /// Notes the work of saving one state, in events.
+    #[inline]
+    pub fn note_saving(&mut self, work: usize) {
+        self.saving_debt += REPAYMENT * work.saturating_sub(FREE_SAVING);
     }
 
     pub fn note_undone(&mut self, events: usize) {
@@ -153,7 +171,7 @@ impl Window {
                 .saturating_add(step + 1)
                 .min(self.stride.saturating_mul(WIDEST).saturating_add(CHINK));
         }
-        // A great waste, such as saving an LP with a long backlog, is paid off before the next.
+        // A great waste is paid off before the next.
         self.wasted -= self.wasted.div_ceil(2).min(tolerable + 1);
         (self.events, self.waited, self.was_too_narrow, self.done) =
             (0, Duration::ZERO, false, self.done / 2);
