@@ -97,7 +97,7 @@ pub use packed::Packed;
 pub use prefetch::{prefetch, prefetch_one};
 pub use random::{Random, mix};
 pub use rows::{Rows, TableSize};
-pub use scenario::{FromScenario, Inputs, Invalid, Warning};
+pub use scenario::{FromScenario, Inputs, Invalid, SharedBytes, Warning};
 pub use schema::schema_of;
 pub use schemars::Schema;
 pub use statistics::{

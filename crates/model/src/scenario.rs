@@ -43,10 +43,25 @@ pub trait FromScenario: Model {
     fn footprint(&self) -> (Bytes, &'static str);
 }
 
+/// Immutable bytes that are cheap to clone and to slice, and that other processes may share.
+pub type SharedBytes = bytes::Bytes;
+
 /// A model's surroundings while it is built.
 pub trait Inputs {
     /// Reads a text file that the scenario names. It becomes part of the scenario's identity.
     fn read(&mut self, path: &str) -> std::io::Result<String>;
+
+    /// Takes what the model has compiled from the large file at `path`, which `key` names, and gives it back.
+    /// The host's workers then get it from [`Self::compiled`], and can't [read](Self::read) the file. All share
+    /// one copy, and each holds only the pages that it touches.
+    fn share_compiled(&mut self, _key: &str, _path: &str, bytes: Vec<u8>) -> SharedBytes {
+        bytes.into()
+    }
+
+    /// What has been [shared](Self::share_compiled) for `key` on this host, if anything.
+    fn compiled(&mut self, _key: &str) -> std::io::Result<Option<SharedBytes>> {
+        Ok(None)
+    }
 
     /// Tells the designer of something that is allowed but probably unwise.
     fn warn(&mut self, warning: Invalid);

@@ -22,7 +22,7 @@ const MESSAGE_BYTES: f64 = 64.0;
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 8;
+    const VERSION: u32 = 9;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {

@@ -16,6 +16,7 @@ use crate::{Effort, Ending, Job, Leash, Progress};
 /// What all of a host's workers are told when they start. Each is then sent its [`Post`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Orders {
+    #[serde(with = "crate::job::for_workers")]
     pub job: Job,
     pub plan: HostPlan,
     pub options: Options,

@@ -1,8 +1,11 @@
 //! A scenario, complete in itself.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+
+use crate::CompiledFiles;
 
 /// All that is needed to build the same model in another process or on another machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,14 +16,36 @@ pub struct Job {
     pub version: u32,
     /// The scenario with its overrides applied, as TOML with sorted keys and no comments.
     pub scenario: String,
-    /// The files that the scenario names.
-    pub files: BTreeMap<String, String>,
+    /// The files that the scenario names. They may be large, so clones of a job share them.
+    pub files: Arc<BTreeMap<String, String>>,
+    /// Those of them that the model has compiled on this host.
+    #[serde(skip)]
+    pub compiled: CompiledFiles,
 }
 
 impl Job {
     /// A hash that two jobs share only if they are the same.
     pub fn fingerprint(&self) -> String {
-        let bytes = postcard::to_stdvec(self).expect("strings can be serialised");
-        blake3::hash(&bytes).to_hex()[..32].to_owned()
+        let hasher = postcard::to_io(self, blake3::Hasher::new()).expect("strings can be serialised");
+        hasher.finalize().to_hex()[..32].to_owned()
+    }
+}
+
+/// How a host sends a job to its workers: in place of each file that it has compiled, it says where that is.
+pub(crate) mod for_workers {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Arc, CompiledFiles, Job};
+
+    pub fn serialize<S: Serializer>(job: &Job, serializer: S) -> Result<S::Ok, S::Error> {
+        let locations = job.compiled.locations();
+        let plain = job.files.iter().filter(|(path, _)| locations.iter().all(|each| each.source != **path));
+        let files = Arc::new(plain.map(|(path, text)| (path.clone(), text.clone())).collect());
+        (Job { files, ..job.clone() }, locations).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Job, D::Error> {
+        let (job, locations): (Job, _) = Deserialize::deserialize(deserializer)?;
+        Ok(Job { compiled: CompiledFiles::at(locations), ..job })
     }
 }

@@ -5,6 +5,7 @@
 //! events mean: a model is seen only as a [`Simulation`].
 
 mod ailment;
+mod compiled;
 mod control;
 mod crew;
 mod desk;
@@ -28,6 +29,7 @@ mod watch;
 mod worker;
 
 pub use ailment::{Ailment, explain_end_of_time};
+pub use compiled::CompiledFiles;
 pub use crew::{Assignment, Crew, Inlet};
 pub use effort::Effort;
 pub use guard::guard;

@@ -135,3 +135,16 @@ fn check_refuses_a_malformed_file_and_warns_of_one_that_cannot_finish() {
     let (status, words) = check("a.cm", "Nodes 2\nConnections 2\n0->1 start 0 size 1");
     assert!(status == Some(2) && words.contains("a.cm, line 2"), "{words}");
 }
+
+#[test]
+fn workers_hold_neither_the_file_nor_the_operations_that_they_do_not_run() {
+    // They wait for a message that never comes, so no rank gets as far as these.
+    let unreached = (1..400_000).map(|step| format!("c{step}: calc 1\nc{step} requires c{}\n", step - 1));
+    let goal = format!("num_ranks 2\nrank 0 {{\nc0: recv 1b from 1\n{}}}", String::from_iter(unreached));
+    let (program, folder) = workload(1);
+    let worker_memory = || program.run("--workers 2").count("peak_worker_rss_bytes");
+    let before = worker_memory();
+    fs::write(folder.path().join("a.goal"), &goal).unwrap();
+    let growth = worker_memory().saturating_sub(before);
+    assert!(growth < goal.len() as u64 / 2, "{growth} bytes more, for a file of {}", goal.len());
+}

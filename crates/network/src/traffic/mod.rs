@@ -137,7 +137,7 @@ pub struct Drawn {
 }
 
 /// About how much a pattern sends.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Volume {
     pub messages: f64,
     pub packets: f64,

@@ -25,8 +25,8 @@ use miette::Severity;
 pub(crate) use overrides::Override;
 use serde_json::Value;
 use settings::Settings;
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema};
-use warpsim_runtime::{Job, Simulation};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, SharedBytes};
+use warpsim_runtime::{CompiledFiles, Job, Simulation};
 
 use crate::arguments::Source;
 use crate::display;
@@ -135,7 +135,13 @@ impl Scenario {
         if let Some(key) = ignored.iter().find(is_set).filter(|_| !source.lenient) {
             return Err(Failure::BadInput(document.finding(Severity::Error, IGNORED, key.error()).into()));
         }
-        let job = Job { model: kind.name.to_owned(), version: kind.version, scenario, files: inputs.read };
+        let job = Job {
+            model: kind.name.to_owned(),
+            version: kind.version,
+            scenario,
+            files: inputs.read,
+            compiled: inputs.compiled,
+        };
         Ok(Self {
             job,
             simulation,
@@ -203,7 +209,7 @@ pub(crate) fn rebuild(job: &Job, models: &[ModelKind]) -> Result<Arc<dyn Simulat
     let doing = format!("building version {} of the {} model", job.version, job.model);
     let kind = models.iter().find(|kind| (kind.name, kind.version) == (&job.model, job.version));
     let kind = kind.ok_or("this program does not have it").while_(&doing)?;
-    let mut inputs = Files { read: job.files.clone(), ..Files::default() };
+    let mut inputs = Files { read: job.files.clone(), compiled: job.compiled.clone(), ..Files::default() };
     Ok((kind.build)(job.scenario.parse().while_(&doing)?, &mut inputs).while_(&doing)?.simulation)
 }
 
@@ -232,7 +238,8 @@ pub(crate) fn read_text(path: &Path) -> io::Result<String> {
 #[derive(Default)]
 struct Files {
     folder: Option<PathBuf>,
-    read: BTreeMap<String, String>,
+    read: Arc<BTreeMap<String, String>>,
+    compiled: CompiledFiles,
     warnings: Vec<Invalid>,
     ignored: Vec<IgnoredKey>,
 }
@@ -241,9 +248,17 @@ impl Inputs for Files {
     fn read(&mut self, path: &str) -> io::Result<String> {
         if !self.read.contains_key(path) {
             let folder = self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?;
-            self.read.insert(path.to_owned(), read_text(&folder.join(path))?);
+            Arc::make_mut(&mut self.read).insert(path.to_owned(), read_text(&folder.join(path))?);
         }
         Ok(self.read[path].clone())
+    }
+
+    fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {
+        self.compiled.insert(key, path, bytes)
+    }
+
+    fn compiled(&mut self, key: &str) -> io::Result<Option<SharedBytes>> {
+        self.compiled.get(key)
     }
 
     fn warn(&mut self, warning: Invalid) {

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::outcome::{Outcome, Plight};
-use super::schedule::{Action, Milestone, OpId, Selector};
+use super::operation::{Action, Milestone, OpId, Selector};
 use crate::report::roughly;
 
 /// How many waits `result.json` lists, and the terminal.
@@ -42,15 +42,15 @@ impl Account {
         let unfinished = outcome.unfinished().count();
         let stuck = if unfinished == 0 { Vec::new() } else { outcome.stuck() };
         let wait = |&(plight, op): &(Plight, OpId)| Wait {
-            rank: schedule[op].rank,
-            line: schedule[op].line,
+            rank: schedule.rank(op),
+            line: schedule.line(op),
             operation: outcome.describe(op),
             waits_for: outcome.explain(op) + if plight == Plight::Cycle { ", in a cycle" } else { "" },
         };
         Self {
             finished: unfinished == 0,
             is_stuck: outcome.unfinished().any(|op| !outcome.remains.lost.contains(&op)),
-            operations: schedule.operations().filter(|(_, op)| !op.action.is_trigger()).count(),
+            operations: schedule.operations().filter(|&op| !schedule.action(op).is_trigger()).count(),
             unfinished_operations: unfinished,
             end_time_ps: outcome.remains.end.0,
             unreceived_messages: outcome.remains.unreceived.len(),
@@ -90,8 +90,8 @@ impl Account {
 impl Outcome<'_> {
     fn describe(&self, op: OpId) -> String {
         let or_any = |number| if number == Selector::ANY { "any".to_owned() } else { format!("{number}") };
-        let action = match self.schedule[op].action {
-            Action::Flow { to, size, .. } => format!("{}->{to} size {}", self.schedule[op].rank, size.0),
+        let action = match self.schedule.action(op) {
+            Action::Flow { to, size, .. } => format!("{}->{to} size {}", self.schedule.rank(op), size.0),
             Action::Send { to, size, tag, .. } => format!("send {}b to {to} tag {tag}", size.0),
             Action::Receive { selector, .. } => {
                 format!("recv from {} tag {}", or_any(selector.source), or_any(selector.tag))
@@ -101,24 +101,24 @@ impl Outcome<'_> {
             Action::Barrier { count } => format!("barrier count {count}"),
             Action::Multishot => "multishot".to_owned(),
         };
-        match self.schedule.label(op) {
+        match &*self.schedule.label(op) {
             "" => action,
             label => format!("{label}: {action}"),
         }
     }
 
     fn mention(&self, op: OpId) -> String {
-        match (self.schedule.label(op), self.schedule[op].line) {
+        match (&*self.schedule.label(op), self.schedule.line(op)) {
             ("", line) => format!("line {line}"),
             (label, line) => format!("{label} (line {line})"),
         }
     }
 
     fn explain(&self, op: OpId) -> String {
-        let (operation, remains) = (&self.schedule[op], self.remains);
-        match operation.action {
+        let (schedule, remains) = (self.schedule, self.remains);
+        match schedule.action(op) {
             Action::Barrier { .. } | Action::Multishot => {
-                let (had, possible) = (self.inputs[op.index()], operation.inputs);
+                let (had, possible) = (self.inputs[op.index()], schedule.inputs(op));
                 if had < possible {
                     format!("a signal, having had {had}: {}", self.blockers(op))
                 } else {
@@ -126,7 +126,7 @@ impl Outcome<'_> {
                 }
             }
             _ if !self.reached(op, Milestone::Started) => self.blockers(op),
-            Action::Receive { selector, .. } => self.missing_message(operation.rank, selector),
+            Action::Receive { selector, .. } => self.missing_message(schedule.rank(op), selector),
             _ if remains.lost.contains(&op) => "its message, which the network did not deliver".into(),
             _ if remains.held_back.contains(&op) => {
                 "an earlier message, which the network did not deliver".into()
@@ -137,9 +137,11 @@ impl Outcome<'_> {
     }
 
     fn blockers(&self, op: OpId) -> String {
-        let mut blockers = self.unmet().filter(|dependency| dependency.waiter == op).map(|dependency| {
+        let mut unmet: Vec<_> = self.unmet().filter(|dependency| dependency.waiter == op).collect();
+        unmet.sort_by_key(|dependency| self.schedule.line(dependency.on));
+        let mut blockers = unmet.into_iter().map(|dependency| {
             let verb = match dependency.milestone {
-                _ if self.schedule[dependency.on].action.is_trigger() => "fire",
+                _ if self.schedule.action(dependency.on).is_trigger() => "fire",
                 Milestone::Started => "start",
                 Milestone::Finished => "finish",
                 Milestone::Arrived => "arrive",
@@ -152,10 +154,11 @@ impl Outcome<'_> {
 
     fn missing_message(&self, rank: u32, selector: Selector) -> String {
         let fits = |&send: &OpId| {
-            self.schedule[send].action.message().is_some_and(|(to, _)| to == rank)
+            self.schedule.action(send).message().is_some_and(|(to, _)| to == rank)
                 && self.schedule.envelope(send).is_some_and(|envelope| envelope.widened().contains(&selector))
         };
-        let fitting: Vec<_> = self.schedule.operations().map(|(op, _)| op).filter(fits).collect();
+        let mut fitting: Vec<_> = self.schedule.operations().filter(fits).collect();
+        fitting.sort_by_key(|&send| self.schedule.line(send));
         let sent = fitting.iter().find(|&&send| self.remains.holds(send));
         let Some(&send) =
             sent.or_else(|| fitting.iter().find(|&&send| !self.reached(send, Milestone::Started)))
@@ -169,6 +172,6 @@ impl Outcome<'_> {
             Some(send) if self.remains.lost.contains(send) => "the network did not deliver",
             Some(_) => "is behind one that the network did not deliver",
         };
-        format!("the message of rank {}'s {}, which {fate}", self.schedule[send].rank, self.mention(send))
+        format!("the message of rank {}'s {}, which {fate}", self.schedule.rank(send), self.mention(send))
     }
 }

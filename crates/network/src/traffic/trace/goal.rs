@@ -1,12 +1,14 @@
 //! Reads a GOAL schedule: for each rank a block of sends, receives and computations, and their order.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::iter::Peekable;
 
+use foldhash::HashMap;
 use warpsim_model::Bytes;
 
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
-use super::schedule::{Action, Dependency, Draft, Milestone, OpId, Selector};
+use super::draft::{Draft};
+use super::operation::{Action, Dependency, Milestone, OpId, Selector};
 
 const HEAD: &str = "begin with a line such as `num_ranks 16`";
 const BLOCK: &str = "give each rank one block, as `rank 0 { … }`";
@@ -101,7 +103,7 @@ impl<'a> Reader<'a> {
 
     fn block(&mut self, rank: u32) -> Result<(), Flaw> {
         let unclosed = self.blame("end it with `}`");
-        let (mut labels, mut orderings) = (HashMap::<&str, OpId>::new(), Vec::new());
+        let (mut labels, mut orderings) = (HashMap::<&str, OpId>::default(), Vec::new());
         loop {
             let first = match self.word_on_any_line() {
                 Some("}") => break,

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::schedule::{OpId, Schedule, Selector};
+use super::operation::{OpId, Selector};
+use super::schedule::{Schedule};
 
 /// First-come queues, one for each key. The second part of an entry's key is its turn.
 type Queues<K> = BTreeMap<(K, u32), OpId>;
@@ -35,14 +36,15 @@ impl Matching {
 
     pub fn expect(&mut self, send: OpId, schedule: &Schedule) {
         let turn = self.turn();
-        self.coming.insert((schedule[send].rank, turn), send);
+        self.coming.insert((schedule.rank(send), turn), send);
     }
 
     /// Takes a message in, and returns the pairs of send and receive that this makes.
     pub fn arrive(&mut self, send: OpId, schedule: &Schedule) -> Vec<(OpId, OpId)> {
         let mut pairs = Vec::new();
+        let source = schedule.rank(send);
         self.early.insert(send);
-        while let Some((place, next)) = oldest(&self.coming, schedule[send].rank)
+        while let Some((place, next)) = oldest(&self.coming, source)
             && self.early.remove(&next)
         {
             self.coming.remove(&place);
@@ -75,5 +77,5 @@ impl Matching {
 
 fn selectors(send: OpId, schedule: &Schedule) -> impl Iterator<Item = Selector> {
     let all = schedule.envelope(send).into_iter().flat_map(Selector::widened);
-    all.take(if schedule.has_wildcards { usize::MAX } else { 1 })
+    all.take(if schedule.header().has_wildcards { usize::MAX } else { 1 })
 }

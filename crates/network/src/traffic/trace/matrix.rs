@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
-use super::schedule::{Action, Dependency, Draft, Milestone, OpId};
+use super::draft::{Draft};
+use super::operation::{Action, Dependency, Milestone, OpId};
 use crate::text_file;
 
 const HEAD: &str = "begin with `Nodes N` and `Connections C`, and then `Triggers T` if there are any";

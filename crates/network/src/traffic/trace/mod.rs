@@ -1,17 +1,20 @@
 //! Traffic from a file. `docs/importing.md` says what each format means.
 //!
 //! ```text
-//!  goal ───┐                 ┌─▶ at endpoints, in the run ──┐
-//!  matrix ─┼─▶ schedule ─▶ rank                             ├─▶ outcome ─▶ account
-//!  csv ────┘                 └─▶ in a rehearsal, before it ─┘
+//!  goal ───┐                          ┌─▶ at endpoints, in the run ──┐
+//!  matrix ─┼─▶ draft ─▶ schedule ─▶ rank                             ├─▶ outcome ─▶ account
+//!  csv ────┘                          └─▶ in a rehearsal, before it ─┘
 //! ```
 
 mod account;
 mod csv;
+mod draft;
 mod fields;
 mod goal;
+mod layout;
 mod matching;
 mod matrix;
+mod operation;
 mod outcome;
 mod rank;
 mod rehearsal;
@@ -22,16 +25,18 @@ use std::ops::Range;
 use std::path::Path;
 
 use serde_json::json;
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Summary, Time};
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, SharedBytes, Summary, Time};
 
 use self::account::Account;
+use self::draft::Draft;
 use self::fields::{Flaw, Terms};
 use self::outcome::Outcome;
 use self::outcome::Remains;
 pub use self::outcome::RemainsTally;
 pub use self::rank::Rank;
 use self::rank::{Stimulus, Surroundings};
-use self::schedule::{Action, Milestone, OpId, Schedule};
+use self::operation::{Action, OpId};
+use self::schedule::{Schedule};
 use self::signal::Signal;
 use super::members::Members;
 use super::{Conclusion, Entry, Host, LONGEST, Pattern, PatternTally, PatternTotals, Role, Volume, miscast};
@@ -46,16 +51,14 @@ pub struct Trace {
     members: Members,
     start: Time,
     schedule: Schedule,
-    volume: Volume,
 }
 
 impl Trace {
     pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let path = entry.keys.required("file", entry.given.file.clone())?;
-        let schedule = read(&path, entry, inputs)?;
-        let volume = volume(&schedule, entry)?;
+        let schedule = Schedule::new(&compile(&path, entry, inputs)?);
         let trace =
-            Self { entry: entry.id, path, members: entry.members.clone(), start: entry.start, schedule, volume };
+            Self { entry: entry.id, path, members: entry.members.clone(), start: entry.start, schedule };
         if !inputs.was_validated() {
             trace.rehearse(entry, inputs)?;
         }
@@ -83,8 +86,8 @@ impl Trace {
                 problem,
                 "give them what they wait for; a run goes only as far as it can",
             ));
-        } else if let Some(&first) = remains.unreceived.first() {
-            let (line, count) = (self.schedule[first].line, remains.unreceived.len());
+        } else if let Some(line) = remains.unreceived.iter().map(|&send| self.schedule.line(send)).min() {
+            let count = remains.unreceived.len();
             let problem = format!("{path}, line {line}: no receive takes this message (of {count} such)");
             inputs.warn(keys.invalid("file", problem, "add a `recv` with its source and tag"));
         }
@@ -101,7 +104,19 @@ impl Trace {
     }
 }
 
-fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Schedule, Invalid> {
+/// The file is compiled once on each host, and the host's workers share the result.
+fn compile(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<SharedBytes, Invalid> {
+    let key = format!("{}.file", entry.keys.0);
+    let unmapped = |error| entry.keys.invalid("file", format!("can't map {path}: {error}"), "free some memory");
+    if let Some(bytes) = inputs.compiled(&key).map_err(unmapped)? {
+        return Ok(bytes);
+    }
+    let draft = read(path, entry, inputs)?;
+    let volume = volume(&draft, entry)?;
+    Ok(inputs.share_compiled(&key, path, draft.compile(volume)))
+}
+
+fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Draft, Invalid> {
     let Entry { given, keys, .. } = entry;
     let text = text_file::read(*keys, "file", path, inputs)?;
     let time_unit = given.time_unit.as_ref().map(|unit| {
@@ -138,11 +153,11 @@ fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Schedule, 
             csv::parse(&text, &terms(Time(1)))
         }
     };
-    Ok(draft.map_err(blame)?.finish())
+    draft.map_err(blame)
 }
 
 /// Its end is that of the rank with the most to send or to compute, as if that never waited.
-fn volume(schedule: &Schedule, entry: &Entry) -> Result<Volume, Invalid> {
+fn volume(draft: &Draft, entry: &Entry) -> Result<Volume, Invalid> {
     #[derive(Clone, Copy, Default)]
     struct Work {
         packets: f64,
@@ -150,8 +165,8 @@ fn volume(schedule: &Schedule, entry: &Entry) -> Result<Volume, Invalid> {
         computing: f64,
         last_start: f64,
     }
-    let (mut volume, mut ranks) = (Volume::default(), vec![Work::default(); schedule.ranks as usize]);
-    for (_, operation) in schedule.operations() {
+    let (mut volume, mut ranks) = (Volume::default(), vec![Work::default(); draft.ranks as usize]);
+    for operation in &draft.operations {
         let work = &mut ranks[operation.rank as usize];
         if let Some((_, size)) = operation.action.message() {
             let cost = entry.cost(size);
@@ -172,7 +187,7 @@ fn volume(schedule: &Schedule, entry: &Entry) -> Result<Volume, Invalid> {
 
 impl Pattern for Trace {
     fn start(&self, host: &mut Host) -> Option<Role> {
-        let number = self.members.rank_of(host.me()).filter(|&rank| rank < self.schedule.ranks)?;
+        let number = self.members.rank_of(host.me()).filter(|&rank| rank < self.schedule.header().ranks)?;
         Some(Role::Trace(Box::new(Rank::new(number, &self.schedule, &mut Seat { trace: self, host }))))
     }
 
@@ -191,10 +206,7 @@ impl Pattern for Trace {
     }
 
     fn awaits_acknowledgements(&self) -> bool {
-        self.schedule.dependencies.iter().any(|dependency| {
-            dependency.milestone == Milestone::Finished
-                && self.schedule[dependency.waiter].action.is_trigger()
-        })
+        self.schedule.header().awaits_flows
     }
 
     fn on_acknowledged(&self, role: &mut Role, sequence: u32, host: &mut Host) -> Result<(), Impossible> {
@@ -202,7 +214,7 @@ impl Pattern for Trace {
     }
 
     fn volume(&self) -> Volume {
-        self.volume
+        self.schedule.header().volume
     }
 
     fn footprint(&self) -> Bytes {

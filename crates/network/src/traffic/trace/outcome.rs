@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use warpsim_model::{Max, Set, Time, statistics};
 
-use super::schedule::{Action, Dependency, Milestone, OpId, Schedule};
+use super::operation::{Action, Dependency, Milestone, OpId};
+use super::schedule::{Schedule};
 
 statistics! {
     /// What ranks and the network are left with when nothing more can happen.
@@ -41,7 +42,7 @@ impl<'a> Outcome<'a> {
     pub fn new(schedule: &'a Schedule, remains: &'a Remains) -> Self {
         let count = schedule.operations().len();
         let mut this = Self { schedule, remains, inputs: vec![0; count], started: vec![false; count] };
-        let (mut ready, mut given) = (schedule.roots.clone(), Vec::new());
+        let (mut ready, mut given) = (Vec::from_iter(schedule.roots()), Vec::new());
         while let Some(op) = ready.pop() {
             this.started[op.index()] = true;
             let milestones = [Milestone::Started, Milestone::Finished, Milestone::Arrived].into_iter();
@@ -60,7 +61,7 @@ impl<'a> Outcome<'a> {
     pub fn reached(&self, op: OpId, milestone: Milestone) -> bool {
         let Remains { waiting, lost, .. } = self.remains;
         self.started[op.index()]
-            && match (milestone, self.schedule[op].action) {
+            && match (milestone, self.schedule.action(op)) {
                 (Milestone::Started, _) | (Milestone::Finished, Action::Send { eager: true, .. }) => true,
                 (Milestone::Arrived, _) => !lost.contains(&op),
                 (Milestone::Finished, Action::Send { .. }) => !self.remains.holds(op),
@@ -70,13 +71,13 @@ impl<'a> Outcome<'a> {
 
     /// Those that never finished. A trigger is only a means, and does not count.
     pub fn unfinished(&self) -> impl Iterator<Item = OpId> {
-        let real = self.schedule.operations().filter(|(_, op)| !op.action.is_trigger());
-        real.map(|(id, _)| id).filter(|&op| !self.reached(op, Milestone::Finished))
+        let real = self.schedule.operations().filter(|&op| !self.schedule.action(op).is_trigger());
+        real.filter(|&op| !self.reached(op, Milestone::Finished))
     }
 
     /// The dependencies that keep operations from starting.
-    pub fn unmet(&self) -> impl Iterator<Item = &Dependency> {
-        let dependencies = self.schedule.dependencies.iter();
+    pub fn unmet(&self) -> impl Iterator<Item = Dependency> {
+        let dependencies = self.schedule.dependencies();
         dependencies
             .filter(|each| !self.started[each.waiter.index()] && !self.reached(each.on, each.milestone))
     }
@@ -86,7 +87,8 @@ impl<'a> Outcome<'a> {
         let mut blocker = vec![None; self.started.len()];
         let mut stuck = BTreeSet::from_iter(self.unfinished());
         for dependency in self.unmet() {
-            blocker[dependency.waiter.index()].get_or_insert(dependency.on);
+            let first = blocker[dependency.waiter.index()].get_or_insert(dependency.on);
+            *first = std::cmp::min_by_key(*first, dependency.on, |&op| self.schedule.line(op));
             stuck.insert(dependency.on);
         }
         let mut plights: Vec<_> = blocker
@@ -108,7 +110,7 @@ impl<'a> Outcome<'a> {
             }
         }
         let mut stuck: Vec<_> = stuck.into_iter().map(|op| (plights[op.index()], op)).collect();
-        stuck.sort_unstable();
+        stuck.sort_unstable_by_key(|&(plight, op)| (plight, self.schedule.line(op), op));
         stuck
     }
 }

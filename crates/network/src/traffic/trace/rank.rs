@@ -11,8 +11,10 @@ use warpsim_model::{Bytes, Impossible, Time};
 
 use super::matching::Matching;
 use super::outcome::RemainsTally;
-use super::schedule::{Action, Milestone, OpId, Schedule};
+use super::operation::{Action, Milestone, OpId};
+use super::schedule::{Schedule};
 use super::signal::{Resource, Signal};
+use crate::capacity::ReleaseSpare;
 
 /// What a rank runs on: an endpoint, or the ideal network of a rehearsal.
 pub trait Surroundings {
@@ -78,10 +80,14 @@ pub enum Stimulus {
 impl Rank {
     pub fn new(number: u32, schedule: &Schedule, world: &mut impl Surroundings) -> Self {
         let rank = Self { number, roots: schedule.roots_of(number), ..Self::default() };
-        if let Some(&first) = schedule.roots[rank.roots.clone()].first() {
-            world.set_timer(world.start() + schedule[first].action.not_before(), Signal::Due);
+        if let Some(first) = rank.next_root(schedule) {
+            world.set_timer(world.start() + schedule.action(first).not_before(), Signal::Due);
         }
         rank
+    }
+
+    fn next_root(&self, schedule: &Schedule) -> Option<OpId> {
+        self.roots.clone().next().map(|place| schedule.root(place))
     }
 
     pub fn handle(
@@ -102,7 +108,7 @@ impl Rank {
             Stimulus::Acknowledged(sequence) => turn.on_acknowledged(sequence),
         }
         while let Some(op) = turn.ready.pop_front().or_else(|| turn.computations.pop_front()) {
-            match schedule[op].action {
+            match schedule.action(op) {
                 Action::Send { cpu, .. } | Action::Receive { cpu, .. } | Action::Compute { cpu, .. } => {
                     turn.request(Resource::Cpu(cpu), op)?
                 }
@@ -134,8 +140,8 @@ struct Turn<'a, W> {
 
 impl<W: Surroundings> Turn<'_, W> {
     fn on_due(&mut self) {
-        while let Some(&op) = self.schedule.roots[self.rank.roots.clone()].first() {
-            let due = self.world.start() + self.schedule[op].action.not_before();
+        while let Some(op) = self.rank.next_root(self.schedule) {
+            let due = self.world.start() + self.schedule.action(op).not_before();
             if due > self.world.now() {
                 return self.world.set_timer(due - self.world.now(), Signal::Due);
             }
@@ -149,6 +155,7 @@ impl<W: Surroundings> Turn<'_, W> {
         loop {
             let queue = self.rank.resources.entry(resource).or_default();
             if let Some(op) = queue.waiting.pop_front_if(|_| queue.free_at <= now) {
+                queue.waiting.release_spare();
                 self.grant(resource, op)?;
                 continue;
             }
@@ -161,12 +168,12 @@ impl<W: Surroundings> Turn<'_, W> {
 
     fn on_message(&mut self, op: OpId) {
         self.reach(op, Milestone::Arrived);
-        if self.schedule.envelope(op).is_some() {
+        if self.schedule.is_send(op) {
             for (send, receive) in self.rank.matching.arrive(op, self.schedule) {
                 self.pair(send, receive);
             }
-        } else if !self.world.acknowledges() && self.is_awaited(op) {
-            self.world.tell(self.schedule[op].rank, Signal::Finish(op));
+        } else if !self.world.acknowledges() && self.schedule.is_awaited(op) {
+            self.world.tell(self.schedule.rank(op), Signal::Finish(op));
         }
     }
 
@@ -180,10 +187,6 @@ impl<W: Surroundings> Turn<'_, W> {
         }
     }
 
-    fn is_awaited(&self, flow: OpId) -> bool {
-        self.schedule.waiters(flow, Milestone::Finished).next().is_some()
-    }
-
     fn reach(&mut self, op: OpId, milestone: Milestone) {
         self.rank.latest = self.world.now();
         let schedule = self.schedule;
@@ -191,12 +194,11 @@ impl<W: Surroundings> Turn<'_, W> {
     }
 
     fn give_input(&mut self, op: OpId) {
-        let operation = &self.schedule[op];
-        if operation.rank != self.rank.number {
-            return self.world.tell(operation.rank, Signal::Input(op));
+        if !self.schedule.belongs_to(op, self.rank.number) {
+            return self.world.tell(self.schedule.rank(op), Signal::Input(op));
         }
         let nth = self.rank.inputs.remove(&op).unwrap_or(0) + 1;
-        if nth < operation.inputs {
+        if nth < self.schedule.inputs(op) {
             self.rank.inputs.insert(op, nth);
         }
         match self.schedule.released_by(op, nth) {
@@ -207,7 +209,7 @@ impl<W: Surroundings> Turn<'_, W> {
     }
 
     fn make_ready(&mut self, op: OpId) {
-        match self.schedule[op].action {
+        match self.schedule.action(op) {
             Action::Compute { .. } => self.computations.push_back(op),
             _ => self.ready.push_back(op),
         }
@@ -226,7 +228,7 @@ impl<W: Surroundings> Turn<'_, W> {
     }
 
     fn grant(&mut self, resource: Resource, op: OpId) -> Result<(), Impossible> {
-        let held_for = match (self.schedule[op].action, resource) {
+        let held_for = match (self.schedule.action(op), resource) {
             (Action::Send { nic, .. }, Resource::Cpu(_)) => return self.request(Resource::Nic(nic), op),
             (Action::Send { size, .. }, Resource::Nic(_)) => self.world.wire_time(size),
             (Action::Compute { time, .. }, _) => time,
@@ -238,10 +240,10 @@ impl<W: Surroundings> Turn<'_, W> {
 
     fn start(&mut self, op: OpId) -> Result<(), Impossible> {
         self.reach(op, Milestone::Started);
-        match self.schedule[op].action {
+        match self.schedule.action(op) {
             Action::Flow { to, size, .. } => {
                 let Range { start: first, end } = self.world.send(op, to, size)?;
-                if self.world.acknowledges() && self.is_awaited(op) {
+                if self.world.acknowledges() && self.schedule.is_awaited(op) {
                     self.rank.unacknowledged.insert(end, Awaited { flow: op, first, missing: end - first });
                 }
             }
@@ -269,8 +271,8 @@ impl<W: Surroundings> Turn<'_, W> {
 
     fn pair(&mut self, send: OpId, receive: OpId) {
         self.reach(receive, Milestone::Finished);
-        if let Action::Send { eager: false, .. } = self.schedule[send].action {
-            self.world.tell(self.schedule[send].rank, Signal::Finish(send));
+        if self.schedule.is_rendezvous(send) {
+            self.world.tell(self.schedule.rank(send), Signal::Finish(send));
         }
     }
 }

@@ -9,7 +9,8 @@ use warpsim_model::{Bytes, Statistics, Impossible, Time};
 use super::LONGEST;
 use super::outcome::{Remains, RemainsTally};
 use super::rank::{Rank, Stimulus, Surroundings};
-use super::schedule::{OpId, Schedule};
+use super::operation::{OpId};
+use super::schedule::{Schedule};
 use super::signal::Signal;
 
 /// It loses nothing, and a message takes only the time that it needs to leave.
@@ -29,7 +30,7 @@ pub fn rehearse(schedule: &Schedule, wire_time: impl Fn(Bytes) -> Time) -> Optio
         world.rank = rank;
         Rank::new(rank, schedule, &mut world)
     };
-    let mut ranks: Vec<_> = (0..schedule.ranks).map(start).collect();
+    let mut ranks: Vec<_> = (0..schedule.header().ranks).map(start).collect();
     while let Some(Reverse((time, _, rank, stimulus))) = world.pending.pop() {
         if time > LONGEST {
             return None;

@@ -1,225 +1,147 @@
-//! What every format is read into: operations, each at one rank, and what they wait for.
+//! A compiled trace, and the questions that ranks and reports ask of it.
+//!
+//! A rank asks about another's operation only through [`Schedule::rank`], [`Schedule::envelope`] and
+//! [`Schedule::is_rendezvous`], unless the trace has triggers. So it leaves other ranks' records untouched.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Time};
+use warpsim_model::{Bytes, SharedBytes};
 
-/// Operations are numbered in the order of their file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct OpId(pub u32);
-
-impl OpId {
-    /// The rest of a tag's bits say what has happened to the operation.
-    pub const BITS: u32 = 29;
-
-    pub fn index(self) -> usize {
-        self.0 as usize
-    }
-}
-
-/// Whom a message is from and its tag, or which messages a receive takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Selector {
-    pub source: u32,
-    pub tag: u32,
-}
-
-impl Selector {
-    /// The wildcard.
-    pub const ANY: u32 = u32::MAX;
-
-    /// All those that take a message with this one. The first is itself.
-    pub fn widened(self) -> [Self; 4] {
-        let (source, tag) = (Self::ANY, Self::ANY);
-        [self, Self { source, ..self }, Self { tag, ..self }, Self { source, tag }]
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Action {
-    /// A message that needs no receive. It finishes when its source knows that it has arrived.
-    Flow {
-        to: u32,
-        size: Bytes,
-        not_before: Time,
-    },
-    /// An `eager` send finishes as it starts, and any other when a receive has taken its message.
-    Send {
-        to: u32,
-        size: Bytes,
-        tag: u32,
-        eager: bool,
-        cpu: u16,
-        nic: u16,
-    },
-    Receive {
-        selector: Selector,
-        cpu: u16,
-    },
-    Compute {
-        time: Time,
-        cpu: u16,
-    },
-    /// A trigger that finishes at its `count`-th input.
-    Barrier {
-        count: u32,
-    },
-    /// A trigger that passes each input on to the next of those that wait for it.
-    Multishot,
-}
-
-impl Action {
-    /// The destination and size of what it sends.
-    pub fn message(self) -> Option<(u32, Bytes)> {
-        match self {
-            Self::Flow { to, size, .. } | Self::Send { to, size, .. } => Some((to, size)),
-            _ => None,
-        }
-    }
-
-    pub fn is_trigger(self) -> bool {
-        matches!(self, Self::Barrier { .. } | Self::Multishot)
-    }
-
-    pub fn not_before(self) -> Time {
-        if let Self::Flow { not_before, .. } = self { not_before } else { Time::ZERO }
-    }
-}
-
-pub struct Operation {
-    pub action: Action,
-    pub rank: u32,
-    pub line: u32,
-    /// How many dependencies it is the waiter of.
-    pub inputs: u32,
-    label_end: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Milestone {
-    Started,
-    Finished,
-    /// All of its message has arrived. It is the destination that sees this.
-    Arrived,
-}
-
-/// When the operation `on` reaches `milestone`, `waiter` gets an input.
-#[derive(Clone, Copy)]
-pub struct Dependency {
-    pub on: OpId,
-    pub milestone: Milestone,
-    pub waiter: OpId,
-}
-
-/// A schedule while it is being read.
-#[derive(Default)]
-pub struct Draft {
-    pub ranks: u32,
-    pub operations: Vec<Operation>,
-    pub dependencies: Vec<Dependency>,
-    labels: String,
-}
-
-impl Draft {
-    pub fn add(&mut self, action: Action, rank: u32, line: u32, label: &str) -> Result<OpId, String> {
-        let id = OpId(self.operations.len() as u32);
-        if id.0 >> OpId::BITS != 0 {
-            return Err(format!("a trace can have {} operations at most", id.0));
-        }
-        self.labels.push_str(label);
-        self.operations.push(Operation { action, rank, line, inputs: 0, label_end: self.labels.len() });
-        Ok(id)
-    }
-
-    pub fn finish(self) -> Schedule {
-        let Self { ranks, mut operations, mut dependencies, labels } = self;
-        dependencies.sort_by_key(|dependency| dependency.on);
-        let mut first_dependency = vec![0; operations.len() + 1];
-        for dependency in &dependencies {
-            operations[dependency.waiter.index()].inputs += 1;
-            first_dependency[dependency.on.index() + 1] += 1;
-        }
-        (0..operations.len()).for_each(|op| first_dependency[op + 1] += first_dependency[op]);
-        let numbered = (0..).map(OpId).zip(&operations);
-        let free = numbered.filter(|(_, op)| op.inputs == 0 && !op.action.is_trigger());
-        let mut roots: Vec<_> = free.map(|(id, op)| (op.rank, op.action.not_before(), id)).collect();
-        roots.sort_unstable();
-        let has_wildcards = operations.iter().any(|op| {
-            matches!(op.action, Action::Receive { selector, .. } if selector.source.max(selector.tag) == Selector::ANY)
-        });
-        let roots = roots.into_iter().map(|(.., id)| id).collect();
-        Schedule { ranks, operations, dependencies, first_dependency, roots, labels, has_wildcards }
-    }
-}
+use super::layout::{self, Compiled, Envelope, Header, Kind, Waiter};
+use super::operation::{Action, Dependency, Milestone, OpId, Selector};
 
 pub struct Schedule {
-    pub ranks: u32,
-    operations: Vec<Operation>,
-    /// By what they are on, and then in the order of the file.
-    pub dependencies: Vec<Dependency>,
-    first_dependency: Vec<usize>,
-    /// The operations that wait only for their time, by rank and time.
-    pub roots: Vec<OpId>,
-    labels: String,
-    pub has_wildcards: bool,
+    compiled: Compiled,
+    size: Bytes,
 }
 
 impl Schedule {
-    pub fn operations(&self) -> impl ExactSizeIterator<Item = (OpId, &Operation)> {
-        self.operations.iter().enumerate().map(|(id, op)| (OpId(id as u32), op))
+    pub fn new(bytes: &SharedBytes) -> Self {
+        Self { compiled: Compiled::new(bytes), size: Bytes(bytes.len() as u64) }
     }
 
-    /// About how much memory it takes.
+    pub fn header(&self) -> &Header {
+        &self.compiled.header
+    }
+
+    /// The memory that it takes, once on each host.
     pub fn footprint(&self) -> Bytes {
-        let lists = size_of_val(&*self.operations)
-            + size_of_val(&*self.dependencies)
-            + size_of_val(&*self.first_dependency);
-        Bytes((lists + size_of_val(&*self.roots) + self.labels.len()) as u64)
+        self.size
     }
 
-    /// Where a rank's are among the [`Self::roots`].
+    pub fn operations(&self) -> impl ExactSizeIterator<Item = OpId> + use<> {
+        (0..self.compiled.records.len() as u32).map(OpId)
+    }
+
+    #[inline]
+    pub fn action(&self, op: OpId) -> Action {
+        layout::decode(self.compiled.envelopes.get(op.index()), self.compiled.records.get(op.index()))
+    }
+
+    /// How many dependencies an operation is the waiter of.
+    #[inline]
+    pub fn inputs(&self, op: OpId) -> u32 {
+        self.compiled.records.get(op.index()).inputs
+    }
+
+    #[inline]
+    pub fn belongs_to(&self, op: OpId, rank: u32) -> bool {
+        let first = |rank: u32| self.compiled.first_operations.get(rank as usize);
+        (first(rank)..first(rank + 1)).contains(&op.0)
+    }
+
+    /// The rank that an operation belongs to, by a binary search.
+    pub fn rank(&self, op: OpId) -> u32 {
+        let (mut rank, mut candidates) = (0, self.header().ranks);
+        while candidates > 1 {
+            let half = candidates / 2;
+            rank += half * u32::from(self.compiled.first_operations.get((rank + half) as usize) <= op.0);
+            candidates -= half;
+        }
+        rank
+    }
+
+    /// The places of a rank's [roots](Self::root).
     pub fn roots_of(&self, rank: u32) -> Range<usize> {
-        let first = |rank| self.roots.partition_point(|&op| self[op].rank < rank);
+        let first = |rank: u32| self.compiled.first_roots.get(rank as usize) as usize;
         first(rank)..first(rank + 1)
     }
 
-    fn dependencies_on(&self, op: OpId) -> &[Dependency] {
-        &self.dependencies[self.first_dependency[op.index()]..self.first_dependency[op.index() + 1]]
+    /// One of the operations that wait only for their time. They are listed by rank and time.
+    pub fn root(&self, place: usize) -> OpId {
+        OpId(self.compiled.roots.get(place))
     }
 
+    pub fn roots(&self) -> impl Iterator<Item = OpId> {
+        (0..self.compiled.roots.len()).map(|place| self.root(place))
+    }
+
+    #[inline]
+    fn all_waiters(&self, op: OpId) -> impl Iterator<Item = Waiter> {
+        self.places_of_waiters(op).map(|place| self.compiled.waiters.get(place))
+    }
+
+    #[inline]
+    fn places_of_waiters(&self, op: OpId) -> Range<usize> {
+        let end = |op: usize| self.compiled.records.get(op).waiters_end as usize;
+        op.index().checked_sub(1).map_or(0, end)..end(op.index())
+    }
+
+    #[inline]
     pub fn waiters(&self, op: OpId, milestone: Milestone) -> impl Iterator<Item = OpId> {
-        let dependencies = self.dependencies_on(op).iter();
-        dependencies.filter(move |each| each.milestone == milestone).map(|each| each.waiter)
+        let may_have_any = milestone != Milestone::Arrived || self.header().awaits_arrivals;
+        let waiters = may_have_any.then(|| self.all_waiters(op)).into_iter().flatten();
+        waiters.filter(move |waiter| waiter.milestone() == milestone).map(Waiter::op)
+    }
+
+    /// Whether anything waits for a flow to finish.
+    pub fn is_awaited(&self, flow: OpId) -> bool {
+        self.header().awaits_flows && self.waiters(flow, Milestone::Finished).next().is_some()
+    }
+
+    /// All dependencies, by what they are on.
+    pub fn dependencies(&self) -> impl Iterator<Item = Dependency> {
+        self.operations().flat_map(|on| {
+            self.all_waiters(on).map(move |each| Dependency { on, milestone: each.milestone(), waiter: each.op() })
+        })
     }
 
     /// What an operation's `nth` input does: if the answer is that operation, it is ready, and if it is
     /// another, that one gets an input.
     pub fn released_by(&self, op: OpId, nth: u32) -> Option<OpId> {
-        match self[op].action {
-            Action::Multishot => self.dependencies_on(op).get(nth as usize - 1).map(|each| each.waiter),
+        match self.action(op) {
+            Action::Multishot => {
+                self.places_of_waiters(op).nth(nth as usize - 1).map(|place| self.compiled.waiters.get(place).op())
+            }
             Action::Barrier { count } => (nth == count).then_some(op),
-            _ => (nth == self[op].inputs).then_some(op),
+            _ => (nth == self.inputs(op)).then_some(op),
         }
+    }
+
+    pub fn is_send(&self, op: OpId) -> bool {
+        matches!(self.compiled.envelopes.get(op.index()).kind, Kind::EagerSend | Kind::RendezvousSend)
     }
 
     /// The source and tag of a send's message.
     pub fn envelope(&self, op: OpId) -> Option<Selector> {
-        let Action::Send { tag, .. } = self[op].action else { return None };
-        Some(Selector { source: self[op].rank, tag })
+        let Envelope { tag, .. } = self.compiled.envelopes.get(op.index());
+        self.is_send(op).then(|| Selector { source: self.rank(op), tag })
+    }
+
+    /// Whether it is a send that finishes only when a receive has taken its message.
+    pub fn is_rendezvous(&self, op: OpId) -> bool {
+        self.compiled.envelopes.get(op.index()).kind == Kind::RendezvousSend
+    }
+
+    pub fn line(&self, op: OpId) -> u32 {
+        self.compiled.origins.get(op.index()).line
     }
 
     /// What its file calls it, which may be nothing.
-    pub fn label(&self, op: OpId) -> &str {
-        let start = op.index().checked_sub(1).map_or(0, |before| self.operations[before].label_end);
-        &self.labels[start..self[op].label_end]
-    }
-}
-
-impl std::ops::Index<OpId> for Schedule {
-    type Output = Operation;
-
-    fn index(&self, op: OpId) -> &Operation {
-        &self.operations[op.index()]
+    pub fn label(&self, op: OpId) -> Cow<'_, str> {
+        let end = |op: usize| self.compiled.origins.get(op).label_end as usize;
+        let start = op.index().checked_sub(1).map_or(0, end);
+        String::from_utf8_lossy(&self.compiled.labels.bytes[start..end(op.index())])
     }
 }
