@@ -97,13 +97,7 @@ impl ChildRun {
             |status: &ExitStatus| status.success() || is_preempted || requests.contains(&status.signal());
         let status = self.child.wait().ok().filter(|status| !is_expected(status))?;
         let log = fs::read_to_string(self.folder.join(LOG)).unwrap_or_default();
-        // An error's report is indented, and its first word is a cross.
-        let mut report =
-            Vec::from_iter(log.lines().rev().take_while(|line| line.is_empty() || line.starts_with(' ')));
-        report.reverse();
-        let words = report.iter().flat_map(|line| line.split_whitespace()).skip(1);
-        let words = Vec::from_iter(words.filter(|word| !["│", "|"].contains(word)));
-        Some(if status.code().is_none() || words.is_empty() { status.to_string() } else { words.join(" ") })
+        Some(status.code().and_then(|_| last_error(&log)).unwrap_or_else(|| status.to_string()))
     }
 }
 
@@ -112,6 +106,13 @@ impl Drop for ChildRun {
         _ = self.child.kill();
         _ = self.child.wait();
     }
+}
+
+/// The last error in a run's log, on one line. Its report starts with a cross, and warnings may come before it.
+fn last_error(log: &str) -> Option<String> {
+    let start = ["  × ", "  x "].iter().filter_map(|cross| Some(log.rfind(cross)? + cross.len())).max()?;
+    let words = log[start..].split_whitespace().filter(|word| !["│", "|"].contains(word));
+    Some(Vec::from_iter(words).join(" "))
 }
 
 fn listen(lines: ChildStdout, progress: &Mutex<ChildProgress>) {
@@ -130,4 +131,16 @@ fn listen(lines: ChildStdout, progress: &Mutex<ChildProgress>) {
 
 fn lock(progress: &Mutex<ChildProgress>) -> MutexGuard<'_, ChildProgress> {
     progress.lock().expect("nothing panics with the lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_is_told_without_the_warnings_before_it() {
+        let log = "  ⚠ routing.bias: this is ignored\n  help: leave it out\n\n  × the disk\n  │ is full\n";
+        assert_eq!(last_error(log).unwrap(), "the disk is full");
+        assert_eq!(last_error("  ⚠ routing.bias: this is ignored\n"), None);
+    }
 }
