@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::Invalid;
+use warpsim_model::{Invalid, Warning};
 
 use super::{Blueprint, KEYS, Shape, Size, Topology, Trip, Wire, only};
 use crate::divisor::Divisor;
@@ -148,6 +148,18 @@ impl Topology for FatTree {
             Switch::Middle { pod, .. } if pod == goal => only(self.half.get() + leaf),
             _ => 0..self.half.get() as u16,
         });
+    }
+
+    fn unused_ports(&self) -> Option<Warning> {
+        let ports = self.half.get();
+        let unused = ports.saturating_sub(self.endpoints_at(RouterId(0)));
+        (unused >= ports.div_ceil(10)).then(|| Warning {
+            code: "unused_ports",
+            text: format!(
+                "{unused} of each leaf's {ports} ports for endpoints are unwired. With `topology.oversubscription` = 1, \
+                 all would be used."
+            ),
+        })
     }
 
     /// Half of the leaves' uplinks, since no tier above them is narrower.

@@ -137,6 +137,16 @@ fn unwired_global_ports_are_known_without_running() {
 }
 
 #[test]
+fn a_fat_tree_has_unused_ports_only_if_it_is_undersubscribed() {
+    let warnings = |ratio: f64| {
+        let tree =
+            format!("topology = {{ kind = 'fat-tree', radix = 8, tiers = 2, oversubscription = {ratio:?} }}");
+        Study::new(&tree).build().unwrap().warnings().len()
+    };
+    assert_eq!([0.5, 1.0, 2.0].map(warnings), [1, 0, 0]);
+}
+
+#[test]
 fn sizes_that_look_like_packets_are_queried_unless_they_have_a_unit() {
     let warnings = |size: &str, file: &str| {
         let entry = format!("kind = 'uniform', size = {size}, messages = 1, load = 0.3");
