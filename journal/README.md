@@ -32,3 +32,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Slurm, signals and sweeps](slurm.md)
 - [The report: a million links on one page](report.md)
 - [Tidying after the speed work](tidying.md)
+- [Utilisation in the measuring window, and warnings that can be trusted](warnings.md)
