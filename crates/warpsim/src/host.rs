@@ -14,7 +14,7 @@ use warpsim_transport::{Hosts, Secret};
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
-use crate::preemption::{Notices, Order, Preemption, STOPPING, explain_interrupt};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, directory, launch, publish};
 
@@ -23,8 +23,8 @@ const TICK: Duration = Duration::from_millis(20);
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, work) = (Instant::now(), HostId(arguments.index), &arguments.work);
-    if work.source.scenario == Path::new(launch::BRIEFED) {
-        return launch::attend(me, models);
+    if work.source.scenario == Path::new(launch::FROM_STDIN) {
+        return launch::run_host(me, models);
     }
     let scenario = Scenario::load(&work.source, models)?;
     let hosts = read_hosts(&arguments.hosts)?;
@@ -45,11 +45,11 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         display.found_finished();
     }
     // No one host may stop the run, so it catches no signal.
-    let (settings, notices) = (work.settings(&scenario)?, Notices::default());
+    let (settings, signals) = (work.settings(&scenario)?, StopSignals::default());
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
-    let ending = supervise(settings, place, &folder, &scenario, &mut display, launch, notices)?;
+    let ending = supervise(settings, place, &folder, &scenario, &mut display, launch, signals)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
     {
@@ -79,20 +79,20 @@ pub(crate) fn supervise(
     scenario: &Scenario,
     display: &mut Display,
     launch: Instant,
-    notices: Notices,
+    signals: StopSignals,
 ) -> Result<Ending, Failure> {
-    let mut preemption = Preemption::new(notices);
+    let mut preemption = Preemption::new(signals);
     let attend = |bulletin: Option<Bulletin>, dismissal: &Dismissal| {
         if let Some(Bulletin { item, .. }) = bulletin {
             preemption.observe(&item);
             display.show(item);
         }
         match preemption.poll() {
-            Some(Order::Hurry) => {
+            Some(StopAction::Checkpoint) => {
                 display.warn(STOPPING);
                 dismissal.foretell();
             }
-            Some(Order::Stop) => dismissal.serve(),
+            Some(StopAction::Exit) => dismissal.serve(),
             None => {}
         }
     };

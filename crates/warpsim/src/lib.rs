@@ -72,7 +72,7 @@ pub fn load<'a>(
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {
     // Its host needs it for the last checkpoint.
-    preemption::Notices::for_part()?;
+    preemption::StopSignals::for_part_of_run()?;
     preemption::ignore_interrupt()?;
     let enlistment = Enlistment::receive().while_("waiting for a host's orders")?;
     scenario::rebuild(enlistment.job(), models)?.work(enlistment).while_("working for a host")

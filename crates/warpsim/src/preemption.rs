@@ -18,8 +18,8 @@ use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::slurm;
 
-/// How long a run waits for its last commit. Slurm may be less patient, but `kill` must work.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a run waits for its last commit. There is a limit so that `kill` always works in the end.
+pub(crate) const LAST_COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a run says when a signal makes it take its last checkpoint.
 pub(crate) const STOPPING: &str =
@@ -27,49 +27,54 @@ pub(crate) const STOPPING: &str =
 
 /// A signal that asks for a checkpoint and an exit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Notice {
+pub(crate) enum StopSignal {
     /// The job's time is nearly up.
     Warning,
     /// The job is being ended: pre-empted, timed out, cancelled or interrupted with Ctrl-C.
     Termination,
 }
 
-/// The notices that this process has been given, none of which ends it.
+/// The stop signals that this process has received. They are caught, so none of them ends it.
 #[derive(Clone, Default)]
-pub(crate) struct Notices {
-    given: [Arc<AtomicBool>; 2],
+pub(crate) struct StopSignals {
+    /// One flag for each [`StopSignal`].
+    received: [Arc<AtomicBool>; 2],
     /// How many times Ctrl-C has been pressed.
     interrupts: Arc<AtomicU32>,
 }
 
-impl Notices {
-    /// For a process that a whole run or sweep dies with.
-    pub fn for_whole() -> Result<Self, Failure> {
-        Self::catch(&[(SIGUSR1, Notice::Warning), (SIGTERM, Notice::Termination)])
+impl StopSignals {
+    /// Catches SIGUSR1 and SIGTERM, for a process whose end is the end of a whole run or sweep.
+    pub fn for_whole_run() -> Result<Self, Failure> {
+        Self::catch(&[(SIGUSR1, StopSignal::Warning), (SIGTERM, StopSignal::Termination)])
     }
 
-    /// For a process that a run can do without. SIGTERM is meant for it alone, except in a Slurm job,
-    /// where every process gets it.
-    pub fn for_part() -> Result<Self, Failure> {
-        if slurm::is_in_job() { Self::for_whole() } else { Self::catch(&[(SIGUSR1, Notice::Warning)]) }
+    /// For a process that a run can go on without. SIGTERM is meant to end just that process, so it is
+    /// caught only in a Slurm job, where every process gets it.
+    pub fn for_part_of_run() -> Result<Self, Failure> {
+        if slurm::is_in_job() {
+            Self::for_whole_run()
+        } else {
+            Self::catch(&[(SIGUSR1, StopSignal::Warning)])
+        }
     }
 
-    fn catch(signals: &[(i32, Notice)]) -> Result<Self, Failure> {
-        let notices = Self::default();
-        for &(signal, notice) in signals {
-            signal_hook::flag::register(signal, notices.given[notice as usize].clone())
+    fn catch(meanings: &[(i32, StopSignal)]) -> Result<Self, Failure> {
+        let signals = Self::default();
+        for &(number, signal) in meanings {
+            signal_hook::flag::register(number, signals.received[signal as usize].clone())
                 .while_("catching signals")?;
         }
-        Ok(notices)
+        Ok(signals)
     }
 
     /// From now on Ctrl-C asks for a checkpoint, as SIGTERM does. A second one makes the stop
     /// [urgent](Self::is_urgent), and a third ends the process.
     pub fn catch_interrupt(&self) -> Result<(), Failure> {
-        let notices = self.clone();
+        let signals = self.clone();
         on_interrupt(move || {
-            notices.serve(Notice::Termination);
-            if notices.interrupts.fetch_add(1, Relaxed) >= 2 {
+            signals.record(StopSignal::Termination);
+            if signals.interrupts.fetch_add(1, Relaxed) >= 2 {
                 _ = emulate_default_handler(SIGINT);
             }
         })
@@ -80,15 +85,16 @@ impl Notices {
         self.interrupts.load(Relaxed) >= 2
     }
 
-    /// Takes one that other processes of the run have been given.
-    pub fn serve(&self, notice: Notice) {
-        self.given[notice as usize].store(true, Relaxed);
+    /// Counts a signal as received, because other processes of the run have received it.
+    pub fn record(&self, signal: StopSignal) {
+        self.received[signal as usize].store(true, Relaxed);
     }
 
-    pub fn gravest(&self) -> Option<Notice> {
-        [Notice::Termination, Notice::Warning]
+    /// The more urgent of the signals that have been received.
+    pub fn strongest(&self) -> Option<StopSignal> {
+        [StopSignal::Termination, StopSignal::Warning]
             .into_iter()
-            .find(|&notice| self.given[notice as usize].load(Relaxed))
+            .find(|&signal| self.received[signal as usize].load(Relaxed))
     }
 }
 
@@ -111,30 +117,32 @@ fn on_interrupt(action: impl Fn() + Send + 'static) -> Result<(), Failure> {
     listener.spawn(move || signals.forever().for_each(|_| action())).while_("catching signals").map(drop)
 }
 
-/// Follows a run from a notice to the commit that it can stop at.
+/// Follows a run from a signal to the commit that it can stop at.
 pub(crate) struct Preemption {
-    pub notices: Notices,
+    pub signals: StopSignals,
     has_started: bool,
-    noticed: Option<Instant>,
-    /// How far the run was last heard to have got before the notice, or where it has resumed since.
-    /// A checkpoint that was under way is older.
+    signalled_at: Option<Instant>,
+    /// The virtual time that the last commit must reach: the progress at the signal, or where the run has
+    /// resumed since. A checkpoint that was already under way at the signal falls short of it.
     reached: Time,
-    /// The last commit since the notice.
+    /// The last commit since the signal.
     saved: Option<Time>,
     is_stopping: bool,
 }
 
-pub(crate) enum Order {
-    Hurry,
-    Stop,
+/// What hosts are asked to do as the run stops.
+pub(crate) enum StopAction {
+    /// Take checkpoints one after another, starting now.
+    Checkpoint,
+    Exit,
 }
 
 impl Preemption {
-    pub fn new(notices: Notices) -> Self {
+    pub fn new(signals: StopSignals) -> Self {
         Self {
-            notices,
+            signals,
             has_started: false,
-            noticed: None,
+            signalled_at: None,
             reached: Time::ZERO,
             saved: None,
             is_stopping: false,
@@ -148,32 +156,33 @@ impl Preemption {
             Item::Announcement(Announcement::Resumed(time) | Announcement::Recomputing { to: time, .. }) => {
                 self.reached = *time
             }
-            Item::Progress(progress) if self.noticed.is_none() => self.reached = progress.time,
-            Item::Announcement(Announcement::Commit(commit)) if self.noticed.is_some() => {
+            Item::Progress(progress) if self.signalled_at.is_none() => self.reached = progress.time,
+            Item::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
                 self.saved = Some(commit.time())
             }
             _ => {}
         }
     }
 
-    /// What the hosts are to do now. Each order is given once.
-    pub fn poll(&mut self) -> Option<Order> {
-        self.notices.gravest().filter(|_| !self.is_stopping)?;
-        let may_wait = |noticed: Instant| noticed.elapsed() < PATIENCE && !self.notices.is_urgent();
-        match self.noticed {
+    /// What the hosts are to do now. Each action is returned once.
+    pub fn poll(&mut self) -> Option<StopAction> {
+        self.signals.strongest().filter(|_| !self.is_stopping)?;
+        let may_wait =
+            |signalled_at: Instant| signalled_at.elapsed() < LAST_COMMIT_TIMEOUT && !self.signals.is_urgent();
+        match self.signalled_at {
             None if self.has_started => {
-                self.noticed = Some(Instant::now());
-                Some(Order::Hurry)
+                self.signalled_at = Some(Instant::now());
+                Some(StopAction::Checkpoint)
             }
-            Some(noticed) if self.saved < Some(self.reached) && may_wait(noticed) => None,
+            Some(signalled_at) if self.saved < Some(self.reached) && may_wait(signalled_at) => None,
             _ => {
                 self.is_stopping = true;
-                Some(Order::Stop)
+                Some(StopAction::Exit)
             }
         }
     }
 
-    /// Tells how the run has stopped.
+    /// Prints the `preempted` line, and returns the error to exit with.
     pub fn conclude(&self, display: &Display) -> Failure {
         display.preempted(self.saved);
         let place =
@@ -189,33 +198,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_checkpoint_that_was_under_way_at_the_notice_is_not_the_last() {
-        let mut preemption = Preemption { has_started: true, ..Preemption::new(Notices::default()) };
+    fn a_checkpoint_that_was_under_way_at_the_signal_is_not_the_last() {
+        let mut preemption = Preemption { has_started: true, ..Preemption::new(StopSignals::default()) };
         let progress = Progress { time: Time(200), committed: 0, processed: 0, rolled_back: 0 };
         preemption.observe(&Item::Progress(progress));
-        preemption.notices.serve(Notice::Warning);
-        assert!(matches!(preemption.poll(), Some(Order::Hurry)));
+        preemption.signals.record(StopSignal::Warning);
+        assert!(matches!(preemption.poll(), Some(StopAction::Checkpoint)));
         preemption.saved = Some(Time(100));
         assert!(preemption.poll().is_none());
         preemption.saved = Some(Time(200));
-        assert!(matches!(preemption.poll(), Some(Order::Stop)));
+        assert!(matches!(preemption.poll(), Some(StopAction::Exit)));
     }
 
     #[test]
     fn a_second_ctrl_c_does_not_wait_for_the_checkpoint() {
-        let mut preemption = Preemption { has_started: true, ..Preemption::new(Notices::default()) };
-        preemption.notices.serve(Notice::Termination);
-        assert!(matches!(preemption.poll(), Some(Order::Hurry)));
+        let mut preemption = Preemption { has_started: true, ..Preemption::new(StopSignals::default()) };
+        preemption.signals.record(StopSignal::Termination);
+        assert!(matches!(preemption.poll(), Some(StopAction::Checkpoint)));
         assert!(preemption.poll().is_none());
-        preemption.notices.interrupts.store(2, Relaxed);
-        assert!(matches!(preemption.poll(), Some(Order::Stop)));
+        preemption.signals.interrupts.store(2, Relaxed);
+        assert!(matches!(preemption.poll(), Some(StopAction::Exit)));
     }
 
-    /// The order once a new epoch has resumed, if the run had reached 200 ps and committed 100 ps.
-    fn order_on_resuming_from(time: Time) -> Option<Order> {
-        let (reached, saved, noticed) = (Time(200), Some(Time(100)), Some(Instant::now()));
-        let mut preemption = Preemption { reached, saved, noticed, ..Preemption::new(Notices::default()) };
-        preemption.notices.serve(Notice::Warning);
+    /// The action once a new epoch has resumed, if the run had reached 200 ps and committed 100 ps.
+    fn action_on_resuming_from(time: Time) -> Option<StopAction> {
+        let (reached, saved, signalled_at) = (Time(200), Some(Time(100)), Some(Instant::now()));
+        let mut preemption =
+            Preemption { reached, saved, signalled_at, ..Preemption::new(StopSignals::default()) };
+        preemption.signals.record(StopSignal::Warning);
         let (leader, roster) = (warpsim_recovery::HostId(0), Arc::default());
         preemption.observe(&Item::Announcement(Announcement::Started { leader, roster }));
         preemption.observe(&Item::Announcement(Announcement::Resumed(time)));
@@ -224,11 +234,11 @@ mod tests {
 
     #[test]
     fn work_that_a_new_epoch_threw_away_is_not_done_again() {
-        assert!(matches!(order_on_resuming_from(Time(100)), Some(Order::Stop)));
+        assert!(matches!(action_on_resuming_from(Time(100)), Some(StopAction::Exit)));
     }
 
     #[test]
     fn a_checkpoint_that_was_resumed_from_but_never_announced_is_followed_by_one_that_is() {
-        assert!(order_on_resuming_from(Time(150)).is_none());
+        assert!(action_on_resuming_from(Time(150)).is_none());
     }
 }

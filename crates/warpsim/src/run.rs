@@ -8,28 +8,28 @@ use warpsim_recovery::HostId;
 use crate::arguments::{self, HostsFlag};
 use crate::failure::Failure;
 use crate::launch::{self, Fleet};
-use crate::preemption::{Notices, explain_interrupt};
+use crate::preemption::{StopSignals, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::{self, Allocation};
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    let notices = match arguments.hosts {
+    let signals = match arguments.hosts {
         // It has no checkpoints.
-        _ if arguments.is_sequential() => Notices::default(),
+        _ if arguments.is_sequential() => StopSignals::default(),
         // These hosts outlive their launcher.
-        Some(HostsFlag::File(_)) => Notices::for_part()?,
-        _ => Notices::for_whole()?,
+        Some(HostsFlag::File(_)) => StopSignals::for_part_of_run()?,
+        _ => StopSignals::for_whole_run()?,
     };
-    let outcome = conduct(arguments, models, notices.clone());
+    let outcome = run_in_folder(arguments, models, signals.clone());
     if arguments.requeue && matches!(outcome, Err(Failure::Other(_))) {
-        slurm::requeue_if_warned(&notices);
+        slurm::requeue_if_warned(&signals);
     }
     outcome
 }
 
 /// The hosts to launch, unless this process is the only one, and the cores allotted to each.
-fn muster(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>), Failure> {
+fn find_hosts(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>), Failure> {
     let fleet = match &arguments.hosts {
         _ if arguments.is_sequential() => None,
         Some(HostsFlag::Count(count)) => Some(Fleet::local(*count)?),
@@ -38,7 +38,7 @@ fn muster(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>), Fai
             Some(Allocation::Here(cores)) => return Ok((None, vec![cores])),
             Some(Allocation::Nodes(nodes)) => {
                 let cores = nodes.iter().map(|node| node.cores).collect();
-                return Ok((Some(Fleet::allotted(nodes)?), cores));
+                return Ok((Some(Fleet::slurm(nodes)?), cores));
             }
             None => None,
         },
@@ -46,10 +46,14 @@ fn muster(arguments: &arguments::Run) -> Result<(Option<Fleet>, Vec<usize>), Fai
     Ok((fleet, Vec::new()))
 }
 
-fn conduct(arguments: &arguments::Run, models: &[ModelKind], notices: Notices) -> Result<(), Failure> {
+fn run_in_folder(
+    arguments: &arguments::Run,
+    models: &[ModelKind],
+    signals: StopSignals,
+) -> Result<(), Failure> {
     let (launch, work) = (Instant::now(), &arguments.work);
     let scenario = Scenario::load(&work.source, models)?;
-    let (fleet, cores) = muster(arguments)?;
+    let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
@@ -72,9 +76,9 @@ fn conduct(arguments: &arguments::Run, models: &[ModelKind], notices: Notices) -
         return display.verdict(&out);
     }
     let settings = Settings { cores, ..work.settings(&scenario)? };
-    notices.catch_interrupt()?;
+    signals.catch_interrupt()?;
     let ending = match fleet {
-        Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch, notices),
+        Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch, signals),
         None => host::supervise(
             settings,
             Place { me: HostId(0), cluster: None, hearsay: None },
@@ -82,7 +86,7 @@ fn conduct(arguments: &arguments::Run, models: &[ModelKind], notices: Notices) -
             &scenario,
             &mut display,
             launch,
-            notices,
+            signals,
         )?,
     };
     display.ending(&out, ending)

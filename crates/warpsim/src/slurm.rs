@@ -1,4 +1,4 @@
-//! What Slurm has allotted to this job, and the commands that it is asked things with.
+//! Running inside a Slurm job: its nodes, cores, memory and racks, and the use of `srun` and `scontrol`.
 
 use std::collections::HashMap;
 use std::env;
@@ -8,13 +8,13 @@ use warpsim_model::Bytes;
 
 use crate::display;
 use crate::failure::{Failure, While};
-use crate::preemption::{Notice, Notices};
+use crate::preemption::{StopSignal, StopSignals};
 
 const NODE_LIST: &str = "SLURM_JOB_NODELIST";
 /// Step numbers from here on name the batch script, `salloc`'s shell and the like.
 const SPECIAL_STEPS: usize = 0xffff_fff0;
-/// Defaults for `srun` that would garble a host's lines, echo its briefing, or narrow it to one task's cores.
-const UNWANTED: [&str; 8] = [
+/// Defaults for `srun` that would garble a host's lines, echo its configuration, or narrow it to one task's cores.
+const UNWANTED_VARIABLES: [&str; 8] = [
     "SLURM_LABELIO",
     "SLURM_UNBUFFEREDIO",
     "SLURM_STDINMODE",
@@ -25,9 +25,11 @@ const UNWANTED: [&str; 8] = [
     "SLURM_TRES_PER_TASK",
 ];
 
+/// The resources of the job.
 pub(crate) enum Allocation {
     /// So many cores of the machine that this process is on.
     Here(usize),
+    /// Several nodes, or one that this process is not on.
     Nodes(Vec<Node>),
 }
 
@@ -61,7 +63,7 @@ impl Allocation {
             .lines()
             .filter_map(|line| field(line, "NodeName=").zip(field(line, "NodeAddr=")))
             .collect();
-        let racks = racks();
+        let racks = racks(&scontrol(&["show", "topology"]).unwrap_or_default());
         let node = |(name, cores): (&str, usize)| Node {
             name: name.into(),
             address: addresses.get(name).unwrap_or(&name).to_string(),
@@ -96,7 +98,7 @@ impl Node {
             "--export=ALL",
             "--job-name=warpsim",
         ]);
-        UNWANTED.iter().for_each(|variable| _ = srun.env_remove(variable));
+        UNWANTED_VARIABLES.iter().for_each(|variable| _ = srun.env_remove(variable));
         srun
     }
 }
@@ -124,11 +126,12 @@ pub(crate) fn count_tasks() -> usize {
 
 /// Puts the job back in the queue, if it has stopped because its time was nearly up. Slurm sees to a
 /// job that it has pre-empted, and one that was cancelled must stay so.
-pub(crate) fn requeue_if_warned(notices: &Notices) {
+pub(crate) fn requeue_if_warned(signals: &StopSignals) {
     // One task of an array has the whole array's number for its own.
     let task =
         env::var("SLURM_ARRAY_JOB_ID").and_then(|array| Ok(array + "_" + &env::var("SLURM_ARRAY_TASK_ID")?));
-    if let (Some(Notice::Warning), Ok(job)) = (notices.gravest(), task.or_else(|_| env::var("SLURM_JOB_ID")))
+    if let (Some(StopSignal::Warning), Ok(job)) =
+        (signals.strongest(), task.or_else(|_| env::var("SLURM_JOB_ID")))
     {
         display::warn(&format!("requeueing job {job}"));
         if let Err(why) = scontrol(&["requeue", &job]) {
@@ -139,8 +142,7 @@ pub(crate) fn requeue_if_warned(notices: &Notices) {
 
 /// The rack of each node, which is taken to be its leaf switch or its block. There are none if the site has
 /// no topology.
-fn racks() -> HashMap<String, String> {
-    let topology = scontrol(&["show", "topology"]).unwrap_or_default();
+fn racks(topology: &str) -> HashMap<String, String> {
     let members = |(rack, nodes): (&str, &str)| {
         let names = hostlist_parser::parse(nodes).unwrap_or_default();
         Vec::from_iter(names.into_iter().map(|name| (name, rack.to_owned())))
@@ -188,9 +190,13 @@ mod tests {
 
     #[test]
     fn leaf_switches_and_blocks_are_racks() {
-        assert_eq!(leaf("SwitchName=s1 Level=0 LinkSpeed=1 Nodes=n[1-2]"), Some(("s1", "n[1-2]")));
-        assert_eq!(leaf("SwitchName=top Level=1 LinkSpeed=1 Nodes=n[1-5] Switches=s[1-2]"), None);
-        assert_eq!(leaf("BlockName=b1 BlockIndex=0 Nodes=n[1-4] BlockSize=4"), Some(("b1", "n[1-4]")));
+        let racks = racks(
+            "SwitchName=s1 Level=0 LinkSpeed=1 Nodes=n[1-2,9]\n\
+             SwitchName=top Level=1 LinkSpeed=1 Nodes=n[1-3,9] Switches=s[1-2]\n\
+             BlockName=b1 BlockIndex=0 Nodes=gpu[01-04] BlockSize=4",
+        );
+        let rack = |node| racks.get(node).map(String::as_str);
+        assert_eq!(["n2", "n9", "n3", "gpu03"].map(rack), [Some("s1"), Some("s1"), None, Some("b1")]);
     }
 
     #[test]

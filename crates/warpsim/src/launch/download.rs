@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use warpsim_cluster::{Bulletin, Installation, Item, Publication};
 
-use super::dispatch::Dispatch;
+use super::protocol::HostMessage;
 
 /// It runs on the thread that reads the host's output, so a slow disk slows the host and does not fill memory.
 pub(super) struct Download {
@@ -19,19 +19,19 @@ impl Download {
     }
 
     /// Takes the lines that hold files, and gives back any other.
-    pub fn filter(&mut self, dispatch: Dispatch) -> io::Result<Option<Dispatch>> {
-        let installation = match (dispatch, self.installation.take()) {
-            (Dispatch::Bulletin(Bulletin { item: Item::Files(files), .. }), _) => {
+    pub fn filter(&mut self, message: HostMessage) -> io::Result<Option<HostMessage>> {
+        let installation = match (message, self.installation.take()) {
+            (HostMessage::Status(Bulletin { item: Item::Files(files), .. }), _) => {
                 Installation::begin(files, &self.out)?
             }
-            (Dispatch::TableChunk { index, bytes }, Some(mut installation))
+            (HostMessage::TableChunk { index, bytes }, Some(mut installation))
                 if index == installation.chunks_written() && !Publication::is_in(&self.out) =>
             {
                 installation.write(&bytes)?;
                 installation
             }
             // The tables are here already. Or else a line was lost, and the host will be asked again.
-            (Dispatch::TableChunk { .. }, _) => return Ok(None),
+            (HostMessage::TableChunk { .. }, _) => return Ok(None),
             (other, installation) => {
                 self.installation = installation;
                 return Ok(Some(other));

@@ -11,45 +11,47 @@ use warpsim_transport::{Host, Hosts};
 use crate::failure::{Failure, While};
 use crate::slurm::Node;
 
-/// Given to `warpsim host` as its scenario, it means that a launcher will brief it.
-pub(crate) const BRIEFED: &str = "-";
+/// Given to `warpsim host` as its scenario, it means that a launcher sends everything through standard input.
+pub(crate) const FROM_STDIN: &str = "-";
 
 /// Hosts that no file gives a port listen here: below the ports that outgoing connections take.
 const PORTS: Range<u16> = 17_000..32_000;
 
+/// The hosts of a launch.
 pub(crate) struct Fleet {
     pub(super) hosts: Hosts,
-    starter: Starter,
+    method: LaunchMethod,
 }
 
-enum Starter {
+enum LaunchMethod {
     /// The hosts are this process's children.
     Local,
     /// The words that go before a host's command.
     Template(Vec<String>),
+    /// Each host is a job step on one of these nodes.
     Slurm(Vec<Node>),
 }
 
 impl Fleet {
     pub fn local(count: usize) -> Result<Self, Failure> {
         let hosts = with_random_ports(vec![("127.0.0.1".into(), None); count])?;
-        Ok(Self { hosts, starter: Starter::Local })
+        Ok(Self { hosts, method: LaunchMethod::Local })
     }
 
-    pub fn allotted(nodes: Vec<Node>) -> Result<Self, Failure> {
+    pub fn slurm(nodes: Vec<Node>) -> Result<Self, Failure> {
         let hosts =
             with_random_ports(nodes.iter().map(|node| (node.address.clone(), node.rack.clone())).collect())?;
-        Ok(Self { hosts, starter: Starter::Slurm(nodes) })
+        Ok(Self { hosts, method: LaunchMethod::Slurm(nodes) })
     }
 
     pub fn remote(hosts: Hosts, template: &str) -> Result<Self, Failure> {
         let words =
             shlex::split(template).ok_or_else(|| Failure::BadInput(miette!("--launch has an open quote")))?;
-        Ok(Self { hosts, starter: Starter::Template(words) })
+        Ok(Self { hosts, method: LaunchMethod::Template(words) })
     }
 
     pub fn is_local(&self) -> bool {
-        matches!(self.starter, Starter::Local)
+        matches!(self.method, LaunchMethod::Local)
     }
 
     pub fn machines(&self) -> usize {
@@ -59,20 +61,20 @@ impl Fleet {
     /// Only plain words follow the program's path, so it matters little whether a shell reads them.
     pub(super) fn command(&self, host: HostId) -> Result<Command, Failure> {
         let (program, index) = (std::env::current_exe().while_("finding this program")?, host.0.to_string());
-        let mut command = match &self.starter {
-            Starter::Local => {
+        let mut command = match &self.method {
+            LaunchMethod::Local => {
                 // Not the program's path, at which another build may have been installed since.
                 let mut command = Command::new("/proc/self/exe");
                 // Ctrl-C is for the launcher alone: the last checkpoint needs the host and its etcd.
                 command.arg0(program).process_group(0);
                 command
             }
-            Starter::Slurm(nodes) => {
+            LaunchMethod::Slurm(nodes) => {
                 let mut command = nodes[host.index()].srun();
                 command.arg(program).process_group(0);
                 command
             }
-            Starter::Template(template) => {
+            LaunchMethod::Template(template) => {
                 let fill = |word: &String| {
                     word.replace("{host}", self.hosts[host].name.as_str()).replace("{index}", &index)
                 };
@@ -84,7 +86,7 @@ impl Fleet {
                 command
             }
         };
-        command.args(["host", BRIEFED, "--hosts", BRIEFED, "--index", &index]);
+        command.args(["host", FROM_STDIN, "--hosts", FROM_STDIN, "--index", &index]);
         Ok(command)
     }
 }

@@ -1,26 +1,37 @@
-//! `warpsim run --hosts`: starts every host, restarts those that die, and shows one run.
+//! `warpsim run --hosts`: starts every host, restarts those that die, and shows their output as one run.
 //!
-//! The launcher takes no part in the protocol. It talks to each host through the standard input and
-//! output of the command that started it, so it needs no port, and the secret and the scenario
-//! reach a machine as privately as that command does.
+//! The launcher takes no part in the recovery protocol. It talks to each host through the standard input
+//! and output of the command that started it, so it needs no port, and the secret and the scenario reach a
+//! machine as privately as that command does.
+//!
+//! | side | modules |
+//! | --- | --- |
+//! | the launcher | this one, `fleet`, `supervisor`, `process`, `download`, `outage` |
+//! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
+//! | both | `protocol` |
 
-mod attendant;
-mod audience;
-mod dispatch;
+mod control_socket;
 mod download;
 mod fleet;
-mod reprieve;
-mod slot;
+mod grace_period;
+mod host_side;
+mod outage;
+mod process;
+mod protocol;
+mod subscribers;
+mod supervisor;
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-pub(crate) use attendant::attend;
-use dispatch::{Briefing, Dispatch};
-pub(crate) use fleet::{BRIEFED, Fleet};
+pub(crate) use fleet::{FROM_STDIN, Fleet};
+pub(crate) use host_side::run_host;
 use miette::miette;
-use slot::{Heard, Slot};
+use outage::OutageTimer;
+use process::ProcessEvent;
+use protocol::{HostConfig, HostMessage};
+use supervisor::Supervisor;
 use warpsim_cluster::{Bulletin, Error, Item, Publication, Settings, Voice};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Commit, Ending, HostId};
@@ -29,67 +40,48 @@ use warpsim_transport::Secret;
 use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
-use crate::preemption::{Notices, Order, Preemption, STOPPING};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
 use crate::records::Recorder;
 
-const TICK: Duration = Duration::from_millis(20);
-/// While a quorum was heard from this recently, hosts that work apart from it are not shown.
-const QUORUM_MEMORY: Duration = Duration::from_secs(5);
-/// How long hosts get to exit by themselves.
-const PARTING_TIME: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// For this long after the leader of a quorum was heard, the output of a minority is not shown.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long hosts get to exit by themselves before they are killed.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Launcher<'a> {
     fleet: Fleet,
     out: &'a Path,
     display: &'a mut Display,
-    slots: Vec<Slot>,
-    inbox: mpsc::Receiver<(HostId, Heard)>,
+    /// One for each host.
+    supervisors: Vec<Supervisor>,
+    events: mpsc::Receiver<(HostId, ProcessEvent)>,
+    /// Keeps a record of each commit here, if the hosts' own records are on other machines.
     recorder: Option<Recorder>,
-    quorum_heard: Option<Instant>,
-    committed: Option<Time>,
+    quorum_last_heard: Option<Instant>,
+    last_commit: Option<Time>,
     preemption: Preemption,
+    outage: OutageTimer,
 }
 
+/// Launches the hosts, and returns when the run has ended and they have too.
 pub(crate) fn run(
     fleet: Fleet,
     settings: Settings,
     out: &Path,
     display: &mut Display,
     launch: Instant,
-    notices: Notices,
+    signals: StopSignals,
 ) -> Result<(), Failure> {
-    let mut briefing = brief(&fleet, settings, out)?;
-    let is_remote = !fleet.is_local();
-    let recorder = is_remote.then(|| Recorder::open(out, &briefing.settings.job)).transpose()?;
-
-    let (post, inbox) = mpsc::channel();
-    let slots =
-        (0..fleet.hosts.0.len() as u32).map(|host| Slot::new(HostId(host), out, post.clone())).collect();
-    let mut launcher = Launcher {
-        fleet,
-        out,
-        display,
-        slots,
-        inbox,
-        recorder,
-        quorum_heard: None,
-        committed: None,
-        preemption: Preemption::new(notices),
-    };
-    let ending = loop {
-        briefing.age = launch.elapsed();
-        match launcher.tend(&briefing).and_then(|()| launcher.listen()) {
-            Ok(None) if launcher.heed_notices() => break Err(launcher.preemption.conclude(launcher.display)),
-            Ok(None) => {}
-            Ok(Some(ending)) => break launcher.display.ending(out, ending),
-            Err(failure) => break Err(failure),
-        }
-    };
-    launcher.part();
+    let config = host_config(&fleet, settings, out)?;
+    let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
+    let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
+    let ending = launcher.run_to_end(config, launch);
+    launcher.shut_down();
     ending
 }
 
-fn brief(fleet: &Fleet, settings: Settings, out: &Path) -> Result<Briefing, Failure> {
+fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConfig, Failure> {
     let (mut secret, is_local) = (Secret::generate(), fleet.is_local());
     if !is_local {
         let folder = directory::of_launcher(out);
@@ -99,122 +91,182 @@ fn brief(fleet: &Fleet, settings: Settings, out: &Path) -> Result<Briefing, Fail
         warpsim_cluster::require_etcd()?;
     }
     // Hosts of a launch with other flags get another secret, so the two never mix.
-    let secret = secret.derive(dispatch::encode(&(&settings, &fleet.hosts)).as_bytes());
-    Ok(Briefing { settings, hosts: fleet.hosts.clone(), secret, is_local, age: Duration::ZERO })
+    let secret = secret.derive(protocol::encode(&(&settings, &fleet.hosts)).as_bytes());
+    Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, age: Duration::ZERO })
 }
 
-impl Launcher<'_> {
-    /// Starts the hosts that are due, and fails if most are past helping.
-    fn tend(&mut self, briefing: &Briefing) -> Result<(), Failure> {
-        let mut line = None;
-        for slot in &mut self.slots {
+impl<'a> Launcher<'a> {
+    fn new(fleet: Fleet, out: &'a Path, display: &'a mut Display, signals: StopSignals) -> Self {
+        let (sender, events) = mpsc::channel();
+        let hosts = (0..fleet.hosts.0.len() as u32).map(HostId);
+        Self {
+            supervisors: hosts.map(|host| Supervisor::new(host, out, sender.clone())).collect(),
+            fleet,
+            out,
+            display,
+            events,
+            recorder: None,
+            quorum_last_heard: None,
+            last_commit: None,
+            preemption: Preemption::new(signals),
+            outage: OutageTimer::default(),
+        }
+    }
+
+    fn run_to_end(&mut self, mut config: HostConfig, launch: Instant) -> Result<(), Failure> {
+        loop {
+            config.age = launch.elapsed();
+            self.restart_hosts(&config)?;
+            self.check_for_failure(POLL_INTERVAL)?;
+            if let Some(ending) = self.handle_events()? {
+                return self.display.ending(self.out, ending);
+            }
+            if self.should_stop_for_signal() {
+                return Err(self.preemption.conclude(self.display));
+            }
+        }
+    }
+
+    /// Notes the hosts that have died, and starts those that are due.
+    fn restart_hosts(&mut self, config: &HostConfig) -> Result<(), Failure> {
+        let mut encoded = None;
+        for supervisor in &mut self.supervisors {
             if !self.fleet.is_local() {
-                slot.mind_silence(TICK);
+                supervisor.kill_if_silent(POLL_INTERVAL);
             }
-            if let Some(news) = slot.reap() {
-                self.display.warn(&news);
+            if let Some(warning) = supervisor.reap() {
+                self.display.warn(&warning);
             }
-            if slot.is_due() {
-                let line = line.get_or_insert_with(|| Arc::<str>::from(dispatch::encode(briefing)));
-                let command = self.fleet.command(slot.host)?;
+            if supervisor.is_due() {
+                let config = encoded.get_or_insert_with(|| Arc::<str>::from(protocol::encode(config)));
+                let command = self.fleet.command(supervisor.host)?;
                 let program = command.get_program().to_owned();
-                slot.start(command, line.clone())
+                supervisor
+                    .start(command, config.clone())
                     .map_err(|error| Failure::BadInput(miette!("can't run {program:?}: {error}")))?;
             }
         }
-        let hopeless: Vec<_> = self.slots.iter().filter_map(Slot::hopeless).collect();
-        if hopeless.len() * 2 > self.slots.len() { Err(hopeless[0].clone().into()) } else { Ok(()) }
+        Ok(())
     }
 
-    /// Returns whether to stop for a signal. One that only a few hosts got is just a failure of theirs.
-    fn heed_notices(&mut self) -> bool {
-        let notices = Vec::from_iter(self.slots.iter().filter_map(Slot::notice));
-        let running = self.slots.iter().filter(|slot| slot.is_running()).count();
-        if notices.len() * 2 > running {
-            notices.into_iter().for_each(|notice| self.preemption.notices.serve(notice));
+    /// Fails if most hosts have failed for good, or if none has been up for too long.
+    fn check_for_failure(&mut self, elapsed: Duration) -> Result<(), Error> {
+        let errors = Vec::from_iter(self.supervisors.iter().filter_map(Supervisor::permanent_error));
+        if errors.len() * 2 > self.supervisors.len() {
+            return Err(errors[0].clone());
+        }
+        if self.supervisors.iter().any(Supervisor::is_stable) {
+            self.outage.reset();
+        }
+        self.outage.advance(elapsed).map_err(Error::Other)
+    }
+
+    /// A signal that only a minority of the hosts got is a failure of those hosts, and the run goes on.
+    fn should_stop_for_signal(&mut self) -> bool {
+        let signals = Vec::from_iter(self.supervisors.iter().filter_map(Supervisor::stop_signal));
+        let running = self.supervisors.iter().filter(|supervisor| supervisor.is_running()).count();
+        if signals.len() * 2 > running {
+            signals.into_iter().for_each(|signal| self.preemption.signals.record(signal));
         }
         match self.preemption.poll() {
-            Some(Order::Hurry) => {
+            Some(StopAction::Checkpoint) => {
                 self.display.warn(STOPPING);
-                self.slots.iter_mut().for_each(Slot::hurry);
+                self.supervisors.iter_mut().for_each(Supervisor::request_last_checkpoint);
             }
-            Some(Order::Stop) => return true,
+            Some(StopAction::Exit) => return true,
             None => {}
         }
-        running == 0 && self.preemption.notices.gravest().is_some()
+        running == 0 && self.preemption.signals.strongest().is_some()
     }
 
-    /// Listens for a tick. Returns the run's ending, once all that it left is in the folder.
-    fn listen(&mut self) -> Result<Option<Ending>, Failure> {
-        let deadline = Instant::now() + TICK;
+    /// Handles what hosts say for one poll interval. Returns the run's ending, once its files are in the folder.
+    fn handle_events(&mut self) -> Result<Option<Ending>, Failure> {
+        let deadline = Instant::now() + POLL_INTERVAL;
         while let Some(left) = deadline.checked_duration_since(Instant::now())
-            && let Ok((host, heard)) = self.inbox.recv_timeout(left)
+            && let Ok((host, event)) = self.events.recv_timeout(left)
         {
-            if let Heard::DownloadFailed(error) = heard {
-                return Err(error).while_(format_args!("writing the result in {}", self.out.display()));
-            }
-            let slot = &mut self.slots[host.index()];
-            match slot.hear(heard) {
-                None | Some(Dispatch::Ready | Dispatch::Noticed(_) | Dispatch::TableChunk { .. }) => {}
-                Some(Dispatch::Remark(text)) => self.display.warn(&format!("{host}: {text}")),
-                Some(Dispatch::Bulletin(bulletin)) => self.relay(bulletin),
-                Some(Dispatch::Ended(Ok(Ending::Failed(why)))) => {
-                    slot.retire(Error::Other(why.clone()));
-                    // It has waited for the hosts that are down, and nobody is left who knows better.
-                    if !self.slots.iter().any(Slot::is_up) {
-                        return Err(Error::Other(why).into());
+            self.supervisors[host.index()].observe(&event);
+            match event {
+                ProcessEvent::DownloadFailed(error) => {
+                    return Err(error).while_(format_args!("writing the result in {}", self.out.display()));
+                }
+                ProcessEvent::Message(HostMessage::Text(text)) => {
+                    self.display.warn(&format!("{host}: {text}"))
+                }
+                ProcessEvent::Message(HostMessage::Status(status)) => self.show_status(status),
+                ProcessEvent::Message(HostMessage::Finished(outcome)) => {
+                    if let Some(ending) = self.on_finished(host, outcome)? {
+                        return Ok(Some(ending));
                     }
                 }
-                // Without the files, hosts are started again until one that has them sends them.
-                Some(Dispatch::Ended(Ok(Ending::Published(_)))) if !Publication::is_in(self.out) => {}
-                Some(Dispatch::Ended(Ok(ending))) => {
-                    if let Ending::Reached(commit) = &ending {
-                        self.announce(commit.clone());
-                    }
-                    return Ok(Some(ending));
-                }
-                Some(Dispatch::Ended(Err(Error::Dismissed))) => return Err(Error::Dismissed.into()),
-                Some(Dispatch::Ended(Err(error))) => {
-                    self.display.warn(&format!("{host}: {error}"));
-                    slot.blame(error);
-                }
+                ProcessEvent::Message(_) | ProcessEvent::OutputClosed => {}
             }
         }
         Ok(None)
     }
 
-    fn relay(&mut self, Bulletin { voice, item }: Bulletin) {
+    /// Decides whether the end of one host is the end of the run.
+    fn on_finished(&mut self, host: HostId, outcome: Result<Ending, Error>) -> Result<Option<Ending>, Error> {
+        let supervisor = &mut self.supervisors[host.index()];
+        match outcome {
+            Ok(Ending::Failed(why)) => {
+                supervisor.retire(Error::Other(why.clone()));
+                // It has already waited for the hosts that are down. One that is up may still finish the run.
+                if !self.supervisors.iter().any(Supervisor::is_up) {
+                    return Err(Error::Other(why));
+                }
+                self.outage.note_host_gave_up(why);
+            }
+            // Without the files, hosts are started again until one that has them sends them.
+            Ok(Ending::Published(_)) if !Publication::is_in(self.out) => {}
+            Ok(ending) => {
+                if let Ending::Reached(commit) = &ending {
+                    self.show_commit(commit.clone());
+                }
+                return Ok(Some(ending));
+            }
+            Err(Error::Dismissed) => return Err(Error::Dismissed),
+            Err(error) => {
+                self.display.warn(&format!("{host}: {error}"));
+                supervisor.count_failure(error);
+            }
+        }
+        Ok(None)
+    }
+
+    fn show_status(&mut self, Bulletin { voice, item }: Bulletin) {
         self.preemption.observe(&item);
         if voice == Voice::Leader {
-            self.quorum_heard = Some(Instant::now());
+            self.quorum_last_heard = Some(Instant::now());
         }
-        let is_aside = voice == Voice::Minority
-            && self.quorum_heard.is_some_and(|heard| heard.elapsed() < QUORUM_MEMORY);
+        let is_overruled = voice == Voice::Minority
+            && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT);
         match item {
-            Item::Announcement(Announcement::Commit(commit)) => self.announce(commit),
-            Item::Announcement(Announcement::Resumed(time)) if Some(time) < self.committed => {}
-            _ if is_aside => {}
+            Item::Announcement(Announcement::Commit(commit)) => self.show_commit(commit),
+            Item::Announcement(Announcement::Resumed(time)) if Some(time) < self.last_commit => {}
+            _ if is_overruled => {}
             item => self.display.show(item),
         }
     }
 
-    /// Shows a commit, unless the word of a later leader has overtaken it.
-    fn announce(&mut self, commit: Commit) {
-        if self.committed < Some(commit.time()) {
-            self.committed = Some(commit.time());
+    /// Shows a commit, unless a later one has been shown already.
+    fn show_commit(&mut self, commit: Commit) {
+        if self.last_commit < Some(commit.time()) {
+            self.last_commit = Some(commit.time());
+            self.outage.reset();
             self.display.commit(commit.time(), commit.totals);
-            // Only `verify` and `report` read these, so the run goes on without.
+            // Only `verify` and `report` read these records, so the run can go on without them.
             if let Some(Err(error)) = self.recorder.as_ref().map(|recorder| recorder.record(&commit)) {
                 self.display.warn(&error.to_string());
             }
         }
     }
 
-    /// Leaves no process behind.
-    fn part(mut self) {
-        self.slots.iter_mut().for_each(Slot::dismiss);
-        let deadline = Instant::now() + PARTING_TIME;
-        self.slots.iter_mut().for_each(|slot| slot.end_by(deadline));
+    /// Stops every host, and leaves no process behind.
+    fn shut_down(mut self) {
+        self.supervisors.iter().for_each(Supervisor::request_stop);
+        let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
+        self.supervisors.iter_mut().for_each(|supervisor| supervisor.wait_or_kill(deadline));
     }
 }
 
@@ -224,40 +276,55 @@ mod tests {
 
     use super::*;
 
-    /// Whether the launcher of two hosts stops when the first gives up. The second has run before.
-    fn stops_when_a_host_gives_up(other_is_up: bool) -> bool {
-        let (post, inbox) = mpsc::channel();
-        let mut launcher = Launcher {
-            fleet: Fleet::local(2).unwrap(),
-            out: Path::new("unused"),
-            display: &mut Display::new(true, Default::default()),
-            slots: Vec::from([0, 1].map(|host| Slot::new(HostId(host), Path::new("unused"), post.clone()))),
-            inbox,
-            recorder: None,
-            quorum_heard: None,
-            committed: None,
-            preemption: Preemption::new(Notices::default()),
-        };
-        for slot in &mut launcher.slots {
-            slot.start(Command::new("cat"), "".into()).unwrap();
-            slot.hear(Heard::Line(Dispatch::Ready));
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    /// Runs a test on a launcher whose two hosts are up.
+    fn with_two_hosts(test: impl FnOnce(&mut Launcher)) {
+        let (fleet, mut display) = (Fleet::local(2).unwrap(), Display::new(true, Default::default()));
+        let mut launcher = Launcher::new(fleet, Path::new("unused"), &mut display, StopSignals::default());
+        for supervisor in &mut launcher.supervisors {
+            supervisor.start(Command::new("cat"), "".into()).unwrap();
+            supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
         }
-        if !other_is_up {
-            launcher.slots[1].end_by(Instant::now());
-        }
-        let last_word = Dispatch::Ended(Ok(Ending::Failed("nobody came".into())));
-        post.send((HostId(0), Heard::Line(last_word))).unwrap();
-        let mut heard = Ok(None);
-        while heard.is_ok() && launcher.slots[0].hopeless().is_none() {
-            heard = launcher.listen();
-        }
-        launcher.slots.iter_mut().for_each(|slot| slot.end_by(Instant::now()));
-        heard.is_err()
+        test(&mut launcher);
+        [0, 1].into_iter().for_each(|host| destroy(&mut launcher, host));
+    }
+
+    fn destroy(launcher: &mut Launcher, host: usize) {
+        launcher.supervisors[host].wait_or_kill(Instant::now());
+    }
+
+    fn first_host_gives_up(launcher: &mut Launcher) -> Result<Option<Ending>, Error> {
+        let outcome = Ok(Ending::Failed("nobody came".into()));
+        launcher.supervisors[0].observe(&ProcessEvent::Message(HostMessage::Finished(outcome.clone())));
+        launcher.on_finished(HostId(0), outcome)
     }
 
     #[test]
     fn a_launcher_gives_up_with_the_last_host_that_is_up_and_no_sooner() {
-        assert!(stops_when_a_host_gives_up(false));
-        assert!(!stops_when_a_host_gives_up(true));
+        with_two_hosts(|launcher| assert!(matches!(first_host_gives_up(launcher), Ok(None))));
+        with_two_hosts(|launcher| {
+            destroy(launcher, 1);
+            assert!(first_host_gives_up(launcher).is_err());
+        });
+    }
+
+    #[test]
+    fn a_launcher_gives_up_if_one_host_did_and_the_other_is_destroyed_later() {
+        with_two_hosts(|launcher| {
+            first_host_gives_up(launcher).unwrap();
+            destroy(launcher, 1);
+            assert!(launcher.check_for_failure(POLL_INTERVAL).is_ok(), "it may be restarting");
+            assert!(launcher.check_for_failure(MINUTE).unwrap_err().to_string().contains("nobody came"));
+        });
+    }
+
+    #[test]
+    fn a_launcher_waits_for_all_machines_to_reboot_but_not_for_ever() {
+        with_two_hosts(|launcher| {
+            [0, 1].into_iter().for_each(|host| destroy(launcher, host));
+            assert!(launcher.check_for_failure(10 * MINUTE).is_ok());
+            assert!(launcher.check_for_failure(10 * MINUTE).is_err());
+        });
     }
 }

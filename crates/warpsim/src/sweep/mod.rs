@@ -32,7 +32,7 @@ use status::Status;
 use table::Table;
 
 use crate::failure::{Failure, While};
-use crate::preemption::Notices;
+use crate::preemption::StopSignals;
 use crate::scenario::ModelKind;
 use crate::slurm;
 
@@ -55,8 +55,8 @@ struct Sweep<'a> {
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let (run_flags, plan) = (flags.run_flags()?, Plan::new(flags, models)?);
     plan.publish()?;
-    let notices = Notices::for_whole()?;
-    notices.catch_interrupt()?;
+    let signals = StopSignals::for_whole_run()?;
+    signals.catch_interrupt()?;
 
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let all = Resources {
@@ -81,16 +81,16 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         abandoned: 0,
         is_preempted: false,
     };
-    while !notices.is_urgent() && sweep.step()? {
+    while !signals.is_urgent() && sweep.step()? {
         thread::sleep(TICK);
-        if notices.gravest().is_some() {
+        if signals.strongest().is_some() {
             sweep.preempt();
         }
     }
     let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
     let outcome = sweep.conclude(left);
     if flags.requeue && left > 0 {
-        slurm::requeue_if_warned(&notices);
+        slurm::requeue_if_warned(&signals);
     }
     outcome
 }

@@ -5,10 +5,10 @@ use std::fs;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::session::{Desk, eventually, of_type};
+use crate::session::{Workdir, eventually, of_type};
 use crate::slurm::Slurm;
 
-const HELD: &str = "--checkpoint-every 1h --leash leash";
+const HELD_BACK: &str = "--checkpoint-every 1h --leash leash";
 
 /// Waits for a line after the first `seen`, and returns it.
 fn wait_for(slurm: &Slurm, seen: usize, test: impl Fn(&Value) -> bool) -> Value {
@@ -27,23 +27,25 @@ fn pid_of(process: &Value) -> Pid {
     Pid::from_raw(process["pid"].as_i64().unwrap() as i32).unwrap()
 }
 
-/// Stops the job by `blow`, and checks that it commits, and goes on from there when it is back.
-fn stop_and_resume(slurm: &Slurm, job: &str, hosts: usize, blow: &str) {
+/// Stops the job by `command`, and checks that it commits, and goes on from there when it is back.
+fn stop_and_resume(slurm: &Slurm, job: &str, hosts: usize, command: &str) {
     let seen = slurm.lines().len();
-    slurm.order(blow);
+    slurm.must_run(command);
     let saved = wait_for(slurm, seen, |line| line["type"] == "preempted")["time_ps"].clone();
-    assert!(saved.is_u64(), "{blow} brought no commit");
-    Desk::assert_true(&wait_for(slurm, seen, |line| line["type"] == "commit" && line["time_ps"] == saved));
+    assert!(saved.is_u64(), "{command} brought no commit");
+    Workdir::assert_commit_matches_sequential(&wait_for(slurm, seen, |line| {
+        line["type"] == "commit" && line["time_ps"] == saved
+    }));
     let seen = slurm.lines().iter().rposition(|line| line["type"] == "preempted").unwrap();
-    slurm.readmit(job);
+    slurm.restart_when_requeued(job);
     assert!(wait_for(slurm, seen, |line| line["type"] == "resumed")["time_ps"].as_u64() >= saved.as_u64());
     wait_for_hosts(slurm, seen, hosts);
 }
 
-fn assert_ends_well(slurm: &Slurm, job: &str) {
-    slurm.desk.unleash();
+fn assert_completes(slurm: &Slurm, job: &str) {
+    slurm.workdir.release();
     assert_eq!(slurm.outcome(job), "COMPLETED");
-    assert_eq!(slurm.desk.read("out/result.json"), Desk::reference(""));
+    assert_eq!(slurm.workdir.read("out/result.json"), Workdir::reference(""));
     let lines = slurm.lines();
     assert!(of_type(&lines, "commit").is_sorted_by_key(|commit| commit["time_ps"].as_u64()));
     assert!(of_type(&lines, "recomputing").is_empty());
@@ -52,7 +54,7 @@ fn assert_ends_well(slurm: &Slurm, job: &str) {
 #[test]
 fn a_run_uses_the_cores_of_its_nodes_and_outlives_hosts_and_a_node() {
     let slurm = Slurm::start();
-    slurm.desk.leash();
+    slurm.workdir.hold_back();
     let job = slurm.submit("--nodes=4 --nodelist=n[1-4]", "run", "--checkpoint-every 500ms --leash leash");
     let started = wait_for_hosts(&slurm, 0, 4);
     let workers =
@@ -72,72 +74,78 @@ fn a_run_uses_the_cores_of_its_nodes_and_outlives_hosts_and_a_node() {
     }
 
     let seen = slurm.lines().len();
-    slurm.order("scontrol update NodeName=n3 State=DOWN Reason=test");
+    slurm.must_run("scontrol update NodeName=n3 State=DOWN Reason=test");
     _ = kill_process(pid_of(&roster["hosts"][2]), Signal::KILL);
     wait_for_hosts(&slurm, seen, 3);
-    Desk::assert_true(&wait_for(&slurm, slurm.lines().len(), |line| line["type"] == "commit"));
-    assert_ends_well(&slurm, &job);
+    Workdir::assert_commit_matches_sequential(&wait_for(&slurm, slurm.lines().len(), |line| {
+        line["type"] == "commit"
+    }));
+    assert_completes(&slurm, &job);
 }
 
 #[test]
 fn a_preempted_job_commits_and_resumes_on_other_nodes() {
     let slurm = Slurm::start();
-    slurm.desk.leash();
-    let job = slurm.submit("--nodes=3", "run", HELD);
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=3", "run", HELD_BACK);
     wait_for_hosts(&slurm, 0, 3);
-    let nodes =
-        || slurm.ask(&format!("scontrol show hostnames {}", slurm.ask(&format!("squeue -h -j {job} -o %N"))));
+    let nodes = || {
+        slurm.output_of(&format!(
+            "scontrol show hostnames {}",
+            slurm.output_of(&format!("squeue -h -j {job} -o %N"))
+        ))
+    };
     let taken = nodes().lines().take(2).collect::<Vec<_>>().join(",");
     let urgent =
         format!("sbatch --partition=high --exclusive --nodes=2 --nodelist={taken} --wrap='sleep 1000'");
     stop_and_resume(&slurm, &job, 3, &urgent);
     assert!(nodes().lines().all(|node| !taken.contains(node)));
-    assert_ends_well(&slurm, &job);
+    assert_completes(&slurm, &job);
 }
 
 #[test]
 fn a_job_whose_time_is_nearly_up_commits_and_requeues_itself_whoever_gets_the_signal() {
     let slurm = Slurm::start();
-    slurm.desk.leash();
-    let job = slurm.submit("--nodes=3", "run", HELD);
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=3", "run", HELD_BACK);
     wait_for_hosts(&slurm, 0, 3);
     for whom in ["--batch", "", "--full"] {
         stop_and_resume(&slurm, &job, 3, &format!("scancel --signal=USR1 {whom} {job}"));
     }
-    assert_ends_well(&slurm, &job);
+    assert_completes(&slurm, &job);
 }
 
 #[test]
 fn a_job_on_one_node_keeps_its_workers_for_the_last_commit_and_stays_cancelled() {
     let slurm = Slurm::start();
-    slurm.desk.leash();
-    let job = slurm.submit("--nodes=1 --nodelist=n3", "run", HELD);
+    slurm.workdir.hold_back();
+    let job = slurm.submit("--nodes=1 --nodelist=n3", "run", HELD_BACK);
     assert_eq!(wait_for_hosts(&slurm, 0, 1)["workers"].as_array().unwrap().len(), 3);
     // Only then is every worker past its first moments, in which a signal would end it.
     wait_for(&slurm, 0, |line| line["type"] == "progress");
-    slurm.order(&format!("scancel {job}"));
+    slurm.must_run(&format!("scancel {job}"));
     assert_eq!(slurm.outcome(&job), "CANCELLED");
     let lines = slurm.lines();
     assert_eq!(of_type(&lines, "started").len(), 1);
-    Desk::assert_true(of_type(&lines, "commit")[0]);
+    Workdir::assert_commit_matches_sequential(of_type(&lines, "commit")[0]);
 }
 
 #[test]
 fn the_tasks_of_an_array_share_a_sweep_and_leave_its_whole_table() {
     let slurm = Slurm::start();
-    slurm.desk.leash();
-    let flags = format!("--vary seed=1,2,3,4 --vary routing.kind=minimal,ugal --workers 2 -- {HELD}");
+    slurm.workdir.hold_back();
+    let flags = format!("--vary seed=1,2,3,4 --vary routing.kind=minimal,ugal --workers 2 -- {HELD_BACK}");
     let job = slurm.submit("--nodes=1 --array=0-2", "sweep", &flags);
     let starts = || of_type(&slurm.lines(), "run_started").len();
     eventually(|| starts() == 6);
     // This task has the array's own number, and must requeue none but itself.
-    slurm.order(&format!("scancel --signal=USR1 --batch {job}_2"));
-    slurm.readmit(&format!("{job}_2"));
+    slurm.must_run(&format!("scancel --signal=USR1 --batch {job}_2"));
+    slurm.restart_when_requeued(&format!("{job}_2"));
     eventually(|| starts() == 8);
 
-    slurm.desk.unleash();
+    slurm.workdir.release();
     assert!(slurm.outcome(&job).lines().eq(["COMPLETED"; 3]));
     assert_eq!(starts(), 8 + 2, "only the two runs that were stopped may start twice");
-    assert_eq!(slurm.desk.read("out/results.csv").matches(",done,").count(), 8);
-    slurm.desk.assert_exact(8);
+    assert_eq!(slurm.workdir.read("out/results.csv").matches(",done,").count(), 8);
+    slurm.workdir.assert_runs_match_sequential(8);
 }

@@ -13,14 +13,14 @@ pub const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 pub const SCENARIO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/scenario.toml");
 
 /// A folder to work in. Runs and sweeps go to `out` in it.
-pub struct Desk(TempDir);
+pub struct Workdir(TempDir);
 
 pub struct Session {
     pub child: Child,
     lines: Box<dyn Iterator<Item = Value>>,
 }
 
-impl Desk {
+impl Workdir {
     pub fn new() -> Self {
         Self(TempDir::new().unwrap())
     }
@@ -53,30 +53,31 @@ impl Desk {
     }
 
     /// Keeps runs with `--leash leash` from ending, until the file is removed.
-    pub fn leash(&self) {
+    pub fn hold_back(&self) {
         fs::write(self.path("leash"), "5us").unwrap();
     }
 
-    pub fn unleash(&self) {
+    pub fn release(&self) {
         fs::remove_file(self.path("leash")).unwrap();
     }
 
     /// The text of the sequential run's `result.json`.
     pub fn reference(flags: &str) -> String {
-        let desk = Self::new();
-        assert_eq!(desk.start("run", &format!("--sequential {flags}")).finish().0, Some(0));
-        desk.read("out/result.json")
+        let workdir = Self::new();
+        assert_eq!(workdir.start("run", &format!("--sequential {flags}")).finish().0, Some(0));
+        workdir.read("out/result.json")
     }
 
     /// Checks a `commit` line against the sequential run's.
-    pub fn assert_true(commit: &Value) {
-        let desk = Self::new();
-        let (_, lines) = desk.start("run", &format!("--sequential --until {}ps", commit["time_ps"])).finish();
+    pub fn assert_commit_matches_sequential(commit: &Value) {
+        let workdir = Self::new();
+        let (_, lines) =
+            workdir.start("run", &format!("--sequential --until {}ps", commit["time_ps"])).finish();
         assert_eq!(of_type(&lines, "commit"), [commit]);
     }
 
     /// Checks that the sweep has so many runs, and that each has the result of its own values.
-    pub fn assert_exact(&self, runs: usize) {
+    pub fn assert_runs_match_sequential(&self, runs: usize) {
         let manifest: Value = serde_json::from_str(&self.read("out/sweep.json")).unwrap();
         assert_eq!(manifest["runs"].as_array().unwrap().len(), runs);
         for run in manifest["runs"].as_array().unwrap() {

@@ -3,10 +3,10 @@
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::Value;
 
-use crate::session::{Desk, eventually, of_type};
+use crate::session::{Workdir, eventually, of_type};
 
 /// No checkpoint is due, so any commit is the signal's doing.
-const HELD: &str = "--checkpoint-every 1h --leash leash";
+const HELD_BACK: &str = "--checkpoint-every 1h --leash leash";
 
 #[test]
 fn a_signal_brings_a_commit_which_the_next_run_goes_on_from() {
@@ -20,9 +20,9 @@ fn a_signal_brings_a_commit_which_the_next_run_goes_on_from() {
         ("--workers 3 --hosts 3", Signal::USR1, true),
     ];
     for (flags, signal, is_for_all) in cases {
-        let desk = Desk::new();
-        desk.leash();
-        let mut run = desk.start("run", &format!("{flags} {HELD}"));
+        let workdir = Workdir::new();
+        workdir.hold_back();
+        let mut run = workdir.start("run", &format!("{flags} {HELD_BACK}"));
         run.wait_for(|line| line["type"] == "started");
         if is_for_all {
             kill_process_group(Pid::from_child(&run.child), signal)
@@ -34,32 +34,32 @@ fn a_signal_brings_a_commit_which_the_next_run_goes_on_from() {
         let commit =
             *of_type(&lines, "commit").last().unwrap_or_else(|| panic!("{flags} {signal:?}: {lines:?}"));
         assert_eq!((status, &of_type(&lines, "preempted")[0]["time_ps"]), (Some(1), &commit["time_ps"]));
-        Desk::assert_true(commit);
-        eventually(|| desk.processes().is_empty());
+        Workdir::assert_commit_matches_sequential(commit);
+        eventually(|| workdir.processes().is_empty());
 
-        let (status, lines) = desk.start("run", "--workers 3").finish();
+        let (status, lines) = workdir.start("run", "--workers 3").finish();
         assert!(of_type(&lines, "resumed")[0]["time_ps"].as_u64() >= commit["time_ps"].as_u64());
-        assert_eq!((status, desk.read("out/result.json")), (Some(0), Desk::reference("")));
+        assert_eq!((status, workdir.read("out/result.json")), (Some(0), Workdir::reference("")));
     }
 }
 
 #[test]
 fn a_signal_has_every_run_of_a_sweep_take_a_checkpoint() {
-    let desk = Desk::new();
-    desk.leash();
-    let flags = format!("--vary seed=1,2,3 --workers 2 -- {HELD}");
+    let workdir = Workdir::new();
+    workdir.hold_back();
+    let flags = format!("--vary seed=1,2,3 --workers 2 -- {HELD_BACK}");
     let have_both = |line: &Value, key: &str| {
         (0..2).all(|run| line["running"][run][key].as_u64().is_some_and(|time| time > 0))
     };
-    let mut sweep = desk.start("sweep", &flags);
+    let mut sweep = workdir.start("sweep", &flags);
     sweep.wait_for(|line| (0..2).all(|run| line["running"][run]["started"] == true));
     kill_process(Pid::from_child(&sweep.child), Signal::TERM).unwrap();
     assert_eq!(sweep.finish().0, Some(1));
-    assert_eq!(desk.read("out/results.csv").matches("unfinished").count(), 3);
+    assert_eq!(workdir.read("out/results.csv").matches("unfinished").count(), 3);
 
-    let mut sweep = desk.start("sweep", &flags);
+    let mut sweep = workdir.start("sweep", &flags);
     eventually(|| have_both(&sweep.wait_for(|_| true), "committed_ps"));
-    desk.unleash();
+    workdir.release();
     assert_eq!(sweep.finish().0, Some(0));
-    desk.assert_exact(3);
+    workdir.assert_runs_match_sequential(3);
 }

@@ -8,37 +8,38 @@ use std::process::{Child, Command, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::session::{Desk, SCENARIO, WARPSIM, eventually};
+use crate::session::{SCENARIO, WARPSIM, Workdir, eventually};
 
 /// The cores of nodes n1, n2 and so on.
 const CORES: [usize; 5] = [2, 2, 3, 2, 2];
 
 pub struct Slurm {
-    pub desk: Desk,
+    pub workdir: Workdir,
     daemons: Vec<Child>,
 }
 
 impl Slurm {
     pub fn start() -> Self {
-        let mut slurm = Self { desk: Desk::new(), daemons: Vec::new() };
-        let key = slurm.desk.path("munge.key");
+        let mut slurm = Self { workdir: Workdir::new(), daemons: Vec::new() };
+        let key = slurm.workdir.path("munge.key");
         fs::write(&key, (0..8).map(|_| warpsim_transport::random().to_string()).collect::<String>()).unwrap();
         fs::set_permissions(&key, fs::Permissions::from_mode(0o600)).unwrap();
-        let here = slurm.desk.path("").display().to_string();
+        let here = slurm.workdir.path("").display().to_string();
         let files =
             ["socket=munge.socket", "key-file=munge.key", "pid-file=munge.pid", "seed-file=munge.seed"];
         let files = files.map(|file| format!("--{}", file.replace('=', &format!("={here}")))).join(" ");
         slurm.daemon("munged", &format!("munged --foreground --force {files}"));
-        eventually(|| slurm.desk.path("munge.socket").exists());
+        eventually(|| slurm.workdir.path("munge.socket").exists());
 
-        fs::write(slurm.desk.path("slurm.conf"), slurm.configuration(&here)).unwrap();
+        fs::write(slurm.workdir.path("slurm.conf"), slurm.configuration(&here)).unwrap();
         slurm.daemon("slurmctld", "slurmctld -D");
         for node in (1..=CORES.len()).map(|number| format!("n{number}")) {
-            fs::create_dir(slurm.desk.path(&node)).unwrap();
+            fs::create_dir(slurm.workdir.path(&node)).unwrap();
             slurm.daemon(&node, &format!("slurmd -D -N {node}"));
         }
         eventually(|| {
-            slurm.ask("sinfo --noheader --partition=low --format=%t:%D") == format!("idle:{}", CORES.len())
+            slurm.output_of("sinfo --noheader --partition=low --format=%t:%D")
+                == format!("idle:{}", CORES.len())
         });
         slurm
     }
@@ -57,7 +58,7 @@ impl Slurm {
             )
         });
         let settings =
-            include_str!("slurm.conf").replace("{here}", here).replace("{user}", &self.ask("id -un"));
+            include_str!("slurm.conf").replace("{here}", here).replace("{user}", &self.output_of("id -un"));
         settings.replace("{port}", &port(0).to_string()).replace("{nodes}", &nodes.collect::<String>())
     }
 
@@ -67,26 +68,26 @@ impl Slurm {
         // The tests may themselves be in some other Slurm's job.
         command.args(words).env_clear().env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin");
         command
-            .env("SLURM_CONF", self.desk.path("slurm.conf"))
-            .current_dir(self.desk.path(""))
+            .env("SLURM_CONF", self.workdir.path("slurm.conf"))
+            .current_dir(self.workdir.path(""))
             .stdin(Stdio::null());
         command
     }
 
     fn daemon(&mut self, name: &str, line: &str) {
         let (log, mut command) =
-            (File::create(self.desk.path(&format!("{name}.log"))).unwrap(), self.command(line));
+            (File::create(self.workdir.path(&format!("{name}.log"))).unwrap(), self.command(line));
         let daemon = warpsim_cluster::tether(command.stdout(log.try_clone().unwrap()).stderr(log)).spawn();
         self.daemons
             .push(daemon.unwrap_or_else(|error| panic!("{line}: {error}; scripts/test installs Slurm")));
     }
 
     /// What a command prints, whether or not it succeeds.
-    pub fn ask(&self, line: &str) -> String {
+    pub fn output_of(&self, line: &str) -> String {
         String::from_utf8(self.command(line).output().unwrap().stdout).unwrap().trim().into()
     }
 
-    pub fn order(&self, line: &str) {
+    pub fn must_run(&self, line: &str) {
         let output = self.command(line).output().unwrap();
         assert!(output.status.success(), "{line}: {output:?}");
     }
@@ -96,28 +97,29 @@ impl Slurm {
         let script = include_str!("../../../../docs/cluster.md").split_once("#!/bin/bash").unwrap().1;
         let header = script.split_once("exec warpsim").unwrap().0;
         let command = format!("exec '{WARPSIM}' {verb} '{SCENARIO}' --out out --json --requeue {flags}");
-        fs::write(self.desk.path("job.sh"), format!("#!/bin/bash{header}{command}\n")).unwrap();
-        let job = self.ask(&format!("sbatch --parsable --output=job.out --error=job.err {options} job.sh"));
+        fs::write(self.workdir.path("job.sh"), format!("#!/bin/bash{header}{command}\n")).unwrap();
+        let job =
+            self.output_of(&format!("sbatch --parsable --output=job.out --error=job.err {options} job.sh"));
         assert!(!job.is_empty(), "sbatch has refused the job");
         job
     }
 
     /// The JSON lines that jobs have printed so far.
     pub fn lines(&self) -> Vec<Value> {
-        self.desk.read("job.out").lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+        self.workdir.read("job.out").lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
     }
 
     /// Waits until the job is back in the queue, and spares it the two minutes that Slurm would keep it there.
-    pub fn readmit(&self, job: &str) {
-        eventually(|| self.ask(&format!("squeue --noheader --jobs={job} --format=%T")) == "PENDING");
+    pub fn restart_when_requeued(&self, job: &str) {
+        eventually(|| self.output_of(&format!("squeue --noheader --jobs={job} --format=%T")) == "PENDING");
         // A node refuses a job in the very second in which it was ended there.
-        self.order(&format!("scontrol update JobId={job} StartTime=now+2"));
+        self.must_run(&format!("scontrol update JobId={job} StartTime=now+2"));
     }
 
     /// Waits until the job has left the queue, and returns its tasks' last states.
     pub fn outcome(&self, job: &str) -> String {
-        eventually(|| self.ask(&format!("squeue --noheader --jobs={job}")).is_empty());
-        self.ask(&format!("squeue --noheader --jobs={job} --states=all --format=%T"))
+        eventually(|| self.output_of(&format!("squeue --noheader --jobs={job}")).is_empty());
+        self.output_of(&format!("squeue --noheader --jobs={job} --states=all --format=%T"))
     }
 }
 
@@ -125,12 +127,12 @@ impl Drop for Slurm {
     fn drop(&mut self) {
         if std::thread::panicking() {
             for name in ["job.out", "job.err", "slurmctld.log", "n1.log", "munged.log"] {
-                eprintln!("--- {name}\n{}", self.desk.read(name));
+                eprintln!("--- {name}\n{}", self.workdir.read(name));
             }
         }
         self.daemons.iter_mut().for_each(|daemon| _ = daemon.kill().and(daemon.wait()));
         // Steps outlive their node's daemon. All that this Slurm has started knows its configuration.
-        let ours = format!("SLURM_CONF={}\0", self.desk.path("slurm.conf").display());
+        let ours = format!("SLURM_CONF={}\0", self.workdir.path("slurm.conf").display());
         for process in fs::read_dir("/proc").unwrap().flatten() {
             let environment = fs::read(process.path().join("environ")).unwrap_or_default();
             let pid = process.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));

@@ -7,7 +7,7 @@ use parquet::record::RowAccessor;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::{Value, json};
 
-use crate::session::{Desk, eventually, of_type};
+use crate::session::{Workdir, eventually, of_type};
 
 fn statuses(lines: &[Value]) -> Vec<&str> {
     let rows = of_type(lines, "table")[0]["rows"].as_array().unwrap();
@@ -24,30 +24,31 @@ fn abreast(lines: &[Value]) -> i32 {
 
 #[test]
 fn every_combination_gets_its_own_result_and_a_row_in_each_table() {
-    let desk = Desk::new();
+    let workdir = Workdir::new();
     let flags = "--out out --vary traffic.0.load=0.1,0.3 --vary traffic.1.to=[3],[4,5] --workers 3";
-    let output = desk.command("sweep", flags).output().unwrap();
+    let output = workdir.command("sweep", flags).output().unwrap();
     assert!(output.status.success(), "{output:?}");
-    desk.assert_exact(4);
+    workdir.assert_runs_match_sequential(4);
     let printed = String::from_utf8(output.stdout).unwrap();
     assert!(
         printed.lines().any(|line| line.split_whitespace().take(3).eq(["0.3", "[4,5]", "done"])),
         "{printed}"
     );
 
-    let manifest: Value = serde_json::from_str(&desk.read("out/sweep.json")).unwrap();
+    let manifest: Value = serde_json::from_str(&workdir.read("out/sweep.json")).unwrap();
     assert_eq!(manifest["varied"], json!(["traffic.0.load", "traffic.1.to"]));
     let last = &manifest["runs"][3];
     assert_eq!(last["values"], json!({ "traffic.0.load": "0.3", "traffic.1.to": "[4,5]" }));
-    let result = desk.read(&format!("out/{}/result.json", last["folder"].as_str().unwrap()));
+    let result = workdir.read(&format!("out/{}/result.json", last["folder"].as_str().unwrap()));
     let end =
         serde_json::from_str::<Value>(&result).unwrap()["network"]["completion_time_ps"].as_i64().unwrap();
 
-    let mut csv = csv::Reader::from_path(desk.path("out/results.csv")).unwrap();
+    let mut csv = csv::Reader::from_path(workdir.path("out/results.csv")).unwrap();
     let column = csv.headers().unwrap().iter().position(|name| name == "network.completion_time_ps").unwrap();
     let row = csv.records().nth(3).unwrap().unwrap();
     assert_eq!((&row[1], &row[column]), ("[4,5]", &*end.to_string()));
-    let parquet = SerializedFileReader::new(File::open(desk.path("out/results.parquet")).unwrap()).unwrap();
+    let parquet =
+        SerializedFileReader::new(File::open(workdir.path("out/results.parquet")).unwrap()).unwrap();
     let row = parquet.into_iter().nth(3).unwrap().unwrap();
     assert_eq!((row.get_double(0).unwrap(), row.get_long(column).unwrap()), (0.3, end));
 }
@@ -61,21 +62,22 @@ fn one_bad_combination_is_named_and_nothing_is_run() {
         ("--vary seed=1,2 --checkpoint-every often", "often"),
         ("--vary seed=1,2 -- --until 1us", "--until"),
     ] {
-        let desk = Desk::new();
-        let output = desk.command("sweep", &format!("--out out {flags}")).output().unwrap();
+        let workdir = Workdir::new();
+        let output = workdir.command("sweep", &format!("--out out {flags}")).output().unwrap();
         assert_eq!(output.status.code(), Some(2), "{flags}");
         assert!(String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
-        assert!(!desk.path("out").exists());
+        assert!(!workdir.path("out").exists());
     }
 }
 
 #[test]
 fn added_values_and_keys_reuse_what_is_done() {
-    let desk = Desk::new();
-    desk.start("sweep", "--vary seed=1,2").finish();
-    let (status, lines) = desk.start("sweep", "--vary routing.kind=minimal,ugal --vary seed=3,2,1").finish();
+    let workdir = Workdir::new();
+    workdir.start("sweep", "--vary seed=1,2").finish();
+    let (status, lines) =
+        workdir.start("sweep", "--vary routing.kind=minimal,ugal --vary seed=3,2,1").finish();
     assert_eq!((status, of_type(&lines, "run_started").len()), (Some(0), 4));
-    desk.assert_exact(6);
+    workdir.assert_runs_match_sequential(6);
 }
 
 #[test]
@@ -83,7 +85,8 @@ fn runs_keep_to_the_cores_and_the_memory() {
     for (limit, most) in
         [("--workers 3", 3), ("--workers 5 --workers-per-run 2", 2), ("--workers 3 --total-memory 1MiB", 1)]
     {
-        let (status, lines) = Desk::new().start("sweep", &format!("--vary seed=1,2,3,4,5 {limit}")).finish();
+        let (status, lines) =
+            Workdir::new().start("sweep", &format!("--vary seed=1,2,3,4,5 {limit}")).finish();
         assert_eq!((status, abreast(&lines)), (Some(0), most), "{limit}");
     }
 }
@@ -91,34 +94,34 @@ fn runs_keep_to_the_cores_and_the_memory() {
 #[test]
 fn a_design_bug_is_a_row() {
     let faults = r#"--vary faults=[{kind="duplicate-credit",at="1us",router=0}],[] --workers 1"#;
-    let (status, lines) = Desk::new().start("sweep", faults).finish();
+    let (status, lines) = Workdir::new().start("sweep", faults).finish();
     assert_eq!((status, statuses(&lines)), (Some(3), vec!["bug", "done"]));
 }
 
 #[test]
 fn a_failed_run_is_a_row_and_is_tried_again_next_time() {
-    let desk = Desk::new();
-    desk.leash();
-    let mut sweep = desk.start("sweep", "--vary seed=1,2 --workers 1 -- --leash leash");
+    let workdir = Workdir::new();
+    workdir.hold_back();
+    let mut sweep = workdir.start("sweep", "--vary seed=1,2 --workers 1 -- --leash leash");
     sweep.wait_for(|line| line["type"] == "progress");
     let is_run = |process: &&std::path::PathBuf| {
         fs::read(process.join("cmdline"))
             .is_ok_and(|words| String::from_utf8_lossy(&words).contains("\0run\0"))
     };
-    let run = desk.processes().iter().find(is_run).unwrap().clone();
+    let run = workdir.processes().iter().find(is_run).unwrap().clone();
     kill_process(
         Pid::from_raw(run.file_name().unwrap().to_str().unwrap().parse().unwrap()).unwrap(),
         Signal::KILL,
     )
     .unwrap();
     sweep.wait_for(|line| line["type"] == "run_ended");
-    desk.unleash();
+    workdir.release();
     let (status, lines) = sweep.finish();
     assert_eq!((status, statuses(&lines)), (Some(1), vec!["failed", "done"]));
-    assert!(desk.read("out/results.csv").contains("SIGKILL"));
+    assert!(workdir.read("out/results.csv").contains("SIGKILL"));
 
-    assert_eq!(desk.start("sweep", "--vary seed=1,2").finish().0, Some(0));
-    desk.assert_exact(2);
+    assert_eq!(workdir.start("sweep", "--vary seed=1,2").finish().0, Some(0));
+    workdir.assert_runs_match_sequential(2);
 }
 
 #[test]
@@ -129,24 +132,24 @@ fn a_sweep_that_is_interrupted_or_killed_leaves_no_process_and_resumes_from_chec
         |pid| kill_process(pid, Signal::INT),
         |pid| kill_process(pid, Signal::KILL),
     ];
-    for blow in blows {
-        let desk = Desk::new();
-        desk.leash();
+    for command in blows {
+        let workdir = Workdir::new();
+        workdir.hold_back();
         let has_committed = |line: &Value| line["running"][1]["committed_ps"].as_u64() > Some(0);
         let flags =
             |pace| format!("--vary seed=1,2,3 --workers 2 --checkpoint-every {pace} -- --leash leash");
-        let mut sweep = desk.start("sweep", &flags("200ms"));
+        let mut sweep = workdir.start("sweep", &flags("200ms"));
         sweep.wait_for(has_committed);
-        blow(Pid::from_child(&sweep.child)).unwrap();
+        command(Pid::from_child(&sweep.child)).unwrap();
         assert_ne!(sweep.finish().0, Some(0));
-        eventually(|| desk.processes().is_empty());
-        assert!(!desk.read("out/results.csv").contains("failed"));
+        eventually(|| workdir.processes().is_empty());
+        assert!(!workdir.read("out/results.csv").contains("failed"));
 
         // It takes no checkpoint of its own, so this must be the earlier one.
-        let mut sweep = desk.start("sweep", &flags("1h"));
+        let mut sweep = workdir.start("sweep", &flags("1h"));
         eventually(|| has_committed(&sweep.wait_for(|_| true)));
-        desk.unleash();
+        workdir.release();
         assert_eq!(sweep.finish().0, Some(0));
-        desk.assert_exact(3);
+        workdir.assert_runs_match_sequential(3);
     }
 }

@@ -1,5 +1,5 @@
-//! What a launcher and its hosts say to each other. It goes in marked lines of text, because `ssh`,
-//! `srun` and login scripts add lines and labels of their own.
+//! The messages between a launcher and its hosts. Each is one line of base64 behind a marker, because
+//! `ssh`, `srun` and login scripts add lines and labels of their own.
 
 use std::time::Duration;
 
@@ -11,16 +11,18 @@ use warpsim_cluster::{Bulletin, Error, Settings};
 use warpsim_recovery::Ending;
 use warpsim_transport::{Hosts, Secret};
 
-use crate::preemption::Notice;
+use crate::preemption::StopSignal;
 
 /// The line with which a launcher asks for a last checkpoint.
-pub(super) const HURRY: &str = "hurry\n";
-pub(super) const PULSE: Duration = Duration::from_secs(5);
+pub(super) const CHECKPOINT_REQUEST: &str = "checkpoint\n";
+/// Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
+pub(super) const STOP_REQUEST: &str = "stop\n";
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const MARK: &str = "warpsim>";
 
-/// The launcher's first line. Any further line but [`HURRY`] dismisses the host; the end of input does not.
+/// The launcher's first line, which holds all that a host needs.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Briefing {
+pub(super) struct HostConfig {
     pub settings: Settings,
     pub hosts: Hosts,
     pub secret: Secret,
@@ -32,21 +34,19 @@ pub(super) struct Briefing {
 
 /// A line from a host.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Dispatch {
-    /// It is running, so the command that starts it works. It says so every [`PULSE`].
-    Ready,
-    Bulletin(Bulletin),
+pub(super) enum HostMessage {
+    /// The host is running. It sends this when it starts, and then every [`HEARTBEAT_INTERVAL`].
+    Heartbeat,
+    /// Something to show to the user.
+    Status(Bulletin),
     /// A part of the tables of the files that it has just listed. Parts are numbered from zero.
-    TableChunk {
-        index: u64,
-        bytes: ByteBuf,
-    },
+    TableChunk { index: u64, bytes: ByteBuf },
     /// A signal has told it to stop.
-    Noticed(Notice),
-    /// A line that is not marked.
-    Remark(String),
-    /// Its last word.
-    Ended(Result<Ending, Error>),
+    Signalled(StopSignal),
+    /// A line without the marker, such as an error of `ssh`.
+    Text(String),
+    /// How the host has ended. This is its last message.
+    Finished(Result<Ending, Error>),
 }
 
 pub(super) fn encode(value: &impl Serialize) -> String {
@@ -57,11 +57,11 @@ pub(super) fn decode<T: DeserializeOwned>(line: &str) -> Option<T> {
     postcard::from_bytes(&BASE64_STANDARD.decode(line.split_once(MARK)?.1.trim_end()).ok()?).ok()
 }
 
-impl Dispatch {
+impl HostMessage {
     pub fn from_line(line: &[u8]) -> Self {
         let line = String::from_utf8_lossy(line);
         let garbled =
             || if line.contains(MARK) { "(a line was cut short, or is from another build)" } else { &line };
-        decode(&line).unwrap_or_else(|| Self::Remark(garbled().trim_end().into()))
+        decode(&line).unwrap_or_else(|| Self::Text(garbled().trim_end().into()))
     }
 }

@@ -1,4 +1,5 @@
-//! The launchers that listen to a host. They come and go, and none can hold the host up.
+//! The launchers that receive a host's messages. Each has a queue and a writer thread of its own, so they
+//! can come and go, and none can block the host.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -10,14 +11,14 @@ use std::time::{Duration, Instant};
 use warpsim_cluster::{Bulletin, Item, Publication};
 use warpsim_recovery::Announcement;
 
-use super::dispatch::{self, Dispatch};
+use super::protocol::{self, HostMessage};
 
 /// How long a host that is done waits for a launcher to read each of its last lines, which hold the tables.
-const LAST_WORDS_TIME: Duration = Duration::from_secs(120);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
-pub(super) struct Audience {
-    seats: Mutex<Seats>,
+pub(super) struct Subscribers {
+    state: Mutex<State>,
     /// Set whenever a launcher has taken a line.
     has_written: Arc<AtomicBool>,
 }
@@ -39,7 +40,7 @@ impl Output {
                 let mut chunks = files.table_chunks(&out);
                 let mut chunks = (0..).zip(std::iter::from_fn(|| chunks.read().ok()?));
                 chunks.try_for_each(|(index, bytes)| {
-                    write_line(&dispatch::encode(&Dispatch::TableChunk { index, bytes: bytes.into() }))
+                    write_line(&protocol::encode(&HostMessage::TableChunk { index, bytes: bytes.into() }))
                 })
             }
         }
@@ -47,60 +48,60 @@ impl Output {
 }
 
 #[derive(Default)]
-struct Seats {
-    listeners: Vec<(mpsc::Sender<Output>, JoinHandle<()>)>,
-    /// What a latecomer is told first: that the host is ready, its processes, and the last commit.
-    recap: [Option<Arc<str>>; 3],
+struct State {
+    queues: Vec<(mpsc::Sender<Output>, JoinHandle<()>)>,
+    /// What a new subscriber gets first: a heartbeat, the list of processes, and the last commit.
+    replay: [Option<Arc<str>>; 3],
 }
 
-impl Audience {
-    fn seats(&self) -> MutexGuard<'_, Seats> {
-        self.seats.lock().expect("nothing panics with the lock")
+impl Subscribers {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics with the lock")
     }
 
-    pub fn admit(&self, mut output: impl Write + Send + 'static) {
-        let mut seats = self.seats();
+    pub fn add(&self, mut output: impl Write + Send + 'static) {
+        let mut state = self.state();
         let (lines, queue) = mpsc::channel();
-        let mut all = seats.recap.clone().into_iter().flatten().map(Output::Line).chain(queue);
+        let mut all = state.replay.clone().into_iter().flatten().map(Output::Line).chain(queue);
         let has_written = self.has_written.clone();
         let mut write_line =
             move |line: &str| output.write_all(line.as_bytes()).map(|()| has_written.store(true, Relaxed));
         let writer = thread::spawn(move || drop(all.try_for_each(|next| next.write(&mut write_line))));
-        seats.listeners.push((lines, writer));
+        state.queues.push((lines, writer));
     }
 
-    /// Passes a bulletin on. If it lists published files, their tables in `out` follow it.
-    pub fn tell_bulletin(&self, bulletin: Bulletin, out: &Path) {
-        let tables = match &bulletin.item {
+    /// Broadcasts a status event. If it lists published files, their tables in `out` follow it.
+    pub fn broadcast_status(&self, status: Bulletin, out: &Path) {
+        let tables = match &status.item {
             Item::Files(files) => Some(Output::Tables(out.to_owned(), files.clone())),
             _ => None,
         };
-        self.tell(&Dispatch::Bulletin(bulletin));
+        self.broadcast(&HostMessage::Status(status));
         if let Some(tables) = tables {
-            self.seats().listeners.retain(|(lines, _)| lines.send(tables.clone()).is_ok());
+            self.state().queues.retain(|(lines, _)| lines.send(tables.clone()).is_ok());
         }
     }
 
-    pub fn tell(&self, dispatch: &Dispatch) {
-        let line: Arc<str> = dispatch::encode(dispatch).into();
-        let mut seats = self.seats();
-        seats.listeners.retain(|(lines, _)| lines.send(Output::Line(line.clone())).is_ok());
-        let place = match dispatch {
-            Dispatch::Ready => 0,
-            Dispatch::Bulletin(Bulletin {
+    pub fn broadcast(&self, message: &HostMessage) {
+        let line: Arc<str> = protocol::encode(message).into();
+        let mut state = self.state();
+        state.queues.retain(|(lines, _)| lines.send(Output::Line(line.clone())).is_ok());
+        let place = match message {
+            HostMessage::Heartbeat => 0,
+            HostMessage::Status(Bulletin {
                 item: Item::Announcement(Announcement::Started { .. }), ..
             }) => 1,
-            Dispatch::Bulletin(Bulletin { item: Item::Announcement(Announcement::Commit(_)), .. }) => 2,
+            HostMessage::Status(Bulletin { item: Item::Announcement(Announcement::Commit(_)), .. }) => 2,
             _ => return,
         };
-        seats.recap[place] = Some(line);
+        state.replay[place] = Some(line);
     }
 
-    /// Waits until all that was told has been written.
+    /// Waits until every queue has been written out.
     pub fn close(&self) {
-        let writers: Vec<_> = self.seats().listeners.drain(..).map(|(_, writer)| writer).collect();
+        let writers: Vec<_> = self.state().queues.drain(..).map(|(_, writer)| writer).collect();
         let mut last_line = Instant::now();
-        while !writers.iter().all(JoinHandle::is_finished) && last_line.elapsed() < LAST_WORDS_TIME {
+        while !writers.iter().all(JoinHandle::is_finished) && last_line.elapsed() < WRITE_TIMEOUT {
             if self.has_written.swap(false, Relaxed) {
                 last_line = Instant::now();
             }

@@ -1,0 +1,141 @@
+//! What a launcher's command runs on each machine: a host that takes its configuration and its orders from
+//! standard input. If the host is running already, this process only attaches to it.
+
+use std::io::{self, BufRead};
+use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
+
+use miette::miette;
+use rustix::process::{Signal, set_parent_process_death_signal};
+use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Item, Place, Settings, Voice};
+use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_transport::Secret;
+
+use super::control_socket::{Caller, ControlSocket, forward_stdio};
+use super::grace_period::GracePeriod;
+use super::protocol::{self, HostConfig, HostMessage};
+use super::subscribers::Subscribers;
+use crate::failure::{Failure, While};
+use crate::scenario::{self, ModelKind};
+use crate::{directory, host};
+
+pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
+    let (launchers, grace_period) = (Arc::new(Subscribers::default()), Arc::new(GracePeriod::new()?));
+    launchers.add(io::stdout());
+    let config = read_config()?;
+    // A local host dies with its launcher, and a remote one outlives the end of its `ssh` session.
+    if config.is_local {
+        set_parent_process_death_signal(Some(Signal::KILL)).while_("starting")?;
+    } else {
+        signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::default()).while_("starting")?;
+    }
+    launchers.broadcast(&HostMessage::Heartbeat);
+
+    // A host that works on another scenario in this folder is left alone, and this launch is refused.
+    let Settings { out, job, .. } = &config.settings;
+    if !config.is_local
+        && directory::job_in(out).is_ok_and(|found| found == *job)
+        && let Ok(host) = ControlSocket::of(out, me).connect(&config.secret)
+    {
+        launchers.close();
+        return forward_stdio(host).while_("attached to a host");
+    }
+    send_heartbeats(launchers.clone());
+    let ending = serve(me, config, &launchers, &grace_period, models);
+    launchers.broadcast(&HostMessage::Finished(ending));
+    launchers.close();
+    Ok(())
+}
+
+fn read_config() -> Result<HostConfig, Failure> {
+    let mut line = String::new();
+    io::stdin().read_line(&mut line).while_("waiting for a launcher")?;
+    protocol::decode(&line).ok_or_else(|| {
+        let help = "the command in --launch must pass standard input on, and start the same build of warpsim";
+        Failure::BadInput(miette!(help = help, "the launcher's configuration did not arrive"))
+    })
+}
+
+fn send_heartbeats(launchers: Arc<Subscribers>) {
+    thread::spawn(move || {
+        loop {
+            thread::sleep(protocol::HEARTBEAT_INTERVAL);
+            launchers.broadcast(&HostMessage::Heartbeat);
+        }
+    });
+}
+
+fn serve(
+    me: HostId,
+    config: HostConfig,
+    launchers: &Arc<Subscribers>,
+    grace_period: &Arc<GracePeriod>,
+    models: &[ModelKind],
+) -> Result<Ending, Error> {
+    let HostConfig { settings, hosts, secret, is_local, age } = config;
+    let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
+    let _lock = (!is_local).then(|| directory::lock(&out, false)).transpose()?;
+    directory::claim(&out, &settings.job)?;
+    let simulation = scenario::rebuild(&settings.job, models)?;
+    let folder = Folder::open(&out, me)?;
+    let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
+
+    // A launcher needs the result's files, so if the hosts that had them are lost, they are computed again.
+    let place = Place { me, cluster: Some((hosts, secret.clone())), hearsay: None };
+    let on_start = |dismissal: Dismissal| {
+        let handler = RequestHandler { dismissal, grace_period: grace_period.clone() };
+        if let Some(Ok(callers)) = callers {
+            let (launchers, handler) = (launchers.clone(), handler.clone());
+            thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret, &launchers)));
+        }
+        thread::spawn(move || handler.follow(io::stdin().lock(), is_local));
+    };
+    let on_status = |status: Option<Bulletin>, dismissal: &Dismissal| {
+        grace_period.poll(launchers, dismissal);
+        if let Some(status) = status.filter(|status| launcher_needs(status, is_local)) {
+            launchers.broadcast_status(status, &out);
+        }
+    };
+    host::serve(settings, place, simulation, launch, &folder, on_start, on_status)
+}
+
+/// A follower only repeats its leader, and a local launcher can see the files for itself.
+fn launcher_needs(status: &Bulletin, is_local: bool) -> bool {
+    match status.item {
+        Item::Files(_) => !is_local,
+        Item::Announcement(Announcement::Notice(_)) => true,
+        _ => status.voice != Voice::Follower,
+    }
+}
+
+/// Carries out launchers' requests.
+#[derive(Clone)]
+struct RequestHandler {
+    dismissal: Dismissal,
+    grace_period: Arc<GracePeriod>,
+}
+
+impl RequestHandler {
+    /// Reads one launcher's requests. A remote host goes on when its launcher's input ends, and a local one stops.
+    fn follow(&self, launcher: impl BufRead, is_local: bool) {
+        let mut lines = launcher.lines().map_while(Result::ok).peekable();
+        while lines.next_if(|line| line == protocol::CHECKPOINT_REQUEST.trim_end()).is_some() {
+            self.grace_period.extend();
+            self.dismissal.foretell();
+        }
+        if lines.next().is_some() || is_local {
+            self.dismissal.serve();
+        }
+    }
+
+    /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
+    fn attach(&self, caller: Caller, secret: &Secret, launchers: &Subscribers) {
+        if caller.secret != *secret {
+            return self.dismissal.serve();
+        }
+        launchers.add(caller.output);
+        let handler = self.clone();
+        thread::spawn(move || handler.follow(caller.input, false));
+    }
+}
