@@ -257,6 +257,13 @@ fn a_message_that_the_network_lost_is_blamed_for_what_waits_on_it() {
 }
 
 #[test]
+fn a_flow_whose_acknowledgement_is_merely_late_does_not_blame_the_network() {
+    let chain = matrix("0->1 start 0 size 1 send_done_trigger 1;0->2 trigger 1 size 1;trigger id 1 oneshot");
+    let impatient = chain.with("transport = { retransmit_after = '10ns', max_retries = 0 }");
+    assert!(waits(&impatient)[0].contains("max_retries"));
+}
+
+#[test]
 fn each_trace_among_other_traffic_has_its_own_account() {
     let entry = |first| format!("{{ kind = 'trace', file = 'a.csv', endpoints.first = {first} }}");
     let entries = format!("traffic = [{}, {{ kind = 'alltoall', size = '1B' }}, {}]", entry(0), entry(2));

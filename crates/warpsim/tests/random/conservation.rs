@@ -51,7 +51,6 @@ fn packets(scenario: &Scenario, network: &Value) {
     if !scenario.may_drop {
         law!(packets("dropped"), ==, 0);
     }
-    // A duplicate credit can hide behind a deadlock, but never behind a network that drains.
     if network["deadlocked"] == false {
         law!((packets("stuck"), count(network, "credits_owed_bytes")), ==, (0, 0));
     }
@@ -78,12 +77,19 @@ fn outcome(scenario: &Scenario, network: &Value) {
     let is_explained = match outcome {
         "completed" => count(network, "messages/failed") == 0 && !scenario.has_stuck_trace,
         "deadlocked" => scenario.may_deadlock,
-        "unfinished" => scenario.may_drop || scenario.has_stuck_trace,
+        "unfinished" => scenario.may_drop || scenario.has_stuck_trace || has_sender_that_gave_up(network),
         "lossy" => scenario.may_drop && count(network, "messages/failed") > 0,
         _ => false,
     };
     assert!(is_explained, "nothing explains the outcome {outcome}");
     law!(&network["deadlocked"], ==, &Value::from(outcome == "deadlocked"));
+}
+
+/// An acknowledgement that is merely late ends a trace too, if the sender has no retry left.
+fn has_sender_that_gave_up(network: &Value) -> bool {
+    let entries = network["traffic"].as_array().unwrap().iter();
+    let mut waiting = entries.filter_map(|entry| entry["trace"]["waiting"].as_array()).flatten();
+    waiting.any(|operation| operation["waits_for"].as_str().unwrap().contains("max_retries"))
 }
 
 fn latencies(network: &Value) {

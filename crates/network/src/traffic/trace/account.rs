@@ -132,7 +132,9 @@ impl Outcome<'_> {
                 "an earlier message, which the network did not deliver".into()
             }
             Action::Send { to, .. } => format!("rank {to} to receive it, as it is above `eager_limit`"),
-            _ => "an acknowledgement, which the network did not deliver".into(),
+            _ => {
+                "an acknowledgement, which was lost or came after `transport.max_retries` had run out".into()
+            }
         }
     }
 
