@@ -12,7 +12,7 @@ sends (28).
 - The limits are 16.7 million LPs, and 4,095 events in a row that take no time. The second is a feature: a zero-delay loop
   becomes a diagnostic and not a hang.
 - The count wraps. Two events collide only if one LP aims both at the same picosecond with 268 million of its own sends
-  between them. This is documented and not checked.
+  between them. That was documented and not checked, and is [now impossible](verdicts.md).
 
 **Anti-messages.** The count rolls back, so a key can recur with another payload. The starting design gave events a second
 identity that does not roll back. It turned out not to be needed: GVT already needs first-in, first-out routes, and on those an

@@ -55,4 +55,4 @@ A worker marks the event in hand in shared memory, and its host reads the mark w
 *processor* time, which a busy or paused machine does not use up. The run then replays without speculation to just past that time.
 
 A second failure there is not yet proof: workers run side by side, so an earlier bug may not have surfaced. The run commits everything before the event, and tries once more.
-A speculative runaway therefore costs up to two recoveries, and a real one two before its verdict.
+A speculative runaway therefore costs up to two recoveries, and a real one two before it is named. That was a verdict at first, and is now [exit 1](verdicts.md).

@@ -7,7 +7,7 @@
 use warpsim_engine::sequential;
 use warpsim_fuzz::sow;
 use warpsim_fuzz::specimen::build;
-use warpsim_model::{FromScenario, Model};
+use warpsim_model::FromScenario;
 
 const NETWORK: &str = r#"
     topology = { kind = "mesh", dimensions = [2], endpoints_per_router = 2 }

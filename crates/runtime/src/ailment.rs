@@ -11,7 +11,7 @@ use warpsim_engine::Diagnostic;
 use warpsim_engine::breadcrumb::Call;
 use warpsim_model::Time;
 
-use crate::{OUT_OF_MEMORY_STATUS, Simulation, memory};
+use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, Simulation};
 
 /// What is wrong with a worker, or with a sequential run.
 #[derive(Debug)]
@@ -56,7 +56,7 @@ impl Ailment {
             Self::Interfered(why) | Self::Crashed(why) => why.clone(),
             Self::OutOfMemory(call) => {
                 let place = call.as_ref().map(|call| format!(", in {}", name(call))).unwrap_or_default();
-                format!("the run ran out of memory{place}. {}", memory::ADVICE)
+                format!("the run ran out of memory{place}. {}", MEMORY_ADVICE)
             }
             Self::Looping(call, limit) => format!(
                 "{}, did not return within {limit:?} of processor time. Look for an endless loop in it.\n\

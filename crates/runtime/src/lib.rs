@@ -35,7 +35,7 @@ pub use effort::Effort;
 pub use guard::guard;
 pub use job::Job;
 pub use leash::Leash;
-pub use memory::{Allocator, OUT_OF_MEMORY_STATUS, on_out_of_memory, report_out_of_memory};
+pub use memory::{Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, catch_failed_threads, on_out_of_memory};
 pub use news::{Ending, News, Progress, RowBatch};
 pub use simulation::{Conclusion, Replay, Simulation, Verdict};
 pub use starvation::Starvation;

@@ -5,10 +5,10 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
-use std::{fs, io};
+use std::{fs, io, panic};
 
-/// What a user is told to do about it.
-pub(crate) const ADVICE: &str = "That is no fault of the design, and nothing was published. Give the run more memory \
+/// What a user is told to do when memory has run out.
+pub const MEMORY_ADVICE: &str = "That is no verdict on the design, and nothing was published. Give the run more memory \
     or more machines, and run it again on the same folder: it goes on from its last checkpoint, if it has one";
 
 /// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
@@ -30,8 +30,23 @@ pub fn on_out_of_memory(handler: impl FnOnce() -> u8 + Send + 'static) {
 }
 
 /// Tells the user that this process has run out of memory, without allocating.
-pub fn report_out_of_memory() {
-    _ = writeln!(io::stderr(), "warpsim ran out of memory. {ADVICE}.");
+fn report_out_of_memory() {
+    _ = writeln!(io::stderr(), "warpsim ran out of memory. {MEMORY_ADVICE}.");
+}
+
+/// Has a panic for lack of memory treated like a failed allocation. Libraries panic when they can't start a
+/// thread, because there is no room for its stack.
+pub fn catch_failed_threads() {
+    let previous = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        previous(info);
+        let message = info.payload_as_str().unwrap_or_default();
+        let mentions = |words: [&str; 2]| words.iter().any(|word| message.contains(word));
+        let is_about_a_thread = mentions(["thread", "stack"]);
+        if is_about_a_thread && mentions(["Cannot allocate memory", "Resource temporarily unavailable"]) {
+            exit_out_of_memory();
+        }
+    }));
 }
 
 /// The system's allocator. Where Rust would abort the process, it [calls the handler](on_out_of_memory), or

@@ -22,6 +22,7 @@ mod sweep;
 mod tables;
 mod verify;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -39,7 +40,16 @@ static ALLOCATOR: warpsim_runtime::Allocator = warpsim_runtime::Allocator;
 
 /// Runs the command line. The first of `models` is the one for scenarios that name none.
 pub fn main(models: &[ModelKind]) -> ExitCode {
-    let outcome = match Arguments::parse().command {
+    warpsim_runtime::catch_failed_threads();
+    match Arguments::parse().command {
+        // Whoever started these tells a panic from other failures by its exit status.
+        command @ (Command::Host(_) | Command::Worker) => execute(command, models),
+        command => catch_unwind(AssertUnwindSafe(|| execute(command, models))).unwrap_or(ExitCode::FAILURE),
+    }
+}
+
+fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
+    let outcome = match command {
         Command::Run(arguments) => run::run(&arguments, models),
         Command::Host(arguments) => host::command(&arguments, models),
         Command::Sweep(flags) => sweep::command(&flags, models),
