@@ -107,7 +107,7 @@ fn a_tally_that_panics_on_speculation_is_only_a_suspension() {
 
 #[test]
 fn a_handler_that_runs_away_on_speculation_costs_a_recovery() {
-    for bug in ["loop-after-the-race", "abort-after-the-race", "loop-at-the-finish"] {
+    for bug in ["loop-after-the-race", "abort-after-the-race"] {
         let (expected, _) = Race::new(bug).run(SEQUENTIAL);
         assert_eq!(expected.status, Some(0));
         for shape in ["--workers 4", "--workers 4 --hosts 2"] {
@@ -115,6 +115,15 @@ fn a_handler_that_runs_away_on_speculation_costs_a_recovery() {
             assert_eq!(race.run(&format!("{shape} --optimism unbounded")).0, expected, "{bug}");
             assert!(race.count("recoveries") > 0, "{bug} was never met");
         }
+    }
+}
+
+#[test]
+fn a_bug_is_found_although_a_later_event_of_the_same_picosecond_would_never_return() {
+    let (expected, _) = Race::new("loop-after-a-failure").run(SEQUENTIAL);
+    assert_eq!(expected.status, Some(3));
+    for flags in ["--workers 2", "--workers 2 --hosts 2"] {
+        assert_eq!(Race::new("loop-after-a-failure").run(flags).0, expected, "{flags}");
     }
 }
 
