@@ -10,6 +10,7 @@ use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Item, Place, Settings, Voice};
 use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_runtime::{OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
 
 use super::control_socket::{Caller, ControlSocket, forward_stdio};
@@ -21,6 +22,7 @@ use crate::scenario::{self, ModelKind};
 use crate::{directory, host};
 
 pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
+    on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
     let (launchers, grace_period) = (Arc::new(Subscribers::default()), Arc::new(GracePeriod::new()?));
     launchers.add(io::stdout());
     let config = read_config()?;

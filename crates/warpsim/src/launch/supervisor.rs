@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
+use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
 
 use super::process::{Process, ProcessEvent};
 use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
@@ -35,6 +36,8 @@ pub(super) struct Supervisor {
     backoff: Duration,
     has_ever_run: bool,
     failures: u32,
+    /// How often it has run out of memory. A host that starts well may do so again, so that does not reset this.
+    memory_failures: u32,
     last_error: Option<Error>,
 }
 
@@ -60,6 +63,7 @@ impl Supervisor {
             backoff: MIN_BACKOFF,
             has_ever_run: false,
             failures: 0,
+            memory_failures: 0,
             last_error: None,
         }
     }
@@ -105,6 +109,9 @@ impl Supervisor {
         // A host that exits normally has little left to do, so it is in no hurry.
         let delay = if status.success() { MAX_BACKOFF / 2 } else { self.backoff };
         self.restart_at = self.restart_at.map(|_| Instant::now() + delay);
+        if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
+            return Some(self.count_memory_failure());
+        }
         // A machine that has run the host before may be rebooting, so its failures are not counted.
         if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
             self.failures += 1;
@@ -113,6 +120,15 @@ impl Supervisor {
         }
         (!self.state.has_finished && self.restart_at.is_some())
             .then(|| format!("{} has ended ({status}), and will be started again", self.host))
+    }
+
+    fn count_memory_failure(&mut self) -> String {
+        let what = format!("{} ran out of memory", self.host);
+        self.memory_failures += 1;
+        if self.memory_failures >= MAX_FAILURES {
+            self.retire(Error::Other(format!("{what}. {MEMORY_ADVICE}")));
+        }
+        what
     }
 
     /// Counts an error that the host has reported.
@@ -165,5 +181,30 @@ impl Supervisor {
 
     pub fn wait_or_kill(&mut self, deadline: Instant) {
         self.process.take().into_iter().for_each(|process| process.wait_or_kill(deadline));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_keeps_running_out_of_memory_is_not_restarted_for_ever() {
+        let (sender, events) = mpsc::channel();
+        let mut supervisor = Supervisor::new(HostId(1), Path::new("unused"), sender);
+        supervisor.has_ever_run = true;
+        for _ in 0..MAX_FAILURES {
+            assert!(supervisor.permanent_error().is_none());
+            supervisor.failures = 0;
+            let mut command = Command::new("sh");
+            command.args(["-c", &format!("exit {OUT_OF_MEMORY_STATUS}")]);
+            supervisor.start(command, "".into()).unwrap();
+            while supervisor.reap().is_none() {
+                if let Ok((_, event)) = events.recv_timeout(MIN_BACKOFF) {
+                    supervisor.observe(&event);
+                }
+            }
+        }
+        assert!(supervisor.permanent_error().unwrap().to_string().starts_with("host 1 ran out of memory"));
     }
 }
