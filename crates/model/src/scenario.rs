@@ -41,6 +41,11 @@ pub trait FromScenario: Model {
 
     /// About how much memory all the LPs and their events need, and the key that most decides it.
     fn footprint(&self) -> (Bytes, &'static str);
+
+    /// What could make a run take over twice its [footprint](Self::footprint), and can't be known before it.
+    fn footprint_caveats(&self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// Immutable bytes that are cheap to clone and to slice, and that other processes may share.

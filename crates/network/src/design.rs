@@ -5,6 +5,7 @@ use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, Warning, schem
 
 use crate::endpoint::Transport;
 use crate::faults::Faults;
+use crate::footprint::Footprint;
 use crate::inventory::Inventory;
 use crate::link::Links;
 use crate::placement::Placement;
@@ -14,11 +15,6 @@ use crate::routing::{Detours, Routing};
 use crate::topology::Blueprint;
 use crate::traffic::Volume;
 use crate::{Network, Scenario, round_trip, topology, traffic};
-
-/// About how many bytes each takes under load, with its share of the pending events.
-const PORT_BYTES: f64 = 200.0;
-const NODE_BYTES: f64 = 4000.0;
-const MESSAGE_BYTES: f64 = 64.0;
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
@@ -102,12 +98,11 @@ impl FromScenario for Network {
     }
 
     fn footprint(&self) -> (Bytes, &'static str) {
-        let shape = self.topology.shape();
-        let ports = 2.0 * shape.links as f64 + f64::from(shape.endpoints);
-        let devices = ports * PORT_BYTES + f64::from(shape.routers + shape.endpoints) * NODE_BYTES;
-        let schedules = self.traffic.iter().map(|pattern| pattern.footprint().0);
-        let messages = self.total(|volume| volume.at_once) * MESSAGE_BYTES + schedules.sum::<u64>() as f64;
-        (Bytes((devices + messages) as u64), if messages > devices { "traffic" } else { shape.key })
+        Footprint::new(self).estimate()
+    }
+
+    fn footprint_caveats(&self) -> Vec<String> {
+        Footprint::new(self).caveats()
     }
 }
 

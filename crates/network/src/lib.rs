@@ -14,6 +14,7 @@ mod divisor;
 mod endpoint;
 mod event;
 mod faults;
+mod footprint;
 mod ids;
 mod inventory;
 mod keys;

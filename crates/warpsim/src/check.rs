@@ -8,7 +8,7 @@ use crate::arguments::Source;
 use crate::display;
 use crate::failure::Failure;
 use crate::outcome::Warning;
-use crate::scenario::{Finding, ModelKind, Scenario};
+use crate::scenario::{Finding, ModelKind, Scenario, memory};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -36,8 +36,13 @@ fn as_text(scenario: &Scenario) -> String {
     let lps = count_lps(&scenario.simulation.layout());
     let mut lines = vec![
         format!("{} is a valid {} scenario", scenario.name(), scenario.job.model),
-        format!("{lps} logical processes, in about {}", HumanBytes(scenario.footprint().0)),
+        format!("{lps} logical processes, in about {}", HumanBytes(scenario.memory.total().0)),
+        format!(
+            "a parallel run takes about {} more for each worker, and room for a checkpoint",
+            HumanBytes(memory::PROCESS.0)
+        ),
     ];
+    lines.extend(scenario.memory.caveats.iter().map(|caveat| format!("memory is uncertain: {caveat}")));
     lines.extend_from_slice(&scenario.description);
     lines.extend(scenario.model_warnings.iter().map(Warning::to_string));
     lines.join("\n  ")
@@ -54,7 +59,9 @@ fn as_json(scenario: &Scenario) -> Value {
         "warnings": warnings,
         "model": scenario.job.model,
         "logical_processes": count_lps(&scenario.simulation.layout()),
-        "memory_bytes": scenario.footprint().0,
+        "memory_bytes": scenario.memory.total().0,
+        "memory_bytes_per_worker": memory::PROCESS.0,
+        "memory_caveats": scenario.memory.caveats,
         "inventory": scenario.inventory,
         "description": scenario.description,
     })

@@ -29,8 +29,8 @@ const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 /// What the scenario wants measured.
 pub struct Recording {
     pub window: Window,
-    sample_every: Time,
-    messages: bool,
+    pub sample_every: Time,
+    pub messages: bool,
     pub events: bool,
 }
 

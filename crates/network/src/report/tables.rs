@@ -132,13 +132,13 @@ pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Outp
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     let (every, capacity) = (network.recording.sample_every, output.statistics.capacity);
-    let mut samples = output.statistics.series.clone();
+    let mut samples = std::mem::take(&mut output.statistics.series);
     let intervals = samples.last_key_value().map_or(0, |(start, _)| start.0 / every.0);
     for interval in (0..intervals).take_while(|_| intervals <= MOST_SAMPLES) {
         samples.entry(every * interval).or_default();
     }
-    for (start, Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max }) in
-        samples
+    for (start, &Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max }) in
+        &samples
     {
         let wire_bytes = payload + delivered * u64::from(network.transport.header);
         output.record(
@@ -156,6 +156,7 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
             ],
         );
     }
+    output.statistics.series = samples;
 }
 
 /// The bins of the histograms that `result.json` takes its percentiles from.

@@ -208,6 +208,10 @@ impl Topology for Graph {
         self.routers[router.index()].endpoints
     }
 
+    fn table_bytes(&self) -> u64 {
+        self.routers.iter().map(|router| (router.wires.len().div_ceil(8) * self.routers.len()) as u64).sum()
+    }
+
     fn endpoint_numbers(&self) -> Option<&[EndpointId]> {
         Some(&self.endpoints)
     }

@@ -90,6 +90,11 @@ pub trait Topology: Send + Sync {
     fn unused_ports(&self) -> Option<Warning> {
         None
     }
+
+    /// The memory that its routing tables take once every router has routed, if it has any.
+    fn table_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// The far end of a port, and the link that leads there.

@@ -102,6 +102,8 @@ impl Collective {
             messages: whole * repeats * f64::from(distinct),
             packets: whole * packets,
             at_once: whole * f64::from(self.fan_out()),
+            wire_time: whole * sending,
+            start: entry.start,
             end: entry.end("iterations", packets, sending + f64::from(iterations) * compute.0 as f64)?,
         })
     }

@@ -143,7 +143,10 @@ pub struct Volume {
     pub packets: f64,
     /// The messages that are sure to exist at one time.
     pub at_once: f64,
-    /// When it would end in a network that held nothing up.
+    /// How many picoseconds all its packets would take on one endpoint's link.
+    pub wire_time: f64,
+    pub start: Time,
+    /// When it would end if only the endpoints' own links held it up.
     pub end: Time,
 }
 

@@ -44,6 +44,13 @@ enum Destinations {
     Incast(Vec<EndpointId>),
 }
 
+impl Destinations {
+    /// How many endpoints share the receiving.
+    fn count(&self, members: &Members) -> f64 {
+        if let Self::Incast(to) = self { to.len() as f64 } else { members.count.into() }
+    }
+}
+
 impl Stream {
     pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let &Entry { given, keys, start, network, mut random, .. } = entry;
@@ -74,7 +81,9 @@ impl Stream {
         let (gap, each) = (cost.wire_time / load, f64::from(messages));
         let all = each * f64::from(members.count);
         let end = entry.end("messages", each * cost.packets, each * gap)?;
-        let volume = Volume { messages: all, packets: all * cost.packets, at_once: 0.0, end };
+        let wire_time = all * cost.wire_time;
+        let end = end.max(start + Time((wire_time / destinations.count(&members)) as u64).min(LONGEST));
+        let volume = Volume { messages: all, packets: all * cost.packets, at_once: 0.0, wire_time, start, end };
         let bit_picoseconds = gap * network.links.given.bandwidth.0 as f64;
         let bandwidth = network.links[network.topology.endpoint_link(members.at(0))].bandwidth;
         let drain = first_decile_of_gaps(messages) * bit_picoseconds / bandwidth.0 as f64;

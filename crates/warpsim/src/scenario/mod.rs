@@ -4,6 +4,7 @@ mod document;
 mod finding;
 mod ignored;
 mod keys;
+pub(crate) mod memory;
 mod overrides;
 mod reference;
 pub(crate) mod schema;
@@ -21,6 +22,7 @@ use document::Document;
 pub(crate) use finding::Finding;
 pub(crate) use ignored::IgnoredKey;
 use indicatif::HumanBytes;
+use memory::MemoryEstimate;
 use miette::Severity;
 pub(crate) use overrides::Override;
 use serde_json::Value;
@@ -51,7 +53,7 @@ struct Built {
     description: Vec<String>,
     inventory: Option<Value>,
     model_warnings: Vec<Warning>,
-    footprint: (Bytes, &'static str),
+    memory: MemoryEstimate,
 }
 
 impl ModelKind {
@@ -71,7 +73,10 @@ impl ModelKind {
                 description: model.describe(),
                 inventory: model.inventory(),
                 model_warnings: model.warnings().into_iter().map(Warning::from).collect(),
-                footprint: model.footprint(),
+                memory: match inputs.was_validated() {
+                    true => MemoryEstimate::default(),
+                    false => MemoryEstimate::of(&model, &inputs.read),
+                },
                 simulation: Arc::new(model),
             })
         };
@@ -106,7 +111,7 @@ pub(crate) struct Scenario {
     pub ignored: Vec<IgnoredKey>,
     /// What the model finds unwise.
     doubtful: Vec<Invalid>,
-    footprint: (Bytes, &'static str),
+    pub memory: MemoryEstimate,
     document: Document,
 }
 
@@ -126,7 +131,7 @@ impl Scenario {
         let mut ignored = kind.remove_other_models(&mut table, models);
         let scenario = table.to_string();
         let mut inputs = Files { folder: source.scenario.parent().map(Path::to_owned), ..Files::default() };
-        let Built { simulation, description, inventory, model_warnings, footprint } =
+        let Built { simulation, description, inventory, model_warnings, memory } =
             table_check::refuse_lists_for_tables(&table, &(kind.schema)(), "")
                 .and_then(|()| (kind.build)(table, &mut inputs))
                 .map_err(|invalid| document.refuse(&explain_missing_table(invalid, &ignored)))?;
@@ -150,7 +155,7 @@ impl Scenario {
             model_warnings,
             ignored,
             doubtful: inputs.warnings,
-            footprint,
+            memory,
             document,
         })
     }
@@ -176,14 +181,14 @@ impl Scenario {
 
     /// About how much memory it needs.
     pub fn footprint(&self) -> Bytes {
-        self.footprint.0
+        self.memory.model
     }
 
     /// Refuses a scenario that can't fit on so many machines like this one.
     pub fn require_memory(&self, machines: usize) -> Result<(), Failure> {
         let system = rustix::system::sysinfo();
         let available = system.totalram * u64::from(system.mem_unit) * machines as u64;
-        let (Bytes(needed), key) = self.footprint;
+        let MemoryEstimate { model: Bytes(needed), key, .. } = self.memory;
         if needed <= available {
             return Ok(());
         }

@@ -165,7 +165,7 @@ fn volume(draft: &Draft, entry: &Entry) -> Result<Volume, Invalid> {
         computing: f64,
         last_start: f64,
     }
-    let (mut volume, mut ranks) = (Volume::default(), vec![Work::default(); draft.ranks as usize]);
+    let (mut volume, mut ranks) = (Volume { start: entry.start, ..Volume::default() }, vec![Work::default(); draft.ranks as usize]);
     for operation in &draft.operations {
         let work = &mut ranks[operation.rank as usize];
         if let Some((_, size)) = operation.action.message() {
@@ -180,6 +180,7 @@ fn volume(draft: &Draft, entry: &Entry) -> Result<Volume, Invalid> {
     }
     for Work { packets, sending, computing, last_start } in ranks {
         volume.packets += packets;
+        volume.wire_time += sending;
         volume.end = volume.end.max(entry.end("file", packets, sending.max(computing).max(last_start))?);
     }
     Ok(volume)
