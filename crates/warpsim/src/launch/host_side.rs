@@ -53,7 +53,7 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
 fn read_config() -> Result<HostConfig, Failure> {
     let mut line = String::new();
     io::stdin().read_line(&mut line).while_("waiting for a launcher")?;
-    protocol::decode(&line).ok_or_else(|| {
+    HostConfig::from_line(&line).ok_or_else(|| {
         let help = "the command in --launch must pass standard input on, and start the same build of warpsim";
         Failure::BadInput(miette!(help = help, "the launcher's configuration did not arrive"))
     })

@@ -91,7 +91,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
         warpsim_cluster::require_etcd()?;
     }
     // Hosts of a launch with other flags get another secret, so the two never mix.
-    let secret = secret.derive(protocol::encode(&(&settings, &fleet.hosts)).as_bytes());
+    let secret = secret.derive(&postcard::to_stdvec(&(&settings, &fleet.hosts)).expect("it is plain data"));
     Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, age: Duration::ZERO })
 }
 
@@ -138,7 +138,7 @@ impl<'a> Launcher<'a> {
                 self.display.warn(&warning);
             }
             if supervisor.is_due() {
-                let config = encoded.get_or_insert_with(|| Arc::<str>::from(protocol::encode(config)));
+                let config = encoded.get_or_insert_with(|| Arc::<str>::from(config.to_line()));
                 let command = self.fleet.command(supervisor.host)?;
                 let program = command.get_program().to_owned();
                 supervisor

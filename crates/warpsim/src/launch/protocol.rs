@@ -18,6 +18,8 @@ pub(super) const CHECKPOINT_REQUEST: &str = "checkpoint\n";
 /// Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
 pub(super) const STOP_REQUEST: &str = "stop\n";
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// LZ4 can shrink nothing by a greater factor.
+const GREATEST_COMPRESSION: usize = 256;
 const MARK: &str = "warpsim>";
 
 /// The launcher's first line, which holds all that a host needs.
@@ -55,6 +57,21 @@ pub(super) fn encode(value: &impl Serialize) -> String {
 
 pub(super) fn decode<T: DeserializeOwned>(line: &str) -> Option<T> {
     postcard::from_bytes(&BASE64_STANDARD.decode(line.split_once(MARK)?.1.trim_end()).ok()?).ok()
+}
+
+impl HostConfig {
+    /// It is compressed, because it holds the scenario's files, and every host is sent a copy.
+    pub fn to_line(&self) -> String {
+        let plain = postcard::to_stdvec(self).expect("it is plain data");
+        encode(&(plain.len(), ByteBuf::from(lz4_flex::block::compress(&plain))))
+    }
+
+    pub fn from_line(line: &str) -> Option<Self> {
+        let (length, compressed): (usize, ByteBuf) = decode(line)?;
+        let is_possible = length <= GREATEST_COMPRESSION * compressed.len();
+        postcard::from_bytes(&is_possible.then(|| lz4_flex::block::decompress(&compressed, length))?.ok()?)
+            .ok()
+    }
 }
 
 impl HostMessage {
