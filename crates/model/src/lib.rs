@@ -101,6 +101,6 @@ pub use scenario::{FromScenario, Inputs, Invalid, SharedBytes, Warning};
 pub use schema::schema_of;
 pub use schemars::Schema;
 pub use statistics::{
-    Distribution, Histogram, Keyed, Max, Min, RealSum, Sealed, Set, Statistics, Sum, Total,
+    Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Sealed, Series, Set, Statistics, Sum, Total,
 };
 pub use units::{Bandwidth, Bytes, Time};

@@ -18,7 +18,7 @@ use crate::{Network, Scenario, round_trip, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 9;
+    const VERSION: u32 = 10;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {

@@ -66,7 +66,7 @@ where
     }
 }
 
-/// Statistics for each key that was used, such as each traffic class or each interval of time.
+/// Statistics for each key that was used, such as each traffic class.
 pub struct Keyed<K, S> {
     values: Vec<S>,
     /// Where each key's value is.
@@ -96,7 +96,13 @@ impl<K: Copy + Ord, S: Statistics> Keyed<K, S> {
         place
     }
 
-    fn into_entries(self) -> impl Iterator<Item = (K, S)> {
+    /// How many keys this part of the run has used. It depends on the partition, so models may not ask.
+    #[inline]
+    pub(super) fn key_count(&self) -> usize {
+        self.values.len()
+    }
+
+    pub(super) fn into_entries(self) -> impl Iterator<Item = (K, S)> {
         let Self { mut values, places, .. } = self;
         places.into_iter().map(move |(key, place)| (key, std::mem::take(&mut values[place])))
     }

@@ -7,6 +7,7 @@
 mod collections;
 mod histogram;
 mod numbers;
+mod series;
 
 use std::fmt::Debug;
 
@@ -15,6 +16,7 @@ pub use histogram::{Distribution, Histogram};
 pub use numbers::{Max, Min, RealSum, Sum};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub use series::{Intervals, Series};
 
 /// What observations add up to: an accumulator, or a struct of them from [`statistics!`](crate::statistics!).
 ///
@@ -25,6 +27,7 @@ use serde::de::DeserializeOwned;
 /// | [`Distribution`] | `record` | a [`Histogram`] |
 /// | [`Set`] | `insert`, `extend` | a `BTreeSet` |
 /// | [`Keyed`] | `at(key)`, and then any of these | a `BTreeMap` |
+/// | [`Series`] | `at(time)`, and then any of these | [`Intervals`] |
 /// | an array of any of these | indexing | an array |
 ///
 /// It can't be implemented by hand, so a plain number, whose sum may depend on order, is refused:
@@ -36,7 +39,7 @@ use serde::de::DeserializeOwned;
 /// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` might come out differently for another order of events",
-    note = "use `Sum`, `RealSum`, `Max`, `Min`, `Distribution`, `Set`, `Keyed`, or a struct of them from `statistics!`"
+    note = "use `Sum`, `RealSum`, `Max`, `Min`, `Distribution`, `Set`, `Keyed`, `Series`, or a struct of them from `statistics!`"
 )]
 pub trait Statistics: Sealed + Default + Serialize + DeserializeOwned + Send {
     /// The plain value that can be read once the run has ended.

@@ -41,7 +41,7 @@ impl<'a> Findings<'a> {
             totals.entries.entry(entry).or_default();
         }
         let (mut packets, mut messages) = (Sample::default(), Messages::default());
-        totals.series.values().for_each(|sample| packets.add(sample));
+        totals.series.iter().for_each(|(_, sample)| packets.add(&sample));
         totals.entries.values().for_each(|entry| messages.add(entry));
         let window = network.recording.window.length(totals.last_delivery);
         Self {

@@ -131,32 +131,37 @@ pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Outp
 }
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
-    let (every, capacity) = (network.recording.sample_every, output.statistics.capacity);
-    let mut samples = std::mem::take(&mut output.statistics.series);
-    let intervals = samples.last_key_value().map_or(0, |(start, _)| start.0 / every.0);
-    for interval in (0..intervals).take_while(|_| intervals <= MOST_SAMPLES) {
-        samples.entry(every * interval).or_default();
+    let (series, every) = (output.statistics.series.clone(), network.recording.sample_every);
+    let fills_gaps = series.last_start().0 / every.0 <= MOST_SAMPLES;
+    let mut next = Time::ZERO;
+    for (start, sample) in series.iter() {
+        while fills_gaps && next < start {
+            record_sample(next, Sample::default(), network, output);
+            next += every;
+        }
+        record_sample(start, sample, network, output);
+        next = start.saturating_add(every);
     }
-    for (start, &Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max }) in
-        &samples
-    {
-        let wire_bytes = payload + delivered * u64::from(network.transport.header);
-        output.record(
-            SERIES,
-            &[
-                start.0.into(),
-                sent.into(),
-                retransmitted.into(),
-                dropped.into(),
-                delivered.into(),
-                payload.into(),
-                utilisation(wire_bytes, capacity, every).into(),
-                (delivered > 0).then(|| latency_sum as f64 / delivered as f64).into(),
-                (delivered > 0).then_some(latency_max).into(),
-            ],
-        );
-    }
-    output.statistics.series = samples;
+}
+
+fn record_sample(start: Time, sample: Sample, network: &Network, output: &mut Output<Totals>) {
+    let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max } = sample;
+    let wire_bytes = payload + delivered * u64::from(network.transport.header);
+    let load = utilisation(wire_bytes, output.statistics.capacity, network.recording.sample_every);
+    output.record(
+        SERIES,
+        &[
+            start.0.into(),
+            sent.into(),
+            retransmitted.into(),
+            dropped.into(),
+            delivered.into(),
+            payload.into(),
+            load.into(),
+            (delivered > 0).then(|| latency_sum as f64 / delivered as f64).into(),
+            (delivered > 0).then_some(latency_max).into(),
+        ],
+    );
 }
 
 /// The bins of the histograms that `result.json` takes its percentiles from.

@@ -1,6 +1,6 @@
 //! The sums that observations add up to.
 
-use warpsim_model::{Distribution, Keyed, Max, Output, Set, Sum, Time, statistics};
+use warpsim_model::{Distribution, Keyed, Max, Output, Series, Set, Sum, Time, statistics};
 
 use super::deadlock::WaitTally;
 use super::series::SampleTally;
@@ -17,7 +17,7 @@ statistics! {
     /// All that a run counts.
     pub struct Tally => Totals {
         /// By the start of each interval in which anything happened.
-        pub(super) series: Keyed<Time, SampleTally>,
+        pub(super) series: Series<SampleTally>,
         pub(super) last_delivery: Max<Time>,
         pub(super) hops: Sum,
         /// The wire bytes delivered in the measuring window.

@@ -1,0 +1,154 @@
+//! Statistics for each of very many intervals of time, of which only the latest are still added to.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt::{self, Debug};
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Keyed, Sealed, Statistics};
+use crate::{SharedBytes, Time};
+
+/// At least this many intervals are open before any is packed.
+const OPEN_INTERVALS: usize = 2048;
+
+/// Like a [`Keyed`] whose keys are times, for a long run: older intervals are packed into a few bytes each.
+/// An interval can still be added to after that. Its parts are merged when the series is read.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Series<S: Statistics> {
+    open: Keyed<Time, S>,
+    /// Each chunk is a list of starts and their statistics, in the order of time.
+    chunks: Vec<SharedBytes>,
+    /// The latest start that has been packed.
+    packed_until: Time,
+    /// How many more intervals than usual stay open, because packed ones were often opened again.
+    extra_room: usize,
+}
+
+impl<S: Statistics> Series<S> {
+    /// The statistics of the interval that begins at `start`, to add to.
+    #[inline]
+    pub fn at(&mut self, start: Time) -> &mut S {
+        if self.open.key_count() >= OPEN_INTERVALS + self.extra_room {
+            self.pack_older_half();
+        }
+        self.open.at(start)
+    }
+
+    #[cold]
+    fn pack_older_half(&mut self) {
+        let mut older = Vec::from_iter(std::mem::take(&mut self.open).into_entries());
+        if older.partition_point(|(start, _)| *start <= self.packed_until) > older.len() / 8 {
+            self.extra_room += older.len();
+        }
+        older.drain(older.len() / 2..).for_each(|(start, value)| *self.open.at(start) = value);
+        self.pack(older.into_iter());
+    }
+
+    fn pack(&mut self, entries: impl Iterator<Item = (Time, S)>) {
+        let mut chunk = Vec::new();
+        for entry in entries {
+            self.packed_until = self.packed_until.max(entry.0);
+            postcard::to_io(&entry, &mut chunk).expect("statistics can be serialised");
+        }
+        self.chunks.extend((!chunk.is_empty()).then(|| chunk.into_boxed_slice().into()));
+    }
+}
+
+impl<S: Statistics> Sealed for Series<S> {}
+
+impl<S: Statistics> Statistics for Series<S> {
+    type Total = Intervals<S>;
+
+    fn merge(&mut self, other: Self) {
+        self.chunks.extend(other.chunks);
+        self.packed_until = self.packed_until.max(other.packed_until);
+        self.pack(other.open.into_entries());
+    }
+
+    fn total(mut self) -> Intervals<S> {
+        let open = std::mem::take(&mut self.open);
+        self.pack(open.into_entries());
+        Intervals { chunks: self.chunks, last_start: self.packed_until, statistics: PhantomData }
+    }
+}
+
+/// What a [`Series`] has added up to. It stays packed, and is cheap to clone.
+#[derive(Default)]
+pub struct Intervals<S> {
+    chunks: Vec<SharedBytes>,
+    last_start: Time,
+    statistics: PhantomData<fn() -> S>,
+}
+
+impl<S: Statistics> Intervals<S> {
+    /// The start of the last interval, or zero if there is none.
+    pub fn last_start(&self) -> Time {
+        self.last_start
+    }
+
+    /// The start and the total of each interval that was used, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (Time, S::Total)> {
+        let mut unread: BinaryHeap<_> = self.chunks.iter().filter_map(|chunk| next_start(chunk)).collect();
+        std::iter::from_fn(move || {
+            let (Reverse(start), _) = *unread.peek()?;
+            let mut sum = S::default();
+            while unread.peek().is_some_and(|&(Reverse(next), _)| next == start) {
+                let (part, rest) = postcard::take_from_bytes(unread.pop()?.1).expect("it was packed here");
+                sum.merge(part);
+                unread.extend(next_start(rest));
+            }
+            Some((start, sum.total()))
+        })
+    }
+}
+
+/// The start at the front of a chunk's unread part, and the bytes that follow it.
+fn next_start(unread: &[u8]) -> Option<(Reverse<Time>, &[u8])> {
+    postcard::take_from_bytes(unread).ok().map(|(start, rest)| (Reverse(start), rest))
+}
+
+impl<S> Clone for Intervals<S> {
+    fn clone(&self) -> Self {
+        Self { chunks: self.chunks.clone(), ..*self }
+    }
+}
+
+impl<S: Statistics> Debug for Intervals<S> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_map().entries(self.iter()).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Random, Sum};
+
+    #[test]
+    fn it_adds_up_to_the_same_as_a_map_however_it_is_split_and_packed() {
+        let (mut random, mut expected) = (Random::new(1, 0), Keyed::<Time, Sum>::default());
+        let mut parts: [Series<Sum>; 3] = Default::default();
+        for now in 0..60_000 {
+            let start = Time(now + random.below(if now < 30_000 { 10 } else { 10_000 }));
+            *expected.at(start) += now;
+            *parts[random.below(3) as usize].at(start) += now;
+        }
+        let mut whole = Series::<Sum>::default();
+        for part in parts {
+            whole.merge(postcard::from_bytes(&postcard::to_stdvec(&part).unwrap()).unwrap());
+        }
+        let (whole, expected) = (whole.total(), expected.total());
+        assert_eq!(Some(&whole.last_start()), expected.keys().next_back());
+        assert!(whole.iter().eq(expected));
+    }
+
+    #[test]
+    fn only_the_latest_intervals_stay_open() {
+        let mut series = Series::<Sum>::default();
+        (0..100_000).for_each(|now| *series.at(Time(now)) += 1);
+        assert!(series.open.key_count() <= OPEN_INTERVALS);
+    }
+}
