@@ -12,6 +12,7 @@ use crate::placement::Placement;
 use crate::report::Recording;
 use crate::router::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
+use crate::scenario::FaultKind;
 use crate::topology::Blueprint;
 use crate::traffic::Volume;
 use crate::{Network, Scenario, round_trip, topology, traffic};
@@ -22,7 +23,9 @@ impl FromScenario for Network {
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let transport = Transport::new(&given.transport)?;
+        let mut transport = Transport::new(&given.transport)?;
+        transport.forgets_transmissions =
+            given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let router = RouterDesign::new(&given.router, transport.largest_packet())?;
         let mut links = Links::new(given.links, router.delay, transport.largest_packet())?;
         let rule = given.routing.kind.build(&given, transport.largest_packet())?;

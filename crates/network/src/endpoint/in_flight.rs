@@ -37,15 +37,6 @@ struct Recovery {
     unanswered: Unanswered,
 }
 
-impl Recovery {
-    /// Marks a packet as acknowledged or given up, and returns it unless it was so already.
-    fn settle(&mut self, sequence: u32) -> Option<Piece> {
-        let (piece, _) = self.unsettled.remove(&sequence)?;
-        self.unanswered.forget_settled(self.unsettled.len(), |other| !self.unsettled.contains_key(&other));
-        Some(piece)
-    }
-}
-
 impl InFlight {
     /// Notes a first attempt.
     #[inline]
@@ -68,7 +59,9 @@ impl InFlight {
         }
         let late =
             self.recovery.as_mut().and_then(|recovery| match recovery.unanswered.answer(transmission)? {
-                Answer::Packet { sequence } => Some(recovery.settle(sequence)),
+                Answer::Packet { sequence } => {
+                    Some(recovery.unsettled.remove(&sequence).map(|(piece, _)| piece))
+                }
                 Answer::Forgotten => Some(None),
             });
         late.ok_or_else(|| {
@@ -102,12 +95,15 @@ impl InFlight {
                     recovery.due.push_back(sequence)
                 }
                 Some(&(piece, _)) => {
-                    recovery.settle(sequence);
+                    recovery.unsettled.remove(&sequence);
                     give_up(piece);
                 }
                 None => {}
             }
             recovery.deadlines.pop_first();
+        }
+        if transport.forgets_transmissions {
+            recovery.unanswered.forget_settled(|sequence| !recovery.unsettled.contains_key(&sequence));
         }
     }
 

@@ -21,6 +21,8 @@ pub struct Transport {
     pub window: u64,
     retransmit_after: Time,
     pub max_retries: u32,
+    /// Whether senders may [forget](super::unanswered) old transmissions that were never answered.
+    pub forgets_transmissions: bool,
 }
 
 impl Transport {
@@ -36,6 +38,7 @@ impl Transport {
             window: u64::MAX,
             retransmit_after: Time::MAX,
             max_retries: 0,
+            forgets_transmissions: true,
         };
         if transport.reliable {
             let window = given.window.unwrap_or(mtu * DEFAULT_WINDOW);

@@ -29,6 +29,16 @@ fn each_is_found_whenever_it_is_planted() {
 }
 
 #[test]
+fn a_duplicate_acknowledgement_is_found_among_many_that_are_late() {
+    let study = study().with("transport.retransmit_after = '100ns'\nrouting.kind = 'spray'");
+    for at in ["5us", "10us", "15us"] {
+        let diagnostic = study.fault(&format!("{}, at = '{at}'", BUGS[0].0)).try_run().unwrap_err();
+        let event = diagnostic.event;
+        assert!(event.contains("acknowledgement from endpoint 17 "), "{event}");
+    }
+}
+
+#[test]
 fn a_credit_too_many_overfills_a_buffer_that_is_not_draining() {
     let study = mesh("[4]").with(UNRELIABLE);
     let study = study.with("links.latency.local = '5us'\nrouter.queueing = 'fifo'\nrouter.buffer = '5000B'");

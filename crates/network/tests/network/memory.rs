@@ -70,8 +70,14 @@ fn a_backlog_leaves_as_it_was_created() {
     let entries = ["kind = 'zipf', exponent = 2", "kind = 'uniform'", "kind = 'shift', by = 1"].map(entry);
     let study = study.with(&format!("traffic = [{}]", entries.join(", ")));
     let messages =
-        |study: &Study| study.check().rows("messages", ["created_ps", "source", "destination", "bytes"]);
+        |study: &Study| study.run().rows("messages", ["created_ps", "source", "destination", "bytes"]);
     let slow = study.with("links.latency.endpoint = '5us'");
     assert_eq!(messages(&slow.with("router.buffer = '1250B'")), messages(&study));
     assert_eq!(messages(&slow.with("transport.window = '1200B'")), messages(&study));
+}
+
+#[test]
+fn a_backlog_survives_being_saved_and_restored() {
+    let study = switch(4).with("transport.window = '1200B'\nlinks.loss = 0.01");
+    assert!(study.traffic(&INCAST.replace("100000", "200")).check().delivered_everything());
 }
