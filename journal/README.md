@@ -34,3 +34,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [The report: a million links on one page](report.md)
 - [Tidying after the speed work](tidying.md)
 - [Utilisation in the measuring window, and warnings that can be trusted](warnings.md)
+- [Time and memory that do not grow with a run's length](memory.md)

@@ -45,4 +45,4 @@ same result sequentially, on 4 workers and on 2 hosts.
 with the old and the new program sharing one core at the same time, the ratio of their processor times was 0.99 to 1.01 in all of
 30 pairs. The fuzzer ran 780,000 inputs in 150 s and found nothing.
 
-**The weak spot** is that every worker reads the whole file and keeps the whole graph, though it runs only some of the ranks.
+**The weak spot** is that every worker reads the whole file and keeps the whole graph, though it runs only some of the ranks. That has [since been mended](memory.md#traces).

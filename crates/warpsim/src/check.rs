@@ -38,7 +38,7 @@ fn as_text(scenario: &Scenario) -> String {
         format!("{} is a valid {} scenario", scenario.name(), scenario.job.model),
         format!("{lps} logical processes, in about {}", HumanBytes(scenario.memory.total().0)),
         format!(
-            "a parallel run takes about {} more for each worker, and room for a checkpoint",
+            "in a parallel run each worker adds about {}, and up to --memory for speculation",
             HumanBytes(memory::PROCESS.0)
         ),
     ];

@@ -1,0 +1,103 @@
+# Time and memory that do not grow with a run's length
+
+All figures are from a shared 32-core machine, so the times are rough. "Before" is commit 47b31c8.
+
+## The backlog of an overloaded source
+
+**The problem.** In an incast of 15 sources, 4 workers took 0.5, 2.0 and 7.2 s for 2,000, 4,000 and 8,000 messages a source, and all of it was booked as useful.
+Each source's queue was saved whole in every round. With 63 sources of 300,000 messages, the queues took 743 MiB.
+
+**The constraint.** An LP has one stream of random numbers, which its traffic entries and its link's losses all draw from. Giving each entry a stream of its own
+would make a backlog a counter and a cursor, but every result would move as if the seed had changed. We wanted every packet to do what it did.
+
+**The design.** A queue stores eight messages. For the rest, a cursor runs the endpoint's open-loop entries again, in the order of their timers, from a copy of the
+random state. The writer checks each prediction against the real message, and logs a correction of about a dozen bytes if it is wrong. So a wrong predictor can
+cost memory, but can't change a result. Messages that wait for a full window use the same queue, with a cursor that passes over other destinations.
+We considered plain runs of consecutive draws, and did not build them: two entries at one endpoint, or one hot destination, break every run.
+
+**What is still logged.** A trace's or a collective's messages, and one message after each draw of a lossy link. How those draws fell between the messages is
+information that only the network's history holds.
+
+**Checked** on 300 random overloaded scenarios with mixed entries, windows, losses and failures: the digest and the table of messages were those of 47b31c8.
+With the old and the new program sharing one core, `corvane-19k` took 9.26 and 9.24 s of processor time, and 10.25 and 9.21 s when saturated.
+
+## Other large states
+
+Short queues at the sources were not enough. With `router.buffer = "16MiB"` the routers' own queues are long, and the incast took 3.7 s for 2,000 messages and over 30 s
+for 8,000. The window does count saving as waste, but it forgives waste up to the time that a worker waits, and workers were waiting for each other's saving.
+Now the part of a snapshot above 8 KiB is a debt, which only running events repays. The same runs take 0.25 and 1.4 s.
+
+The plain incast is now linear, but **missed its target** of twice the sequential time on 4 workers: 9.2 s against 1.7 s, and 17.3 against 3.5 with acknowledgements.
+It has 4.4 events in each lookahead, so there is nothing to share. At a fifth of the size, where the sequential run takes 0.37 s, no window helped:
+
+| `--optimism` | `none` | `200ns` | `1us` | `5us` | `unbounded` |
+| --- | --- | --- | --- | --- | --- |
+| seconds | 1.26 | 2.10 | 2.55 | 1.73 | 1.45 |
+
+Such a run should be left to one worker.
+
+## Lost transmissions
+
+A sender kept every unanswered transmission, so as to tell a late acknowledgement from a duplicate. With 2% loss a small checkpoint tripled between 1 and 4 ms.
+Now it keeps the last eight whose packets are settled, and counts the rest. The first version (c8f11d9) also kept the last few late acknowledgements, to catch a
+duplicate soon after its twin. That made a miss unlikely and not impossible, so it gave way to a plain rule: a run with a planted duplicate forgets nothing.
+
+A receiver still keeps each message that has lost a packet for good, since nothing tells it so. `check` says when that may matter.
+
+## Creep
+
+Every queue meets a burst sooner or later, and kept that capacity. Now a queue that is a quarter full moves to a smaller allocation. Apart from peak capacity, each
+virtual output queue that had *ever* held a packet kept its first allocation and its place in a table, and each endpoint that had ever filled a window kept its lists.
+Those now exist only while they hold something. We did not measure the causes apart.
+
+On `corvane-19k` with fifty times its traffic and 4 workers, the workers together held, between checkpoints:
+
+| virtual time | 1 ms | 2 ms | 3 ms | 4 ms | 7 ms |
+| --- | --- | --- | --- | --- | --- |
+| before, MiB | 176 | 183 | 204 | 217 | not reached |
+| after | 168 | 166 | 166 | 166 | 166 |
+
+A checkpoint adds up to 10 MiB for a moment. The earlier program ran on busier cores, and so took more checkpoints on the way.
+`corvane-long` itself has not been run again.
+
+## The time series
+
+With the backlog gone, the 63 sources still took 218 MiB: their run lasts 6 s, which is 630,000 intervals of the time series. Older intervals are now packed
+into a few bytes each (`Series`). A worker peaks at 53 MiB and the sequential run at 174, mostly while the table is written. The series still grows with the run, as its table does.
+
+## Traces
+
+Each worker was sent the file, parsed it and kept the graph. Now a host compiles it once, into tables of fixed-width entries in the order of ranks, in sealed shared
+memory that workers map. A private copy that workers inherit would be shared too, but each would count all of it as resident. What a receiver needs of another
+rank's send is in a table of 5 bytes an operation, so that it does not touch that rank's records.
+
+For a ring of 10.75 million lines (258 MB):
+
+| | a worker's peak | from starting workers to their first progress | from launch to that |
+| --- | --- | --- | --- |
+| 4 workers, before | 1,274 MiB | 5.7 s | 12.8 s |
+| after | 120 MiB | under 0.1 s | 7.0 s |
+| 5 hosts, before | 1,274 MiB | 6.8 s | 23.5 s |
+| after | 110 MiB | under 0.1 s | 15.5 s |
+
+The rest of the start is the launcher, which parses and rehearses the trace and writes `job.json`, and then each host's own parse. Those processes still hold the text.
+On 200 random scenarios with all three formats, the latencies, counts and reports of waits were those of 47b31c8.
+
+## What `check` predicts
+
+It counts the program, the devices, the packets in flight by Little's law, waiting messages, routing tables, traces, the time series and rows.
+
+| sequential run | peak, MiB | predicted before | predicted now |
+| --- | --- | --- | --- |
+| `corvane-19k` with no traffic | 38 | 83 | 37 |
+| with 40 messages an endpoint | 90 | 83 | 74 |
+| … and `records = ["messages"]` | 205 | 83 | 187 |
+| with 64-byte packets | 571 | 83 | 564 |
+| at a load of 1 | 260 | 83 | 102, and says that saturation fills the buffers |
+| `corvane-1k`, all to all | 47 | 73 | 41 |
+| `corvane-1k`, recording events | 391 | 5 | 395 |
+| a graph of 6,000 routers | 83 | 56 | 73 |
+| the 63 sources | 174 | 0.3 | 150 |
+| the ring trace | 1,030 | 473 | 1,051 |
+
+The constants were fitted to these same runs. Four workers held 60 to 450 MiB where one process held 38 to 260, the more the busier the machine was.
