@@ -23,6 +23,8 @@ impl<T: Copy> Directory<T> {
     #[inline]
     pub fn find(&self, lp: LpId) -> T {
         let mut range = self.index[lp.index() >> self.shift] as usize;
+        // The first step is common and hard to predict, so it takes no branch.
+        range += usize::from(self.ranges[range].0 <= lp.0);
         while self.ranges[range].0 <= lp.0 {
             range += 1;
         }

@@ -3,9 +3,11 @@
 //!
 //! - [`sequential`] is the reference, and [`check`] runs it while testing the model's handlers.
 //! - [`partition`] deals the LPs out to hosts, workers and blocks.
-//! - [`worker`] is Time Warp: running ahead, rollback, suspension and fossil collection.
+//! - [`worker`] shares a host's blocks out among its workers, round by round.
+//! - `block` is Time Warp: running ahead, rollback, suspension and fossil collection.
 //! - [`gvt`] is how workers agree on what is final, within a host and between hosts.
 
+mod block;
 pub mod breadcrumb;
 pub mod check;
 mod diagnostic;
@@ -28,4 +30,4 @@ pub use execution::count_lps;
 pub use host_id::HostId;
 pub use ledger::{Digest, Ledger, Totals};
 pub use profile::{Load, Profile};
-pub use wire::{BATCH_BYTES, Malformed};
+pub use wire::Malformed;

@@ -133,11 +133,11 @@ impl HostPlan {
     }
 
     /// Whether there are other hosts to talk to.
-    pub fn has_gateway(&self) -> bool {
+    pub fn has_peers(&self) -> bool {
         self.host_count() > 1
     }
 
-    /// How many workers the host has. Their ports are numbered from 0, and the gateway's is this.
+    /// How many workers the host has.
     pub fn workers(&self) -> usize {
         self.blocks.len()
     }

@@ -5,14 +5,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-/// What one worker has lately had to do in a second.
+/// What one host has lately had to do in a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// The time that its safe events took, which is what others may have to wait for.
+    /// The time that its average worker spent on safe events, which is what other hosts may have to wait for.
     pub busy: Duration,
     /// How far GVT moved.
     pub stride: Time,
-    /// The events that its LPs sent.
+    /// The events of its blocks.
     pub profile: Profile,
 }
 
@@ -30,6 +30,11 @@ impl Profile {
     /// From the load of each LP, in stretches that have at most one part in `grain` of the load and of the LPs.
     pub fn of_lps(loads: &[u32], grain: usize) -> Self {
         Self::coarsen(loads.iter().map(|&load| Stretch { lps: 1, load }), grain)
+    }
+
+    /// The same from stretches of LPs, each as its length and its load.
+    pub fn of_stretches(stretches: &[(u32, u32)], grain: usize) -> Self {
+        Self::coarsen(stretches.iter().map(|&(lps, load)| Stretch { lps, load }), grain)
     }
 
     /// The profiles of neighbours, as one.

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Options};
 use warpsim_engine::{Diagnostic, Load};
-use warpsim_model::Rows;
+use warpsim_model::{Rows, Time};
 
+use crate::waiting::CorePolicy;
 use crate::{Effort, Ending, Job, Leash, Progress};
 
-/// What all of a host's workers are told when they start. Each is then sent its [`Post`].
+/// What all of a host's workers are told when they start. Each is then sent its part of the checkpoint, if any.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Orders {
     #[serde(with = "crate::job::for_workers")]
@@ -22,24 +23,26 @@ pub(crate) struct Orders {
     pub options: Options,
     pub delay: Duration,
     pub leash: Option<Leash>,
-    pub vigil: Duration,
+    pub cores: CorePolicy,
+    /// The time of the checkpoint to resume from.
+    pub start: Time,
+    pub host_pid: u32,
     pub region: PathBuf,
 }
-
-/// One worker's number, and its part of the checkpoint to resume from.
-pub(crate) type Post = (usize, Option<Checkpoint>);
 
 /// What a worker tells its host.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Dispatch {
     Progress(Progress),
     Load(Load),
-    /// All that it has done so far. It comes before each load and each cut.
+    /// All that it has done so far. It comes now and then, and before each cut.
     Effort(Effort),
     /// Committed rows of tables. All that belong to a cut come before it.
     Rows(Rows),
     Cut(Checkpoint),
     Halted(Diagnostic),
+    /// It met input that no sound run makes, and exits.
+    Failed(String),
     /// Its last word.
     Done(Ending),
 }

@@ -1,23 +1,23 @@
 //! One host's workers, for one epoch.
 
-use std::os::fd::OwnedFd;
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::process::{Child, Command};
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
+use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Optimism, Options};
+use warpsim_model::Time;
 
-use crate::control::{self, Dispatch, Orders, Post};
+use crate::control::{self, Dispatch, Orders};
 use crate::desk::Desk;
-use crate::gateway::{self, Doorstep};
+use crate::fork::{self, WorkerProcess};
+use crate::gateway::Gateway;
 use crate::shared::Region;
-use crate::{Ailment, Effort, Job, Leash, Limits, News, WORKER_COMMAND, Watch, memory, starvation, vigil};
+use crate::waiting::CorePolicy;
+use crate::{Ailment, Effort, Job, Leash, Limits, News, OUT_OF_MEMORY_STATUS, Watch, memory, starvation};
 
 /// What a crew is to do.
 pub struct Assignment {
@@ -27,7 +27,7 @@ pub struct Assignment {
     pub plan: HostPlan,
     /// How to run. All hosts must have the same `until` and `cut_at`.
     pub options: Options,
-    /// For testing: batches between workers are held for a random time up to this.
+    /// For testing: mail between workers is held for a random time up to this.
     pub delay: Duration,
     /// For testing. Only the crew that is asked for checkpoints may have it.
     pub leash: Option<Leash>,
@@ -39,7 +39,7 @@ pub struct Assignment {
 
 /// The worker processes, which are killed when this is dropped.
 pub struct Crew {
-    workers: Vec<Child>,
+    workers: Vec<WorkerProcess>,
     watches: Vec<Watch>,
     /// The kernel's count of kills for lack of memory, before the workers started.
     memory_kills: Option<u64>,
@@ -50,13 +50,7 @@ pub struct Crew {
 /// What a crew shares with its threads.
 struct Shared {
     region: Region,
-    doorstep: Doorstep,
-}
-
-impl Shared {
-    fn wake_gateway(&self) {
-        self.region.bell(self.region.ports() - 1).ring();
-    }
+    gateway: Gateway,
 }
 
 /// Where frames from other hosts are handed in, from any thread.
@@ -66,8 +60,7 @@ pub struct Inlet(Arc<Shared>);
 impl Inlet {
     /// Hands in the next frame from the host with rank `peer`.
     pub fn deliver(&self, peer: usize, frame: Vec<u8>) {
-        self.0.doorstep.frames().push((peer, frame));
-        self.0.wake_gateway();
+        self.0.gateway.deliver(&self.0.region, peer, frame);
     }
 }
 
@@ -81,61 +74,70 @@ impl Crew {
         tell: impl FnMut(News) + Send + 'static,
     ) -> io::Result<Self> {
         let Assignment { job, plan, mut options, delay, leash, workers_on_machine, checkpoint } = assignment;
-        let region = Region::create(&plan)?;
-        let mut vigil = vigil::longest(&plan);
-        if thread::available_parallelism().is_ok_and(|cores| workers_on_machine > cores.get()) {
-            (vigil, options.tuning) = (Duration::ZERO, options.tuning.for_shared_cores());
+        let (workers, memory_kills) = (plan.workers(), memory::kills());
+        let region = Region::create(workers, Grid::new(plan.host_count()).peers(plan.rank))?;
+        let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
+        if workers_on_machine > machine_cores {
+            options.tuning = options.tuning.for_shared_cores();
         }
-        let (workers, checkpoint) = (plan.workers(), Arc::new(checkpoint));
-        let orders = Arc::new(Orders { job, plan, options, delay, leash, vigil, region: region.path() });
-        let mut crew = Self {
-            workers: Vec::new(),
+        let cores = CorePolicy::new(&plan, workers_on_machine, machine_cores);
+        let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
+        let orders =
+            Orders { job, plan, options, delay, leash, cores, start, host_pid, region: region.path() };
+        let (processes, sockets): (_, Vec<_>) = start_workers(&orders)?.into_iter().unzip();
+        let crew = Self {
+            workers: processes,
             watches: (0..workers).map(|_| Watch::new(orders.options.optimism != Optimism::None)).collect(),
-            memory_kills: memory::kills(),
-            shared: Arc::new(Shared { region, doorstep: Doorstep::default() }),
+            shared: Arc::new(Shared { gateway: Gateway::new(&region), region }),
             desk: Arc::new(Desk::new(workers, tell)),
+            memory_kills,
         };
-        for worker in 0..workers {
-            crew.workers.push(start_worker(worker, orders.clone(), checkpoint.clone(), crew.desk.clone())?);
+        let checkpoint = Arc::new(checkpoint);
+        for (worker, socket) in sockets.into_iter().enumerate() {
+            crew.start_listener(worker, socket, orders.plan.worker_lps(worker), checkpoint.clone())?;
         }
-        if orders.plan.has_gateway() {
+        if orders.plan.has_peers() {
             crew.start_gauge()?;
-            crew.start_gateway(orders, send_frame)?;
+            let shared = crew.shared.clone();
+            let serve = move || shared.gateway.serve(&shared.region, send_frame);
+            thread::Builder::new().name("gateway".into()).spawn(serve)?;
         }
         Ok(crew)
+    }
+
+    /// Starts the thread that sends a worker its part of the checkpoint, and listens to it until it is done.
+    fn start_listener(
+        &self,
+        worker: usize,
+        socket: UnixStream,
+        lps: Range<u32>,
+        checkpoint: Arc<Option<Checkpoint>>,
+    ) -> io::Result<()> {
+        let desk = self.desk.clone();
+        let listen = move || {
+            let share = (*checkpoint).as_ref().map(|all| share_of(all, &lps));
+            drop(checkpoint);
+            let briefed = control::write(&socket, &share);
+            drop(share);
+            if briefed.and_then(|()| listen(&socket, worker, &desk)).is_err() {
+                desk.tell(News::Failed { worker: Some(worker), reason: format!("worker {worker} died") });
+            }
+        };
+        thread::Builder::new().stack_size(256 << 10).spawn(listen).map(drop)
     }
 
     fn start_gauge(&self) -> io::Result<()> {
         let (shared, desk, pids) = (self.shared.clone(), self.desk.clone(), self.pids());
         let gauge = move || {
-            let is_over = || shared.doorstep.dismissed.load(Relaxed) || desk.is_anyone_done();
+            let is_over = || shared.gateway.is_stopped() || desk.is_anyone_done();
             starvation::gauge(&shared.region, &pids, is_over, |state| desk.tell(News::Starved(state)));
         };
         thread::Builder::new().name("gauge".into()).spawn(gauge).map(drop)
     }
 
-    fn start_gateway(
-        &self,
-        orders: Arc<Orders>,
-        send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
-    ) -> io::Result<()> {
-        let (shared, desk) = (self.shared.clone(), self.desk.clone());
-        let vigil = if orders.plan.workers() > 1 { orders.vigil } else { Duration::ZERO };
-        let serve = move || gateway::serve(&orders.plan, &shared.region, &shared.doorstep, vigil, send_frame);
-        let serve_and_tell = move || {
-            let reason = match catch_unwind(AssertUnwindSafe(serve)) {
-                Ok(Ok(())) => return,
-                Ok(Err(error)) => format!("another host sent {error}"),
-                Err(_) => "the gateway panicked".to_owned(),
-            };
-            desk.tell(News::Failed { worker: None, reason });
-        };
-        thread::Builder::new().name("gateway".into()).spawn(serve_and_tell).map(drop)
-    }
-
     /// The workers' process ids.
     pub fn pids(&self) -> Vec<u32> {
-        self.workers.iter().map(Child::id).collect()
+        self.workers.iter().map(WorkerProcess::id).collect()
     }
 
     /// What the workers had done when they last told of it.
@@ -162,7 +164,7 @@ impl Crew {
         // Its socket may close a moment before it exits, and a kill would hide its own reason.
         let child = &mut self.workers[worker];
         let status = (0..1000).find_map(|_| {
-            child.try_wait().ok().flatten().or_else(|| {
+            child.try_wait().or_else(|| {
                 thread::sleep(Duration::from_millis(2));
                 None
             })
@@ -176,71 +178,48 @@ impl Crew {
 
     /// Asks all hosts to cut a checkpoint soon.
     pub fn request_cut(&self) {
-        self.shared.region.cut_request().store(1, Relaxed);
+        self.shared.region.cut_request().ask();
     }
 }
 
 impl Drop for Crew {
     fn drop(&mut self) {
-        self.shared.doorstep.dismissed.store(true, Relaxed);
-        self.shared.wake_gateway();
         self.desk.close();
-        // Both fail only for a worker that is gone already.
-        self.workers.iter_mut().for_each(|worker| drop(worker.kill()));
-        self.workers.iter_mut().for_each(|worker| drop(worker.wait()));
+        self.shared.gateway.stop(&self.shared.region);
+        // Dropping each would wait for it to die before killing the next.
+        self.workers.iter().for_each(WorkerProcess::kill);
     }
 }
 
-/// The kernel kills a worker when the thread that started it ends, so each has its own, which minds it.
-fn start_worker(
-    worker: usize,
-    orders: Arc<Orders>,
-    checkpoint: Arc<Option<Checkpoint>>,
-    desk: Arc<Desk>,
-) -> io::Result<Child> {
-    let (started, child) = mpsc::channel();
-    thread::Builder::new().stack_size(256 << 10).spawn(move || match spawn() {
-        Err(error) => drop(started.send(Err(error))),
-        Ok((child, socket)) => {
-            let _ = started.send(Ok(child));
-            let share = (*checkpoint).as_ref().map(|all| share_of(all, &orders.plan, worker));
-            drop(checkpoint);
-            if mind(&socket, &orders, (worker, share), &desk).is_err() {
-                desk.tell(News::Failed { worker: Some(worker), reason: format!("worker {worker} died") });
-            }
-        }
-    })?;
-    child.recv().map_err(io::Error::other)?
+/// Has the workers forked, and adopts them.
+fn start_workers(orders: &Orders) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
+    let (mut template, socket) = fork::spawn_template()?;
+    let mut workers = Vec::new();
+    let received = control::write(&socket, orders).and_then(|()| {
+        (0..orders.plan.workers())
+            .try_for_each(|_| fork::receive_worker(&socket).map(|worker| workers.push(worker)))
+    });
+    drop(socket);
+    let status = template.wait()?;
+    match received {
+        Ok(()) => Ok(workers),
+        Err(_) if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) => Err(io::Error::new(
+            io::ErrorKind::OutOfMemory,
+            format!("the run ran out of memory. {}", memory::MEMORY_ADVICE),
+        )),
+        Err(error) => Err(io::Error::other(format!("the process that forks them ended ({status}): {error}"))),
+    }
 }
 
-fn spawn() -> io::Result<(Child, UnixStream)> {
-    let (ours, theirs) = UnixStream::pair()?;
-    // Not the program's path, at which another build may have been installed since.
-    let child = Command::new("/proc/self/exe")
-        .arg0(std::env::args_os().next().unwrap_or_default())
-        .arg(WORKER_COMMAND)
-        .stdin(OwnedFd::from(theirs))
-        .stdout(io::stderr())
-        .spawn()?;
-    Ok((child, ours))
-}
-
-fn share_of(checkpoint: &Checkpoint, plan: &HostPlan, worker: usize) -> Checkpoint {
-    let lps = plan.worker_lps(worker);
-    let shards = checkpoint.shards.iter().filter(|shard| shard.overlaps(&lps)).cloned().collect();
+fn share_of(checkpoint: &Checkpoint, lps: &Range<u32>) -> Checkpoint {
+    let shards = checkpoint.shards.iter().filter(|shard| shard.overlaps(lps)).cloned().collect();
     Checkpoint { time: checkpoint.time, shards }
 }
 
-/// Briefs a worker, and listens to it until it is done.
-fn mind(socket: &UnixStream, orders: &Orders, post: Post, desk: &Desk) -> io::Result<()> {
-    control::read::<()>(socket)?;
-    control::write(socket, orders)?;
-    control::write(socket, &post)?;
-    let (worker, _) = post;
-    drop(post);
+fn listen(socket: &UnixStream, worker: usize, desk: &Desk) -> io::Result<()> {
     loop {
         let dispatch = control::read(socket)?;
-        let is_last = matches!(dispatch, Dispatch::Done(_));
+        let is_last = matches!(dispatch, Dispatch::Done(_) | Dispatch::Failed(_));
         desk.take(worker, dispatch);
         if is_last {
             return Ok(());

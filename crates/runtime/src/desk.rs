@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 
-use warpsim_engine::Load;
 use warpsim_engine::worker::{Checkpoint, Shard};
 use warpsim_model::{Rows, Time};
 
@@ -16,7 +15,6 @@ pub(crate) struct Desk(Mutex<Tally>);
 struct Tally {
     workers: usize,
     tell: Box<dyn FnMut(News) + Send>,
-    loads: BTreeMap<usize, Load>,
     efforts: Vec<Effort>,
     /// What has come so far, and from how many workers.
     cuts: BTreeMap<Time, (usize, Vec<Shard>)>,
@@ -33,7 +31,6 @@ impl Desk {
         Self(Mutex::new(Tally {
             workers,
             tell,
-            loads: BTreeMap::new(),
             efforts,
             cuts: BTreeMap::new(),
             done: None,
@@ -50,7 +47,8 @@ impl Desk {
         match dispatch {
             Dispatch::Progress(progress) => self.tell(News::Progress(progress)),
             Dispatch::Halted(diagnostic) => self.tell(News::Halted(diagnostic)),
-            Dispatch::Load(load) => self.tally().add_load(worker, load),
+            Dispatch::Load(load) => self.tell(News::Loads(vec![load])),
+            Dispatch::Failed(reason) => self.tell(News::Failed { worker: None, reason }),
             Dispatch::Effort(effort) => self.tally().efforts[worker] = effort,
             Dispatch::Rows(rows) => self.pass_rows_on(worker, rows),
             Dispatch::Cut(part) => self.tally().add_cut(worker, part),
@@ -89,13 +87,6 @@ impl Desk {
 }
 
 impl Tally {
-    fn add_load(&mut self, worker: usize, load: Load) {
-        self.loads.insert(worker, load);
-        if self.loads.len() == self.workers {
-            (self.tell)(News::Loads(std::mem::take(&mut self.loads).into_values().collect()));
-        }
-    }
-
     fn add_rows(&mut self, worker: usize, batch: RowBatch) {
         if self.is_past_cut.get(worker) == Some(&true) {
             self.held_rows.push(batch);

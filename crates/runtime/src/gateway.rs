@@ -1,56 +1,159 @@
-//! The thread that joins a host's gateway to its port and to the links between hosts.
+//! Carrying frames between a host's workers and its connections to other hosts.
+//!
+//! Workers make and read frames, and the host's process owns the sockets. Between them, frames pass through
+//! rings in shared memory, in chunks, so a frame may be longer than its ring: one ring for all that is sent, and
+//! one from each peer. A worker waits while the outgoing ring is full. Incoming frames wait in a backlog, which
+//! is bounded because a peer gets at most one round of GVT and its `--memory` ahead of this host.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use warpsim_engine::Malformed;
-use warpsim_engine::gvt::{Gateway, Grid};
-use warpsim_engine::partition::HostPlan;
+use warpsim_engine::worker::Transport;
 
-use crate::port::Port;
-use crate::shared::Region;
+use crate::shared::{CHUNK_BYTES, Region, Ring, Sleep};
 
-/// What other threads leave for the gateway. They ring its bell afterwards.
-#[derive(Default)]
-pub(crate) struct Doorstep {
-    frames: Mutex<Vec<(usize, Vec<u8>)>>,
-    pub dismissed: AtomicBool,
+/// How soon to try a full ring again.
+const RETRY: Duration = Duration::from_micros(100);
+
+/// A chunk's tag is its peer's rank, and whether it ends a frame.
+fn tag(peer: usize, is_last: bool) -> u32 {
+    (peer as u32) << 1 | u32::from(is_last)
 }
 
-impl Doorstep {
-    /// Frames from other hosts, each with its sender's rank.
-    pub fn frames(&self) -> MutexGuard<'_, Vec<(usize, Vec<u8>)>> {
-        self.frames.lock().unwrap_or_else(PoisonError::into_inner)
+/// Pushes as many of a frame's chunks as fit, from the byte `sent` on. Returns true if that was all.
+fn push_chunks(ring: &mut Ring, peer: usize, frame: &[u8], sent: &mut usize) -> bool {
+    loop {
+        let end = frame.len().min(*sent + CHUNK_BYTES);
+        if !ring.try_push(tag(peer, end == frame.len()), &frame[*sent..end]) {
+            return false;
+        }
+        *sent = end;
+        if end == frame.len() {
+            return true;
+        }
     }
 }
 
-/// Runs until it is dismissed.
-pub(crate) fn serve(
-    plan: &HostPlan,
-    region: &Region,
-    doorstep: &Doorstep,
-    vigil: Duration,
-    mut send_frame: impl FnMut(usize, Vec<u8>),
-) -> Result<(), Malformed> {
-    let mut gateway = Gateway::new(plan, Grid::new(plan.host_count()));
-    let mut port = Port::new(region, plan.workers(), Duration::ZERO, vigil);
-    while !doorstep.dismissed.load(Relaxed) {
-        if let Some(round) =
-            port.receive(|batch| gateway.handle_batch(batch).expect("workers send sound batches"))
-        {
-            gateway.handle_round(&round);
+/// A worker's end.
+pub(crate) struct WorkerTransport<'r>(pub &'r Region);
+
+impl Transport for WorkerTransport<'_> {
+    fn send(&mut self, peer: usize, frame: &[u8]) {
+        let (mut ring, mut sent) = (self.0.outgoing(), 0);
+        while !push_chunks(&mut ring, peer, frame, &mut sent) {
+            self.0.gateway().wake();
+            if ring.has_room_for(CHUNK_BYTES) { std::thread::yield_now() } else { std::thread::sleep(RETRY) }
         }
-        let frames = std::mem::take(&mut *doorstep.frames());
-        for (peer, frame) in frames {
-            gateway.handle_frame(peer, &frame)?;
-        }
-        while let Some((peer, frame)) = gateway.poll_frame() {
-            send_frame(peer, frame);
-        }
-        let contribution = gateway.poll_output(|to, batch| port.send(to, batch));
-        port.flush(contribution);
-        port.wait(|| doorstep.dismissed.load(Relaxed) || !doorstep.frames().is_empty());
+        self.0.gateway().wake();
     }
-    Ok(())
+
+    fn receive(&mut self, peer: usize, frame: &mut Vec<u8>) -> bool {
+        let ring = self.0.incoming(peer);
+        std::iter::from_fn(|| ring.pop(|_| &mut *frame)).any(|found| found == tag(peer, true))
+    }
+
+    fn has_input(&self) -> bool {
+        self.0.peers().iter().any(|&peer| !self.0.incoming(peer).is_empty())
+    }
+}
+
+/// The host's end.
+pub(crate) struct Gateway {
+    /// By peer: the frames that did not fit in its ring, each with the bytes of it that did.
+    backlogs: BTreeMap<usize, Mutex<Backlog>>,
+    is_stopped: AtomicBool,
+}
+
+type Backlog = VecDeque<(Vec<u8>, usize)>;
+
+impl Gateway {
+    pub fn new(region: &Region) -> Self {
+        let backlogs = region.peers().iter().map(|&peer| (peer, Mutex::default())).collect();
+        Self { backlogs, is_stopped: AtomicBool::new(false) }
+    }
+
+    /// Hands the workers the next frame from `peer`.
+    pub fn deliver(&self, region: &Region, peer: usize, frame: Vec<u8>) {
+        self.backlog(peer).push_back((frame, 0));
+        if !self.flush(region, peer) {
+            region.gateway().wake();
+        }
+    }
+
+    /// Moves what it can of a peer's backlog into its ring. Returns true if that was all.
+    fn flush(&self, region: &Region, peer: usize) -> bool {
+        let mut backlog = self.backlog(peer);
+        if !backlog.is_empty() {
+            let mut ring = region.incoming(peer);
+            while backlog.pop_front_if(|(frame, sent)| push_chunks(&mut ring, peer, frame, sent)).is_some() {}
+            region.wake_receiver();
+        }
+        backlog.is_empty()
+    }
+
+    fn backlog(&self, peer: usize) -> MutexGuard<'_, Backlog> {
+        self.backlogs[&peer].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Passes on the workers' frames, and retries the backlogs, until it is stopped.
+    pub fn serve(&self, region: &Region, mut send_frame: impl FnMut(usize, Vec<u8>)) {
+        let (ring, mut partial) = (region.outgoing(), BTreeMap::<usize, Vec<u8>>::new());
+        while !self.is_stopped() {
+            while let Some(found) = ring.pop(|found| partial.entry(found as usize >> 1).or_default()) {
+                let peer = found as usize >> 1;
+                if found == tag(peer, true) {
+                    send_frame(peer, partial.remove(&peer).unwrap_or_default());
+                }
+            }
+            let is_backed_up = self.backlogs.keys().filter(|&&peer| !self.flush(region, peer)).count() > 0;
+            let is_new_backlog =
+                || !is_backed_up && self.backlogs.keys().any(|&peer| !self.backlog(peer).is_empty());
+            let at_most = if is_backed_up { RETRY } else { Duration::from_secs(1) };
+            region
+                .gateway()
+                .sleep(Sleep::Light, at_most, || self.is_stopped() || !ring.is_empty() || is_new_backlog());
+        }
+    }
+
+    pub fn stop(&self, region: &Region) {
+        self.is_stopped.store(true, Relaxed);
+        region.gateway().wake();
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use warpsim_model::mix;
+
+    use super::*;
+
+    #[test]
+    fn frames_far_longer_than_a_ring_go_both_ways_whole_and_in_order() {
+        let frames = [1, 20 << 20, CHUNK_BYTES, 13]
+            .map(|length| Vec::from_iter((0..length).map(|i| mix(i as u64) as u8)));
+        let region = Region::create(1, vec![7]).unwrap();
+        let (gateway, mut worker) = (Gateway::new(&region), WorkerTransport(&region));
+        let (send, sent) = mpsc::channel();
+        let mut received = vec![Vec::new(); frames.len()];
+        std::thread::scope(|scope| {
+            scope.spawn(|| gateway.serve(&region, |peer, frame| send.send((peer, frame)).unwrap()));
+            frames.iter().for_each(|frame| worker.send(7, frame));
+            sent.iter().take(frames.len()).for_each(|(peer, frame)| gateway.deliver(&region, peer, frame));
+            for frame in &mut received {
+                while !worker.receive(7, frame) {
+                    std::thread::yield_now();
+                }
+            }
+            gateway.stop(&region);
+        });
+        assert!(received == frames);
+    }
 }

@@ -1,13 +1,13 @@
 //! For testing: keeps a run from ending before a test has done with it, however slow the test is.
 
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-use crate::shared::Region;
+use crate::shared::{CutRequest, Sleep};
+use crate::waiting::Waiter;
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
@@ -22,11 +22,11 @@ impl Leash {
         std::fs::read_to_string(&self.0).ok()?.trim().parse().ok()
     }
 
-    /// Holds up worker 0, which calls it, and so the round of GVT and every other worker.
-    pub(crate) fn hold(&self, gvt: Time, region: &Region) {
-        while region.cut_request().load(Relaxed) == 0 && self.length().is_some_and(|length| gvt >= length) {
-            // On its bell, or it would seem to starve.
-            region.bell(0).sleep(LOOK_EVERY, || false);
+    /// Holds up the worker that is to open the next round, and so every other.
+    pub(crate) fn hold(&self, gvt: Time, request: CutRequest, waiter: &mut Waiter) {
+        while !request.is_open() && self.length().is_some_and(|length| gvt >= length) {
+            // On its futex, or it would seem to starve.
+            waiter.sleep(Sleep::Deep, LOOK_EVERY, || false);
         }
     }
 }

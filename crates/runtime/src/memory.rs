@@ -1,11 +1,13 @@
 //! Running out of memory, which is a limit of the machine and never a verdict on a design.
 #![allow(unsafe_code)]
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
 use std::{fs, io, panic};
+
+use crate::shared::heap::SharedOrSystem;
 
 /// What a user is told to do when memory has run out.
 pub const MEMORY_ADVICE: &str = "That is no verdict on the design, and nothing was published. Give the run more memory \
@@ -49,34 +51,34 @@ pub fn catch_failed_threads() {
     }));
 }
 
-/// The system's allocator. Where Rust would abort the process, it [calls the handler](on_out_of_memory), or
-/// else tells the user and exits with status 1.
+/// The system's allocator, or in a worker the heap that its host's workers share. Where Rust would abort the
+/// process, it [calls the handler](on_out_of_memory), or else tells the user and exits with status 1.
 pub struct Allocator;
 
-// SAFETY: every call goes to the system's allocator as it is, and a failure ends the process without unwinding.
+// SAFETY: every call is passed on as it is, and a failure ends the process without unwinding.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are passed on.
-        or_exit(unsafe { System.alloc(layout) })
+        or_exit(unsafe { SharedOrSystem.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: likewise.
-        or_exit(unsafe { System.alloc_zeroed(layout) })
+        or_exit(unsafe { SharedOrSystem.alloc_zeroed(layout) })
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: likewise.
-        or_exit(unsafe { System.realloc(pointer, layout, size) })
+        or_exit(unsafe { SharedOrSystem.realloc(pointer, layout, size) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         // SAFETY: likewise.
-        unsafe { System.dealloc(pointer, layout) }
+        unsafe { SharedOrSystem.dealloc(pointer, layout) }
     }
 }
 
@@ -139,7 +141,7 @@ fn headroom_in_groups(groups: &str, root: &Path) -> Option<u64> {
 }
 
 /// The number after `name`, in a file that has a name and a number on each line.
-fn field(file: impl AsRef<Path>, name: &str) -> Option<u64> {
+pub(crate) fn field(file: impl AsRef<Path>, name: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
     let line = text.lines().find(|line| line.split_whitespace().next() == Some(name))?;
     line.split_whitespace().nth(1)?.parse().ok()

@@ -1,55 +1,38 @@
-//! Measures a worker's load, at no cost to its events: LPs count what they send in any case.
+//! Measures a host's load, so that uneven load between hosts can be evened out.
 
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
 
+use crate::shared::Region;
+
 /// The least time between readings.
 const PERIOD: Duration = Duration::from_millis(200);
-/// A reading touches every LP, so they are this far apart for each that the average worker has.
-const PERIOD_PER_LP: Duration = Duration::from_micros(8);
-/// About how many stretches all workers' profiles have together. They travel with heartbeats.
+/// About how many stretches all hosts' profiles have together. They travel with heartbeats.
 const STRETCHES: usize = 4096;
 
-pub(crate) struct Meter {
-    period: Duration,
-    grain: usize,
-    /// The last reading: its time, the time spent on safe events until then, GVT, and each LP's count.
-    read: Instant,
-    busy: Duration,
-    gvt: Option<Time>,
-    counts: Vec<u32>,
-}
-
-impl Meter {
-    pub fn new(plan: &HostPlan, counts: impl Iterator<Item = u32>) -> Self {
-        let workers = plan.workers() * plan.host_count();
-        Self {
-            period: PERIOD.max(PERIOD_PER_LP * plan.all_lps() / workers as u32),
-            grain: (STRETCHES / workers).clamp(4, 256),
-            read: Instant::now(),
-            busy: Duration::ZERO,
-            gvt: None,
-            counts: counts.collect(),
-        }
-    }
-
-    /// The load since the last reading, if another is due.
-    pub fn read(&mut self, busy: Duration, gvt: Time, counts: impl Iterator<Item = u32>) -> Option<Load> {
-        let before = *self.gvt.get_or_insert(gvt);
-        let span = Some(self.read.elapsed()).filter(|&span| span >= self.period)?;
-        self.read += span;
-        let per_second = span.as_secs_f32().recip();
-        // A count goes down in a rollback, and the cast makes that no load.
-        let rate = |(count, last): (u32, &mut u32)| {
-            (count.wrapping_sub(std::mem::replace(last, count)).cast_signed() as f32 * per_second) as u32
-        };
-        let rates = Vec::from_iter(counts.zip(&mut self.counts).map(rate));
-        let busy = (busy - std::mem::replace(&mut self.busy, busy)).mul_f32(per_second);
-        self.gvt = Some(gvt);
-        let stride = Time(((gvt - before).0 as f32 * per_second) as u64);
-        Some(Load { busy, stride, profile: Profile::of_lps(&rates, self.grain) })
-    }
+/// The load since the last reading, if another is due. Any worker may read it, just after it has closed a round.
+/// `profile` is given the factor that makes counts into rates, and the number of stretches to aim for.
+pub(crate) fn read_load(
+    region: &Region,
+    plan: &HostPlan,
+    gvt: Time,
+    profile: impl FnOnce(f64, usize) -> Profile,
+) -> Option<Load> {
+    let [read_at, busy_then, gvt_then] = region.last_load_reading();
+    let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).ok()?;
+    let before = Duration::from_nanos(read_at.load(Relaxed));
+    let span = Some(now - before).filter(|&span| span >= PERIOD)?;
+    read_at.store(now.as_nanos() as u64, Relaxed);
+    let per_second = span.as_secs_f64().recip();
+    let busy: u64 = (0..plan.workers()).map(|worker| region.safe_nanoseconds(worker).load(Relaxed)).sum();
+    let busy = Duration::from_nanos((busy - busy_then.swap(busy, Relaxed)) / plan.workers() as u64);
+    let stride = Time(((gvt.0 - gvt_then.swap(gvt.0, Relaxed)) as f64 * per_second) as u64);
+    let profile = profile(per_second, (STRETCHES / plan.host_count()).clamp(4, 256));
+    // The first reading only sets the meter.
+    (!before.is_zero()).then(|| Load { busy: busy.mul_f64(per_second), stride, profile })
 }

@@ -16,7 +16,7 @@ use crate::{Effort, Starvation, Usage};
 pub enum News {
     /// How far the whole run has got.
     Progress(Progress),
-    /// What each worker has had to do since the last such news.
+    /// What the host has had to do since the last such news, as one load. Only a host that has peers tells it.
     Loads(Vec<Load>),
     /// This machine has begun or ceased to keep its workers from running.
     Starved(Starvation),

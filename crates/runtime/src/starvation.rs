@@ -1,7 +1,7 @@
 //! Notices that this machine keeps the workers from running when they have something to do.
 //!
 //! A quota, busy neighbours, a paused VM and stop signals all look alike: a worker is awake, or has been
-//! rung, and yet uses no processor time. A host that merely has the hot LPs uses all that it asks for.
+//! woken, and yet uses no processor time. A host that merely has the hot LPs uses all that it asks for.
 
 use std::time::{Duration, Instant};
 
@@ -78,7 +78,8 @@ pub(crate) fn gauge(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, t
         std::thread::sleep(SAMPLE_EVERY);
         let before = std::mem::replace(&mut last, Instant::now());
         let span = last - before;
-        let awake = (0..pids.len()).filter(|&worker| span > LATE || !region.bell(worker).is_asleep()).count();
+        let awake =
+            (0..pids.len()).filter(|&worker| span > LATE || !region.futex(worker).is_asleep()).count();
         window.span += span;
         window.held += span * awake.min(1) as u32;
         window.wanted += span * awake as u32;

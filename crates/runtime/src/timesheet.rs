@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::worker::Task;
+use warpsim_engine::worker::Work;
 
 /// The wall time of some workers, added up by what they were doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Timesheet {
     pub speculative: Duration,
     /// Saving LPs' states, so that speculation can be undone.
     pub state_saving: Duration,
-    /// Moving batches, filing the events in them, and acting on their anti-messages.
+    /// Filing mail, acting on its anti-messages, and exchanging frames with other hosts.
     pub messaging: Duration,
     /// Taking part in rounds, and collecting fossils.
     pub gvt: Duration,
@@ -39,11 +39,14 @@ impl Timesheet {
         self.idle += other.idle;
     }
 
-    pub(crate) fn of_task(&mut self, task: Task) -> &mut Duration {
-        match task {
-            Task::SafeEvents => &mut self.safe,
-            Task::Fossils => &mut self.gvt,
-            Task::Speculation => &mut self.speculative,
+    pub(crate) fn of_work(&mut self, work: Work) -> &mut Duration {
+        match work {
+            Work::Messaging => &mut self.messaging,
+            Work::SafeEvents => &mut self.safe,
+            Work::Fossils => &mut self.gvt,
+            Work::Speculation => &mut self.speculative,
+            Work::Starting => &mut self.start,
+            Work::Saving => &mut self.checkpoints,
         }
     }
 }
@@ -54,6 +57,11 @@ pub(crate) struct Stopwatch(Instant);
 impl Stopwatch {
     pub fn start() -> Self {
         Self(Instant::now())
+    }
+
+    /// When the last lap ended.
+    pub fn last(&self) -> Instant {
+        self.0
     }
 
     /// The time since the last lap.

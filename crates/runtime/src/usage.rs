@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::memory::field;
 use crate::procfs::Stat;
 
 /// The resources used by some processes.
@@ -14,7 +15,7 @@ pub struct Usage {
     pub cpu: Duration,
     /// The most memory that any one of them had resident, in bytes.
     pub peak_rss: u64,
-    /// Their peaks, added up. Shared memory is counted in each.
+    /// Their peaks, added up. What workers share is counted for the one that allocated it.
     pub total_rss: u64,
 }
 
@@ -22,12 +23,18 @@ impl Usage {
     /// That of this process so far.
     pub fn own() -> Self {
         // `getrusage` would report the parent's peak, if that was higher when it forked.
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let kibibytes =
-            |line: &str| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse::<u64>().ok();
-        let peak_rss = status.lines().find_map(kibibytes).unwrap_or(0) << 10;
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-        Self { cpu, peak_rss, total_rss: peak_rss }
+        Self { cpu, ..Self::default() }.with_memory(memory_status("VmHWM:"))
+    }
+
+    /// The same usage of one process, with another figure for its memory.
+    pub(crate) fn with_memory(self, bytes: u64) -> Self {
+        Self { peak_rss: bytes, total_rss: bytes, ..self }
+    }
+
+    /// What this process has resident outside shared memory and files.
+    pub(crate) fn private_bytes() -> u64 {
+        memory_status("RssAnon:")
     }
 
     /// The processor time of this process's children that are gone, such as the workers of earlier epochs.
@@ -41,4 +48,8 @@ impl Usage {
         self.peak_rss = self.peak_rss.max(other.peak_rss);
         self.total_rss += other.total_rss;
     }
+}
+
+fn memory_status(name: &str) -> u64 {
+    field("/proc/self/status", name).unwrap_or(0) << 10
 }

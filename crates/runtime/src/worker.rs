@@ -1,4 +1,4 @@
-//! A worker process: the loop that joins a Time Warp worker to its port and its host.
+//! A worker process: the loop that joins a Time Warp worker to its host and to the other workers.
 
 use std::io;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -7,20 +7,19 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_engine::Ledger;
-use warpsim_engine::gvt::{Report, Round};
-use warpsim_engine::worker::{Outcome, Worker};
-use warpsim_model::Model;
+use warpsim_engine::gvt::{Grid, Report};
+use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Transport, Work, Worker};
+use warpsim_model::{Model, Random};
 
-use crate::control::{self, Dispatch, Orders, Post};
-use crate::meter::Meter;
-use crate::port::Port;
-use crate::shared::Region;
+use crate::control::{self, Dispatch, Orders};
+use crate::gateway::WorkerTransport;
+use crate::shared::{Region, SharedHeap, Sleep};
 use crate::timesheet::{Stopwatch, Timesheet};
-use crate::{Effort, Ending, Job, OUT_OF_MEMORY_STATUS, Progress, Usage, on_out_of_memory};
+use crate::waiting::Waiter;
+use crate::{Effort, Ending, Job, OUT_OF_MEMORY_STATUS, Progress, Usage, fork, meter, on_out_of_memory};
 
-/// The argument with which the program is started as a worker. It should then call
+/// The argument with which the program is started to make a host's workers. It should then call
 /// [`Enlistment::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
 pub const WORKER_COMMAND: &str = "worker";
 
@@ -31,7 +30,7 @@ const CELLS_IN_A_BATCH: usize = 1 << 15;
 /// A worker's part of the ledger, if the run ended well.
 type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
 
-/// A worker process's link to its host, and what it was told.
+/// The link to its host of the process that forks the workers, and what it was told.
 pub struct Enlistment {
     host: UnixStream,
     orders: Orders,
@@ -41,11 +40,9 @@ impl Enlistment {
     /// Reads the orders from standard input, and ties this process's life to its host's.
     pub fn receive() -> io::Result<Self> {
         on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
-        set_parent_process_death_signal(Some(Signal::KILL))?;
         let host = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-        // The host waits for this, so if it died before the line above, there are no orders to read.
-        control::write(&host, &())?;
-        let orders = control::read(&host)?;
+        let orders: Orders = control::read(&host)?;
+        fork::die_with(orders.host_pid)?;
         Ok(Self { host, orders })
     }
 
@@ -54,25 +51,34 @@ impl Enlistment {
         &self.orders.job
     }
 
+    /// Forks the workers. It returns in each of them when that is done, and in this process at once.
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
-        let Orders { plan, options, region, delay, vigil, .. } = &self.orders;
+        let Orders { plan, options, start, .. } = &self.orders;
+        let (grid, layout, workers) = (Grid::new(plan.host_count()), model.layout(), plan.workers());
+        let region: &Region =
+            Box::leak(Box::new(Region::open(&self.orders.region, workers, grid.peers(plan.rank))?));
+        let heap = SharedHeap::create(workers + 1)?;
+        let pool: &Pool<M> = heap.leak(workers, || Pool::new(&layout, plan, grid, options, *start))?;
+        drop(layout);
+        let (inherited, forked) = (Usage::private_bytes(), Instant::now());
+        let Some((me, host)) = fork::fork_workers(self.host, workers)? else { return Ok(()) };
+
         let stopwatch = Stopwatch::start();
-        let (me, checkpoint): Post = control::read(&self.host)?;
-        let region: &Region = Box::leak(Box::new(Region::open(region, plan)?));
+        // The host sends this once it has adopted the worker.
+        let origin: Option<Checkpoint> = control::read(&host)?;
+        fork::die_with(self.orders.host_pid)?;
+        heap.enter(me);
         region.breadcrumb(me).install();
-        let worker = match checkpoint {
-            Some(checkpoint) => {
-                Worker::resume(model, plan, me, options.clone(), &checkpoint).map_err(io::Error::other)?
-            }
-            None => Worker::start(model, plan, me, options.clone()),
-        };
         let mut service = Service {
-            enlistment: &self,
-            meter: Meter::new(plan, worker.sent_by_lp()),
-            worker,
-            port: Port::new(region, me, *delay, *vigil),
-            foreman: (me == 0).then(|| (region, Instant::now())),
-            is_cutting: false,
+            host,
+            orders: &self.orders,
+            region,
+            me,
+            worker: Worker::new(model, pool, me, origin),
+            waiter: Waiter::new(region, me, self.orders.cores),
+            random: Random::new(std::process::id().into(), me as u64),
+            forked,
+            next_effort: forked,
             stopwatch,
             time: Timesheet::default(),
         };
@@ -81,22 +87,27 @@ impl Enlistment {
             ending.rows = ledger.output.take_rows();
             ending.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
         }
-        (ending.effort, ending.usage) = (service.effort(), Usage::own());
-        // The process is about to end, which frees millions of allocations faster than dropping them.
-        std::mem::forget(service);
-        control::write(&self.host, &Dispatch::Done(ending))
+        // What all workers have in common is counted once among them.
+        let common = (inherited + heap.peak_bytes(workers)) / workers as u64;
+        let memory = heap.peak_bytes(me) + Usage::private_bytes().saturating_sub(inherited) + common;
+        (ending.effort, ending.usage) = (service.effort(), Usage::own().with_memory(memory));
+        control::write(&service.host, &Dispatch::Done(ending))?;
+        // Ending the process frees millions of allocations faster than dropping them would.
+        signal_hook::low_level::exit(0)
     }
 }
 
 struct Service<'a, M: Model> {
-    enlistment: &'a Enlistment,
+    host: UnixStream,
+    orders: &'a Orders,
+    region: &'a Region,
+    me: usize,
     worker: Worker<'a, M>,
-    port: Port<'a>,
-    /// One worker passes on the host's requests, and tells it of progress when that is next due.
-    foreman: Option<(&'a Region, Instant)>,
-    /// Whether this worker has passed on a request for a checkpoint that is yet to be cut.
-    is_cutting: bool,
-    meter: Meter,
+    waiter: Waiter<'a>,
+    random: Random,
+    /// When the workers were forked, and when this one next tells the host what it has done.
+    forked: Instant,
+    next_effort: Instant,
     stopwatch: Stopwatch,
     time: Timesheet,
 }
@@ -104,47 +115,85 @@ struct Service<'a, M: Model> {
 impl<M: Model> Service<'_, M> {
     /// Runs until the run is over, and returns the ledger if it ended well.
     fn run(&mut self) -> io::Result<FinalLedger<M>> {
-        self.time.start += self.stopwatch.lap();
         self.worker.set_clock(Instant::now);
+        let (mut transport, mut may_steal) = (WorkerTransport(self.region), false);
         loop {
-            let mut filed = Ok(());
-            let round = self.port.receive(|batch| {
-                if filed.is_ok() {
-                    filed = self.worker.handle_batch(batch);
+            let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
+            match step.or_else(|error| self.give_up(&error))? {
+                Step::Worked(work) => self.book(work)?,
+                Step::Idle => may_steal = self.wait_for_work()?,
+                Step::Closed(run) => {
+                    self.delay_messages();
+                    run.map_or(Ok(()), |run| self.liaise(&run))?;
                 }
-            });
-            filed.map_err(io::Error::other)?;
-            self.time.messaging += self.stopwatch.lap();
-            if let Some(round) = round {
-                if let Some(outcome) = self.worker.handle_round(&round) {
-                    self.is_cutting = false;
+                Step::AwaitsFrames => {
+                    self.time.gvt += self.stopwatch.lap();
+                    self.region.receiver().store(self.me as u64, Relaxed);
+                    self.waiter.wait(self.stopwatch.last(), || transport.has_input());
+                    self.book_wait();
+                }
+                Step::Opened(demand) => {
+                    may_steal = false;
+                    match demand {
+                        Demand::Solo => {}
+                        Demand::Many => self.region.wake_workers(Sleep::Light, self.orders.cores.most_awake),
+                        Demand::Everyone => self.region.wake_workers(Sleep::Deep, usize::MAX),
+                    }
+                }
+                Step::Outcome(outcome) => {
                     let flow = self.hand_over(outcome)?;
                     self.time.checkpoints += self.stopwatch.lap();
                     if let Break(ledger) = flow {
                         return Ok(ledger);
                     }
                 }
-                round.run.map_or(Ok(()), |run| self.liaise(&run))?;
-                self.time.gvt += self.stopwatch.lap();
             }
+        }
+    }
 
-            let task = self.worker.next_task();
-            let is_busy = self.worker.advance();
-            self.send_rows(CELLS_IN_A_BATCH)?;
-            let saving = self.worker.take_saving_time();
-            self.time.state_saving += saving;
-            *self.time.of_task(task) += self.stopwatch.lap().saturating_sub(saving);
+    fn give_up<T>(&self, error: &dyn std::error::Error) -> io::Result<T> {
+        control::write(&self.host, &Dispatch::Failed(error.to_string()))?;
+        signal_hook::low_level::exit(1)
+    }
 
-            let report = self.worker.poll_output(|to, batch| self.port.send(to, batch));
-            self.port.flush(report.map(|host| Round { host, run: None }));
-            self.worker.set_backlog(self.port.backlog());
-            if !is_busy {
-                self.time.messaging += self.stopwatch.lap();
-                self.port.wait(|| false);
-                let waited = self.stopwatch.lap();
-                self.time.idle += waited;
-                self.worker.note_wait(waited);
-            }
+    /// Books the time of a step, and passes on the rows that it committed.
+    fn book(&mut self, work: Work) -> io::Result<()> {
+        self.send_rows(CELLS_IN_A_BATCH)?;
+        let saving = self.worker.take_saving_time();
+        self.time.state_saving += saving;
+        *self.time.of_work(work) += self.stopwatch.lap().saturating_sub(saving);
+        self.region.safe_nanoseconds(self.me).store(self.time.safe.as_nanos() as u64, Relaxed);
+        Ok(())
+    }
+
+    fn book_wait(&mut self) {
+        let waited = self.stopwatch.lap();
+        self.time.idle += waited;
+        self.worker.note_wait(waited);
+    }
+
+    /// Waits until there may be a task for this worker. Returns whether it is to steal.
+    fn wait_for_work(&mut self) -> io::Result<bool> {
+        self.time.gvt += self.stopwatch.lap();
+        let now = self.stopwatch.last();
+        if now >= self.next_effort {
+            self.send_effort()?;
+        }
+        let Self { worker, waiter, .. } = self;
+        let may_steal = worker.could_steal() && !waiter.wait_before_stealing(now, || worker.is_new_round());
+        if !may_steal && !waiter.sit_out_if_crowded(now, || worker.is_needed()) {
+            waiter.wait(now, || worker.is_new_round());
+        }
+        self.book_wait();
+        Ok(may_steal)
+    }
+
+    /// For testing: mail is read in the next round, so holding that up delays all of it.
+    fn delay_messages(&mut self) {
+        if !self.orders.delay.is_zero() && self.worker.has_mail_in_flight() {
+            self.time.gvt += self.stopwatch.lap();
+            self.waiter.sleep(Sleep::Deep, self.orders.delay.mul_f64(self.random.fraction()), || false);
+            self.book_wait();
         }
     }
 
@@ -152,47 +201,54 @@ impl<M: Model> Service<'_, M> {
         Effort { activity: self.worker.activity(), time: self.time }
     }
 
+    fn send_effort(&mut self) -> io::Result<()> {
+        self.next_effort = self.stopwatch.last() + 2 * PROGRESS_EVERY;
+        control::write(&self.host, &Dispatch::Effort(self.effort()))
+    }
+
     fn send_rows(&mut self, least_cells: usize) -> io::Result<()> {
         let rows = self.worker.take_rows(least_cells);
-        rows.map_or(Ok(()), |rows| control::write(&self.enlistment.host, &Dispatch::Rows(rows)))
+        rows.map_or(Ok(()), |rows| control::write(&self.host, &Dispatch::Rows(rows)))
     }
 
     fn hand_over(&mut self, outcome: Outcome<M::Statistics>) -> io::Result<ControlFlow<FinalLedger<M>>> {
-        let Enlistment { host, orders } = self.enlistment;
         match outcome {
             Outcome::Cut(checkpoint) => {
-                let is_last = orders.options.until.is_some_and(|until| checkpoint.time >= until);
-                control::write(host, &Dispatch::Effort(self.effort()))?;
+                let is_last = self.orders.options.until.is_some_and(|until| checkpoint.time >= until);
+                self.region.cut_request().settle();
+                self.send_effort()?;
                 self.send_rows(1)?;
-                control::write(host, &Dispatch::Cut(checkpoint))?;
+                control::write(&self.host, &Dispatch::Cut(checkpoint))?;
                 Ok(if is_last { Break(None) } else { Continue(()) })
             }
             Outcome::Ended(ledger) => Ok(Break(Some(ledger))),
             Outcome::Halted(diagnostic) => {
-                diagnostic
-                    .map_or(Ok(()), |diagnostic| control::write(host, &Dispatch::Halted(diagnostic)))?;
+                diagnostic.map_or(Ok(()), |found| control::write(&self.host, &Dispatch::Halted(found)))?;
                 Ok(Break(None))
             }
         }
     }
 
+    /// For the worker that has just found GVT: takes the host's requests, and tells it of progress.
     fn liaise(&mut self, run: &Report) -> io::Result<()> {
-        if let Some(load) = self.meter.read(self.time.safe, run.gvt().time(), self.worker.sent_by_lp()) {
-            control::write(&self.enlistment.host, &Dispatch::Effort(self.effort()))?;
-            control::write(&self.enlistment.host, &Dispatch::Load(load))?;
+        let (Orders { plan, leash, .. }, region, gvt) = (self.orders, self.region, run.gvt().time());
+        if let Some(leash) = leash {
+            leash.hold(gvt, region.cut_request(), &mut self.waiter);
         }
-        let Some((region, due)) = &mut self.foreman else { return Ok(()) };
-        if let Some(leash) = self.enlistment.orders.leash.as_ref().filter(|_| !self.is_cutting) {
-            leash.hold(run.gvt().time(), region);
-        }
-        if region.cut_request().swap(0, Relaxed) != 0 {
-            self.is_cutting = true;
+        if region.cut_request().take() {
             self.worker.request_cut();
         }
-        if Instant::now() < *due {
-            return Ok(());
+        if plan.has_peers()
+            && let Some(load) =
+                meter::read_load(region, plan, gvt, |scale, grain| self.worker.take_profile(scale, grain))
+        {
+            control::write(&self.host, &Dispatch::Load(load))?;
         }
-        *due = Instant::now() + PROGRESS_EVERY;
-        control::write(&self.enlistment.host, &Dispatch::Progress(Progress::of(run)))
+        let now = self.stopwatch.last() - self.forked;
+        if now.as_nanos() as u64 >= region.progress_due().load(Relaxed) {
+            region.progress_due().store((now + PROGRESS_EVERY).as_nanos() as u64, Relaxed);
+            control::write(&self.host, &Dispatch::Progress(Progress::of(run)))?;
+        }
+        Ok(())
     }
 }

@@ -35,7 +35,8 @@ impl Grid {
 
     /// The hosts that `host` sends to or hears from, ascending.
     pub fn peers(&self, host: usize) -> Vec<usize> {
-        let linked = |&other: &usize| self.sends(host, other).or(self.sends(other, host)).is_some();
+        let linked =
+            |&other: &usize| self.step_between(host, other).or(self.step_between(other, host)).is_some();
         (0..self.hosts).filter(linked).collect()
     }
 
@@ -44,19 +45,13 @@ impl Grid {
         self.steps
     }
 
-    /// The hosts that `host` sends to in a step. Each host begins with the next, so that they don't all
-    /// crowd round the first and keep the last waiting.
-    pub(super) fn targets(&self, host: usize, step: usize) -> Vec<usize> {
-        (host..self.hosts).chain(0..host).filter(|&other| self.sends(host, other) == Some(step)).collect()
-    }
-
     /// The hosts that send to `host` in a step.
     pub(super) fn sources(&self, host: usize, step: usize) -> Vec<usize> {
-        (0..self.hosts).filter(|&other| self.sends(other, host) == Some(step)).collect()
+        (0..self.hosts).filter(|&other| self.step_between(other, host) == Some(step)).collect()
     }
 
     /// Where `from` sends what is meant for `to`.
-    pub(super) fn next_hop(&self, from: usize, to: usize) -> usize {
+    pub(crate) fn next_hop(&self, from: usize, to: usize) -> usize {
         let last = self.steps - 1;
         let step = self.first_step(from, to);
         if step == last {
@@ -68,7 +63,7 @@ impl Grid {
     }
 
     /// The step in which one host sends straight to another, if it does.
-    fn sends(&self, from: usize, to: usize) -> Option<usize> {
+    pub(crate) fn step_between(&self, from: usize, to: usize) -> Option<usize> {
         (from != to && self.next_hop(from, to) == to).then(|| self.first_step(from, to))
     }
 
@@ -98,8 +93,8 @@ mod tests {
                 for step in 0..steps {
                     for route in routes.clone() {
                         let relay = route[route.len() - 1];
-                        routes
-                            .extend(grid.targets(relay, step).iter().map(|&to| [&route[..], &[to]].concat()));
+                        let targets = (0..hosts).filter(|&to| grid.step_between(relay, to) == Some(step));
+                        routes.extend(targets.map(|to| [&route[..], &[to]].concat()));
                     }
                 }
                 let mut ends: Vec<_> = routes.iter().map(|route| route[route.len() - 1]).collect();

@@ -1,24 +1,23 @@
-//! Batches of events and anti-messages, as they travel between workers.
+//! Batches of events and anti-messages, as they travel between hosts.
 //!
 //! A batch is a run of entries, in words of eight bytes. Each entry stands alone and shows its receiver
-//! and its length, so a gateway can sort entries without knowing the model:
+//! and its length:
 //!
 //! ```text
 //! receiver: 3 bytes | tag: 1 | the event's first 4 | time: 8 | order: 8 | the rest of the event
 //! ```
 //!
-//! Within a host, bytes are cheap and branches are dear, so widths are fixed. Between hosts, batches go
-//! through the [`Press`].
+//! Widths are fixed, and the [`Codec`] then leaves out the bits that do not vary.
 //!
 //! An anti-message names its event by key alone. A key can recur after a rollback, with another payload,
 //! but every route is first in, first out, so the anti-message always arrives after its own event and
 //! before the next.
 
 mod bits;
-mod press;
+mod codec;
 
+pub(crate) use codec::Codec;
 use postcard::ser_flavors::Flavor;
-pub(crate) use press::Press;
 use serde::Serialize;
 use warpsim_model::{Envelope, Event, Key, LpId, Packed};
 
@@ -27,9 +26,6 @@ pub(crate) type Word = [u8; 8];
 /// The bytes of an entry up to the end of its key, and of the longest that holds a [`Packed`] event.
 const HEAD: usize = 24;
 const LONGEST_PACKED: usize = HEAD + 4 * (Packed::FIELDS - 1);
-
-/// A batch is closed once it has this many bytes.
-pub const BATCH_BYTES: usize = 16 << 10;
 
 /// An entry's form, and how many words follow its head. The forms that are not named here are the model's.
 #[derive(Clone, Copy)]
@@ -103,15 +99,6 @@ impl Entry<'_> {
         };
         Ok(Some(Envelope { key: self.key, to: self.to, event: event.ok_or(Malformed::Event(self.key))? }))
     }
-
-    /// Passes the entry on.
-    #[inline]
-    pub fn copy_to(&self, batch: &mut Vec<u8>) {
-        match self.onward.first_chunk().filter(|_| self.length <= LONGEST_PACKED) {
-            Some(bytes) => push_prefix(batch, bytes, self.length),
-            None => batch.extend_from_slice(&self.onward[..self.length]),
-        }
-    }
 }
 
 /// A packed event as its receiver may find it: filled up to a whole word, and followed by other entries.
@@ -124,14 +111,6 @@ pub(crate) fn as_received(Packed { form, length, mut fields }: Packed) -> Packed
 #[inline]
 fn field_place(field: usize) -> usize {
     if field == 0 { 1 } else { HEAD / 4 + field - 1 }
-}
-
-/// Writing all the bytes and taking some back is quicker than a copy of unknown length.
-#[inline]
-fn push_prefix(batch: &mut Vec<u8>, bytes: &[u8; LONGEST_PACKED], length: usize) {
-    let end = batch.len() + length;
-    batch.extend_from_slice(bytes);
-    batch.truncate(end);
 }
 
 /// A batch or a frame that no sound worker sends. Part of it may have been taken, so the epoch must end.
@@ -162,68 +141,27 @@ pub(crate) fn take_entry<'a>(batch: &mut &'a [u8]) -> Result<Entry<'a>, Malforme
     Ok(Entry { to: LpId(u64::from_le_bytes(*first) as u32 % LpId::LIMIT), key, tag, length, onward })
 }
 
-/// Batches in the making, one for each of the host's ports.
-pub(crate) struct Outbox {
-    open: Vec<Vec<u8>>,
-    /// The ports whose open batches may have something in them.
-    used: Vec<usize>,
-    closed: Vec<(usize, Vec<u8>)>,
+/// Adds an event to a batch.
+#[inline]
+pub(crate) fn push_event<E: Event>(batch: &mut Vec<u8>, envelope: &Envelope<E>) {
+    let Some(Packed { form, length, fields }) = envelope.event.pack() else {
+        return push_serialised(batch, envelope);
+    };
+    assert!(form < Packed::FORMS && usize::from(length) <= Packed::FIELDS, "an event was packed wrongly");
+    let (tag, mut bytes) = (Tag::new(form, length / 2), [0; LONGEST_PACKED]);
+    bytes[..HEAD].copy_from_slice(head(envelope.to, tag, envelope.key).as_flattened());
+    for (i, field) in fields.into_iter().enumerate() {
+        bytes.as_chunks_mut().0[field_place(i)] = field.to_le_bytes();
+    }
+    // Writing all the bytes and taking some back is quicker than a copy of unknown length.
+    let end = batch.len() + 8 * tag.words();
+    batch.extend_from_slice(&bytes);
+    batch.truncate(end);
 }
 
-impl Outbox {
-    pub fn new(ports: usize) -> Self {
-        Self { open: vec![Vec::new(); ports], used: Vec::new(), closed: Vec::new() }
-    }
-
-    #[inline]
-    pub fn push_event<E: Event>(&mut self, port: usize, envelope: &Envelope<E>) {
-        let batch = self.batch(port);
-        let Some(Packed { form, length, fields }) = envelope.event.pack() else {
-            return push_serialised(batch, envelope);
-        };
-        assert!(form < Packed::FORMS && usize::from(length) <= Packed::FIELDS, "an event was packed wrongly");
-        let (tag, mut bytes) = (Tag::new(form, length / 2), [0; LONGEST_PACKED]);
-        bytes[..HEAD].copy_from_slice(head(envelope.to, tag, envelope.key).as_flattened());
-        for (i, field) in fields.into_iter().enumerate() {
-            bytes.as_chunks_mut().0[field_place(i)] = field.to_le_bytes();
-        }
-        push_prefix(batch, &bytes, 8 * tag.words());
-    }
-
-    pub fn push_anti(&mut self, port: usize, to: LpId, key: Key) {
-        self.batch(port).extend_from_slice(head(to, Tag::new(Tag::ANTI, 0), key).as_flattened());
-    }
-
-    #[inline]
-    pub fn push_entry(&mut self, port: usize, entry: &Entry) {
-        entry.copy_to(self.batch(port));
-    }
-
-    #[inline]
-    fn batch(&mut self, port: usize) -> &mut Vec<u8> {
-        let batch = &mut self.open[port];
-        if batch.is_empty() {
-            self.used.push(port);
-        } else if batch.len() >= BATCH_BYTES {
-            self.closed
-                .push((port, std::mem::replace(batch, Vec::with_capacity(BATCH_BYTES + LONGEST_PACKED))));
-        }
-        batch
-    }
-
-    /// Hands over the full batches.
-    pub fn flush_full(&mut self, mut send: impl FnMut(usize, &[u8])) {
-        self.closed.drain(..).for_each(|(port, batch)| send(port, &batch));
-    }
-
-    /// Hands over everything.
-    pub fn flush(&mut self, mut send: impl FnMut(usize, &[u8])) {
-        self.flush_full(&mut send);
-        for port in self.used.drain(..) {
-            send(port, &self.open[port]);
-            self.open[port].clear();
-        }
-    }
+/// Adds an anti-message to a batch.
+pub(crate) fn push_anti_message(batch: &mut Vec<u8>, to: LpId, key: Key) {
+    batch.extend_from_slice(head(to, Tag::new(Tag::ANTI, 0), key).as_flattened());
 }
 
 #[inline]
@@ -315,27 +253,25 @@ mod tests {
         let key = |i| Key::from_bits(u128::from(mix(i)) << (i % 65) | u128::from(mix(!i)));
         let sent: Vec<_> =
             (0..entries).map(|i| (key(i), LpId(LpId::LIMIT - 1 - i as u32), sample(i))).collect();
-        let (mut outbox, mut batch) = (Outbox::new(1), Vec::new());
+        let mut batch = Vec::new();
         for &(key, to, event) in &sent {
             match event {
-                Some(event) => outbox.push_event(0, &Envelope { key, to, event }),
-                None => outbox.push_anti(0, to, key),
+                Some(event) => push_event(&mut batch, &Envelope { key, to, event }),
+                None => push_anti_message(&mut batch, to, key),
             }
         }
-        outbox.flush(|_, part| batch.extend_from_slice(part));
         (sent, batch)
     }
 
     #[test]
-    fn entries_of_all_kinds_come_back_and_can_be_passed_on() {
+    fn entries_of_all_kinds_come_back() {
         for (sent, batch) in (0..40).map(assorted_batch) {
-            let (mut rest, mut received, mut copy) = (&batch[..], Vec::new(), Vec::new());
+            let (mut rest, mut received) = (&batch[..], Vec::new());
             while !rest.is_empty() {
                 let entry = take_entry(&mut rest).unwrap();
                 received.push((entry.key, entry.to, entry.open().unwrap().map(|envelope| envelope.event)));
-                entry.copy_to(&mut copy);
             }
-            assert_eq!((received, copy), (sent, batch));
+            assert_eq!(received, sent);
         }
     }
 }

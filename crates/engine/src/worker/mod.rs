@@ -1,301 +1,383 @@
-//! A Time Warp worker.
+//! A host's workers, and the rounds in which they share its work.
 //!
-//! ```text
-//!  committed        safe              speculative            not yet
-//! ────────────┬──────────────┬───────────────────────────┬────────────▶ virtual time
-//!            GVT          horizon                  window's limit
-//!                    (GVT + lookahead)
-//! ```
-//!
-//! After each round of GVT, a worker sweeps its blocks one at a time, for the cache's sake, and runs
-//! the events that lookahead proves safe. Those are committed on the spot and cost nothing to undo.
-//! Then it collects fossils and reports. Around that report it runs ahead on speculation, keeping a
-//! history of what it does. A straggler or an anti-message rolls one LP back.
+//! A host's LPs are divided into *blocks*, which live in a [`Pool`] that all its workers share. In each *round*,
+//! every block has one turn, and so has every *link* to another host. A worker runs its own blocks first and then
+//! steals others', so neither a slow core nor a hot spot keeps the rest waiting. What a turn sends to another block
+//! is *mail*, and is read in the next round. The worker that finishes a round computes GVT and plans the next.
 //!
 //! | for | read |
 //! | --- | --- |
-//! | pending events | `calendar`, which `delivery` fills |
-//! | running them | `safe` and `speculation`, within the `reach` and the `window` |
-//! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
-//! | going on | `rounds`, `fossil` and `shard` |
+//! | who runs what | `scheduler` and `pool` |
+//! | what a round is given and gives back | `round` and `mail` |
+//! | planning the next round | `coordinator`, and `window` for how far to run ahead |
+//! | other hosts | `link` |
 
 mod activity;
-mod calendar;
-mod cancellation;
-mod delivery;
-mod fossil;
-mod history;
+mod coordinator;
+mod link;
+mod mail;
 mod options;
-mod page;
-mod reach;
-mod rollback;
-mod rounds;
-mod safe;
-mod saving_time;
-mod shard;
-mod speculation;
-mod suspension;
+mod pool;
+mod round;
+mod scheduler;
 mod window;
 
-use std::borrow::Borrow;
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 pub use activity::Activity;
-use calendar::Calendar;
-use cancellation::Doubts;
-use delivery::{Place, Sieve, directory};
-use history::History;
+use coordinator::Coordinator;
+use link::Buffers;
+pub use link::Transport;
+pub(crate) use mail::{AntiMessage, Mailbox};
 pub use options::{Optimism, Options, Tuning};
-use page::Mark;
-use reach::Reach;
-pub use shard::{Checkpoint, Damaged, Shard};
-use suspension::Suspension;
-use warpsim_model::{Effects, Key, LpId, Model, Output, Time};
-use window::Window;
+pub use pool::Pool;
+use pool::Task;
+pub(crate) use round::{RoundOutput, RoundPlan};
+pub use scheduler::Demand;
+use scheduler::{Access, Participant};
+use warpsim_model::{Key, Model, Rows};
 
-use crate::directory::Directory;
-use crate::execution::Process;
-use crate::gvt::{Course, Member};
-use crate::lookahead::Lookaheads;
+pub use crate::block::{Checkpoint, Damaged, Shard};
+use crate::block::{Turn, Workspace};
+use crate::gvt::{Decision, Report};
 use crate::panics::silence_model_panics;
-use crate::partition::HostPlan;
-use crate::wire::Outbox;
-use crate::{Diagnostic, Ledger};
+use crate::{Diagnostic, Ledger, Malformed, Profile};
 
-/// One worker's share of a run.
-pub struct Worker<'m, M: Model> {
-    model: &'m M,
-    options: Options,
-    reach: Reach,
-    lookaheads: Lookaheads,
-    directory: Directory<Place>,
-    lps: Vec<Lp<M>>,
-    blocks: Vec<Block<M>>,
-    effects: Effects<M>,
-    sieve: Sieve,
-    ledger: Ledger<M::Statistics>,
-    /// Takes the observations of speculative events, only to find out whether tallying them fails.
-    discarded: Output<M::Statistics>,
-
-    history: History<M>,
-    /// The LPs that have been rolled back since fossils were last collected.
-    stale: Vec<LpId>,
-    doubts: Doubts<M::Event>,
-    /// The suspended LPs, by their triggers.
-    suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
-    /// The first LP that could not be started, as a trigger that comes before all events.
-    failed_start: Option<(Key, Box<Diagnostic>)>,
-    window: Window,
-    /// Bytes held by the runtime for batches that it could not yet deliver.
-    backlog: usize,
-
-    member: Member,
-    course: Course,
-    /// No other block can send or cancel anything below this key.
-    horizon: Key,
-    /// The latest real event that is known to belong to the run.
-    last_real: Key,
-    outbox: Outbox,
+/// One of a host's workers. It does nothing by itself: call [`Self::step`] until it gives its last [`Outcome`].
+pub struct Worker<'p, M: Model> {
+    model: &'p M,
+    pool: &'p Pool<M>,
+    participant: Participant<'p, Coordinator, Task<M>, RoundOutput<M>>,
+    phase: Phase,
+    workspace: Workspace<M>,
+    buffers: Buffers,
+    /// What its own blocks are loaded from, in the first round.
+    origin: Option<Checkpoint>,
+    /// What it has gathered in a round that cuts a checkpoint or halts the run.
+    shards: Vec<Shard>,
+    diagnostic: Option<Diagnostic>,
+    /// How much work it had done when the turn in hand began.
+    turn_began: usize,
+    /// Its counts when it last reported, and how long it has waited since.
+    reported: Report,
+    waited: Duration,
     wants_cut: bool,
-    pace: Pace,
-    activity: Activity,
 }
 
-struct Lp<M: Model> {
-    process: Process<M>,
-    /// Its last step in the history.
-    mark: Mark,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// It has no task in hand.
+    Claiming,
+    /// This is what comes next in the task in hand.
+    Running(Work),
+    /// It has given its outcome of this round, and has yet to report.
+    Reporting,
+    /// It has closed a round, and is to open the next for these workers, or else when a frame has come.
+    Opening(Option<Demand>),
 }
 
-impl<M: Model> Lp<M> {
-    fn new(process: Process<M>) -> Self {
-        Self { process, mark: Mark::NOWHERE }
-    }
-
-    /// Whether its next safe event must look at its history, or at sends that are in doubt.
-    #[inline]
-    fn has_history(&self) -> bool {
-        self.mark != Mark::NOWHERE
-    }
-}
-
-impl<M: Model> Borrow<Process<M>> for Lp<M> {
-    fn borrow(&self) -> &Process<M> {
-        &self.process
-    }
-}
-
-/// LPs that share a queue, and are few enough that their turn finds much of their state in the cache.
-struct Block<M: Model> {
-    lps: Range<u32>,
-    calendar: Calendar<M::Event>,
-    /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
-    revival: Key,
-}
-
-/// Where a worker is in its round.
-#[derive(Default)]
-struct Pace {
-    /// Fossils have yet to be collected.
-    sweeping: bool,
-    /// How many blocks have been swept for safe events.
-    swept: usize,
-    /// The next block to speculate in.
-    turn: usize,
-    /// Work done since the round began, in events.
-    work: usize,
-    /// Maintenance events run that are later than every known real event.
-    past_the_end: usize,
-    /// The last attempt to speculate found nothing to run.
-    idle: bool,
-    /// There has been speculation or a rollback since the outbox was last flushed.
-    should_flush: bool,
-    /// The memory limit has stopped speculation.
-    stalled: bool,
-    reported: bool,
-}
-
-/// The kinds of work, in the order in which a round has them.
+/// The kinds of work. A block's turn has the first four, in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Task {
+pub enum Work {
+    /// Reading mail and acting on its anti-messages, or exchanging frames with another host.
+    Messaging,
     /// Running events that lookahead proves safe.
     SafeEvents,
     /// Committing what speculation got right.
     Fossils,
     /// Running ahead.
     Speculation,
+    /// Building LPs, or loading them from a checkpoint.
+    Starting,
+    /// Saving LPs for a checkpoint, or finishing them at the end of the run.
+    Saving,
 }
 
-/// What a round brought about.
+/// What a [step](Worker::step) did.
+pub enum Step<S> {
+    /// Mostly this kind of work.
+    Worked(Work),
+    /// Nothing: it has no task until [a round opens](Worker::is_new_round), unless it [steals](Worker::could_steal).
+    Idle,
+    /// It closed the round, and has the report of the whole run if that has just been computed. Its next
+    /// step opens another, so until then the whole host stands still.
+    Closed(Option<Report>),
+    /// Nothing: the host has no work until a frame comes.
+    AwaitsFrames,
+    /// It opened a round. Sleeping workers should be woken for it.
+    Opened(Demand),
+    /// It has its part of something that every worker has a part of.
+    Outcome(Outcome<S>),
+}
+
+/// One worker's part of a checkpoint, or of the end of the run.
 pub enum Outcome<S> {
-    /// The worker's state at a cut. The run goes on, unless this is the time that it was to stop at.
+    /// Its shards of a cut. The run goes on, unless this is the time that it was to stop at.
     Cut(Checkpoint),
-    /// The run has ended, and this is the worker's part of its ledger.
+    /// The run has ended, and this is its part of the ledger.
     Ended(Ledger<S>),
     /// The run has met a real bug. Only the worker that has the LP can describe it.
     Halted(Option<Diagnostic>),
 }
 
-impl<'m, M: Model> Worker<'m, M> {
-    /// The host's worker number `me`, at time zero.
-    pub fn start(model: &'m M, plan: &HostPlan, me: usize, options: Options) -> Self {
-        let mut worker = Self::without_lps(model, plan, me, options, Time::ZERO);
-        for block in 0..worker.blocks.len() {
-            for id in worker.blocks[block].lps.clone() {
-                match Process::start(model, LpId(id), &mut worker.effects, &mut worker.ledger.output) {
-                    Ok(process) => worker.lps.push(Lp::new(process)),
-                    Err(diagnostic) => return worker.with_failed_start(LpId(id), diagnostic),
-                }
-                worker.commit_sends(block);
-            }
-        }
-        worker
-    }
+/// Input that no sound run makes. The epoch can't go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum BadInput {
+    #[error("another host sent {0}")]
+    Frame(#[from] Malformed),
+    #[error(transparent)]
+    Checkpoint(#[from] Damaged),
+}
 
-    fn without_lps(model: &'m M, plan: &HostPlan, me: usize, mut options: Options, now: Time) -> Self {
+impl<'p, M: Model> Worker<'p, M> {
+    /// The pool's worker number `me`. If the epoch resumes from a checkpoint, `origin` has at least the
+    /// shards that overlap [its LPs](crate::partition::HostPlan::worker_lps).
+    pub fn new(model: &'p M, pool: &'p Pool<M>, me: usize, origin: Option<Checkpoint>) -> Self {
         silence_model_panics();
-        let block =
-            |ends: &[u32]| Block { lps: ends[0]..ends[1], calendar: Calendar::new(now), revival: Key::ZERO };
-        // A run that is asked to stop in its past stops where it is.
-        options.until = options.until.map(|until| until.max(now));
-        let cuts = options.cut_at.iter().copied().filter(|&cut| cut > now).chain(options.until).collect();
         Self {
             model,
-            reach: Reach { worker: plan.worker_lps(me) },
-            lookaheads: Lookaheads::new(&model.layout(), plan.worker_lps(me)),
-            directory: directory(plan, me),
-            lps: Vec::with_capacity(plan.worker_lps(me).len()),
-            blocks: plan.blocks[me].windows(2).map(block).collect(),
-            effects: Effects::new(plan.all_lps()),
-            sieve: Sieve::default(),
-            ledger: Ledger::default(),
-            discarded: Output::default(),
-            history: History::new(),
-            stale: Vec::new(),
-            doubts: Doubts::new(),
-            suspended: BTreeMap::new(),
-            failed_start: None,
-            window: Window::new(options.optimism, options.tuning, plan.far),
-            backlog: 0,
-            member: Member::new(plan),
-            course: Course::new(plan.far, cuts),
-            horizon: Key::ZERO,
-            last_real: Key::ZERO,
-            outbox: Outbox::new(plan.workers() + 1),
+            pool,
+            participant: pool.scheduler.join(me),
+            phase: Phase::Claiming,
+            workspace: Workspace::new(pool.routes.all_lps),
+            buffers: Buffers::default(),
+            origin,
+            shards: Vec::new(),
+            diagnostic: None,
+            turn_began: 0,
+            reported: Report::EMPTY,
+            waited: Duration::ZERO,
             wants_cut: false,
-            pace: Pace { idle: true, ..Pace::default() },
-            activity: Activity::default(),
-            options,
         }
     }
 
-    /// What [`Self::advance`] will do.
-    pub fn next_task(&self) -> Task {
-        match self.pace.sweeping {
-            true if self.pace.swept < self.blocks.len() => Task::SafeEvents,
-            true => Task::Fossils,
-            false => Task::Speculation,
+    /// Does the next stretch of work: its own, or any worker's if it `may_steal`.
+    pub fn step(
+        &mut self,
+        transport: &mut impl Transport,
+        may_steal: bool,
+    ) -> Result<Step<M::Statistics>, BadInput> {
+        let enough = self.workspace.work + self.pool.tuning.least_step;
+        loop {
+            match self.phase {
+                Phase::Claiming if self.participant.claim(may_steal) => {
+                    (self.phase, self.turn_began) = (Phase::Running(Work::Messaging), self.workspace.work);
+                }
+                Phase::Claiming => return Ok(self.outcome().map_or_else(|| self.report(), Step::Outcome)),
+                Phase::Running(work) => {
+                    let (done, next) = self.run_task(work, transport)?;
+                    self.phase = next.map_or(Phase::Claiming, Phase::Running);
+                    if self.workspace.work >= enough {
+                        return Ok(Step::Worked(done));
+                    }
+                }
+                Phase::Reporting => return Ok(self.report()),
+                Phase::Opening(None) if !transport.has_input() => return Ok(Step::AwaitsFrames),
+                Phase::Opening(demand) => return Ok(self.open_round(demand.unwrap_or(Demand::Solo))),
+            }
         }
     }
 
-    /// Runs a stretch of events. Returns false if there is nothing to do until more input comes.
-    pub fn advance(&mut self) -> bool {
-        match self.next_task() {
-            Task::SafeEvents => {
-                if self.run_safe_events(self.pace.swept) {
-                    self.pace.swept += 1;
+    /// Does one part of the task in hand. Returns what kind of work that was, and what is next.
+    #[inline]
+    fn run_task(
+        &mut self,
+        work: Work,
+        transport: &mut impl Transport,
+    ) -> Result<(Work, Option<Work>), BadInput> {
+        let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
+        let (model, pool, plan, worker) = (self.model, self.pool, &control.plan, &mut self.workspace);
+        if output.mail.is_empty() {
+            output.mail.resize_with(pool.tasks, Mailbox::default);
+        }
+        worker.last_real = worker.last_real.max(plan.last_real);
+        let mail_for = |task: usize| {
+            let mailboxes = plan.senders.iter().filter_map(|&sender| previous.get(sender));
+            mailboxes.map(move |output| &output.mail[task]).filter(|mailbox| !mailbox.is_empty())
+        };
+        let block = match task.expect("it has a task") {
+            Task::Block(block) => block,
+            Task::Link(task, link) => {
+                link.export(mail_for(*task), plan, &mut self.buffers, transport);
+                link.import(&pool.routes, plan.horizon, output, &mut self.buffers, transport)?;
+                worker.work += pool.tuning.least_step;
+                return Ok((Work::Messaging, None));
+            }
+        };
+        let mut mail = mail_for(block.task).peekable();
+        let is_routine = plan.decision == Some(Decision::Continue);
+        if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
+            block.report(0, plan, output);
+            return Ok((work, None));
+        }
+        let mut turn = Turn { model, pool, plan, block, worker, output };
+        let next = match (work, plan.decision) {
+            (Work::Messaging, None) => Some(Work::Starting),
+            (Work::Messaging, Some(decision)) => {
+                turn.read_mail(mail)?;
+                match decision {
+                    Decision::Continue => Some(Work::SafeEvents),
+                    Decision::Prepare(time) => {
+                        turn.prepare_cut(Key::at(time));
+                        Some(Work::SafeEvents)
+                    }
+                    Decision::Cut(_) | Decision::End(_) => Some(Work::Saving),
+                    Decision::Halt(trigger) => {
+                        self.diagnostic =
+                            self.diagnostic.take().or_else(|| turn.block.diagnose(model, trigger));
+                        None
+                    }
                 }
             }
-            Task::Fossils => {
-                self.collect_fossils();
-                self.shed_load();
-                self.pace.sweeping = false;
+            (Work::SafeEvents, _) => Some(if turn.run_safe_events() { Work::Fossils } else { work }),
+            (Work::Fossils, _) => {
+                turn.collect_fossils();
+                Some(Work::Speculation)
             }
-            Task::Speculation => {
-                self.pace.idle = !self.speculate();
-                return !self.pace.idle;
+            (Work::Speculation, _) => {
+                turn.speculate();
+                None
             }
+            (Work::Starting | Work::Saving, decision) => {
+                match (decision, &self.origin) {
+                    (Some(Decision::Cut(time)), _) => self.shards.push(turn.cut(time)),
+                    (Some(Decision::End(last)), _) => turn.finish(last),
+                    (_, Some(checkpoint)) => turn.resume(checkpoint)?,
+                    (_, None) => turn.start(),
+                }
+                turn.worker.work += pool.tuning.least_step;
+                None
+            }
+        };
+        if next.is_none() {
+            turn.end();
+            turn.block.report(turn.worker.work - self.turn_began, plan, turn.output);
         }
-        true
+        Ok((work, next))
     }
 
-    /// Tells the worker how many bytes of its batches are yet to be delivered. They count as memory.
-    pub fn set_backlog(&mut self, bytes: usize) {
-        self.backlog = bytes;
+    /// Its part of what a full round has brought about, now that it has run its tasks.
+    fn outcome(&mut self) -> Option<Outcome<M::Statistics>> {
+        let ledger = &mut self.workspace.ledger;
+        let outcome = match self.participant.access()?.control.plan.decision {
+            None => return self.origin.take().and(None),
+            Some(Decision::Continue | Decision::Prepare(_)) => return None,
+            Some(Decision::Cut(time)) => {
+                self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.routes.host.start));
+                self.wants_cut = false;
+                Outcome::Cut(Checkpoint { time, shards: std::mem::take(&mut self.shards) })
+            }
+            Some(Decision::Halt(_)) => Outcome::Halted(self.diagnostic.take()),
+            Some(Decision::End(_)) => Outcome::Ended(std::mem::take(ledger)),
+        };
+        self.phase = Phase::Reporting;
+        Some(outcome)
     }
 
-    /// Tells the worker how long it has just waited. Time that it would wait anyway is its to waste.
+    /// Reports on the tasks that it has run, if any, and closes the round if they were the last.
+    fn report(&mut self) -> Step<M::Statistics> {
+        self.phase = Phase::Claiming;
+        let Some(Access { output, control, .. }) = self.participant.access() else { return Step::Idle };
+        let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
+        activity.gvt_rounds = control.plan.gvt_rounds;
+        let (committed, processed, rolled_back) =
+            (ledger.totals.events(), activity.processed, activity.rolled_back);
+        let before = std::mem::replace(
+            &mut self.reported,
+            Report { committed, processed, rolled_back, ..Report::EMPTY },
+        );
+        output.report = output.report.merge(Report {
+            last_real: *last_real,
+            committed: committed.wrapping_sub(before.committed),
+            processed: processed - before.processed,
+            rolled_back: rolled_back - before.rolled_back,
+            ..Report::EMPTY
+        });
+        output.feedback.events += processed - before.processed;
+        output.feedback.waited += std::mem::take(&mut self.waited);
+        if !self.participant.finish() {
+            return Step::Idle;
+        }
+        let (coordinator, outputs) = self.participant.closing().expect("it finished the last task");
+        let closure = coordinator.close_round(&outputs);
+        if closure.should_sort_queues {
+            self.participant.sort_queues(Task::cost);
+        }
+        self.phase = Phase::Opening(closure.demand);
+        Step::Closed(closure.run)
+    }
+
+    fn open_round(&mut self, demand: Demand) -> Step<M::Statistics> {
+        let (coordinator, _) = self.participant.closing().expect("it closed the last round");
+        coordinator.wants_cut |= std::mem::take(&mut self.wants_cut);
+        self.participant.open(demand);
+        self.phase = Phase::Claiming;
+        Step::Opened(demand)
+    }
+
+    /// Whether a round has opened since it was last [idle](Step::Idle).
+    #[inline]
+    pub fn is_new_round(&self) -> bool {
+        self.participant.is_new_round()
+    }
+
+    /// Whether that round can't close without this worker.
+    pub fn is_needed(&self) -> bool {
+        self.participant.is_needed()
+    }
+
+    /// Whether other workers may have tasks left that it could steal.
+    pub fn could_steal(&self) -> bool {
+        self.participant.has_queues_to_try()
+    }
+
+    /// Whether it has just [closed](Step::Closed) a round in which any mail was sent.
+    pub fn has_mail_in_flight(&mut self) -> bool {
+        self.participant.closing().is_some_and(|(coordinator, _)| !coordinator.plan.senders.is_empty())
+    }
+
+    /// Asks all hosts to cut a checkpoint soon. The request goes out with the next round that this worker opens.
+    pub fn request_cut(&mut self) {
+        self.wants_cut = true;
+    }
+
+    /// Tells the worker how long it has just waited. Time that it would wait anyway may be spent on speculation.
     pub fn note_wait(&mut self, time: Duration) {
-        self.window.note_wait(time);
+        self.waited += time;
     }
 
     /// Lends the worker a clock, with which to measure its [saving time](Self::take_saving_time).
     pub fn set_clock(&mut self, clock: fn() -> Instant) {
-        self.history.saving_time.clock = Some(clock);
+        self.workspace.saving_time.clock = Some(clock);
     }
 
     /// The time that it has spent saving LPs' states for rollbacks, since this was last asked.
     pub fn take_saving_time(&mut self) -> Duration {
-        std::mem::take(&mut self.history.saving_time.total)
+        std::mem::take(&mut self.workspace.saving_time.total)
     }
 
-    /// How many events each of its LPs has sent, as a measure of their load. The counts wrap round.
-    pub fn sent_by_lp(&self) -> impl Iterator<Item = u32> {
-        self.lps.iter().map(|lp| lp.process.counters.sent())
+    /// Takes out the rows of tables that have been committed, if they have at least so many cells. Shards hold
+    /// no rows, so whoever stores a cut must take all of them out before the worker goes on.
+    pub fn take_rows(&mut self, least_cells: usize) -> Option<Rows> {
+        let output = &mut self.workspace.ledger.output;
+        (output.rows().cell_count() >= least_cells).then(|| output.take_rows())
+    }
+
+    /// The work of each of the host's blocks since this was last asked, times `scale`. Only the worker that
+    /// has just [closed](Step::Closed) a round may ask.
+    pub fn take_profile(&mut self, scale: f64, grain: usize) -> Profile {
+        let loads = self.participant.tasks().filter_map(|task| match task {
+            Task::Block(block) => {
+                Some((block.ids.len() as u32, (std::mem::take(&mut block.load) as f64 * scale) as u32))
+            }
+            Task::Link(..) => None,
+        });
+        Profile::of_stretches(&Vec::from_iter(loads), grain)
     }
 
     /// What the worker has done so far.
     pub fn activity(&self) -> Activity {
-        self.activity
-    }
-
-    fn earliest_pending(&self) -> Key {
-        self.blocks.iter().map(|block| block.calendar.earliest()).min().unwrap_or(Key::MAX)
-    }
-
-    fn is_short_of_memory(&self) -> bool {
-        (self.history.footprint() + self.doubts.footprint() + self.backlog) as u64 >= self.options.memory.0
+        self.workspace.activity
     }
 }

@@ -66,14 +66,16 @@ impl FromStr for Optimism {
 pub struct Tuning {
     /// The weight of a block of LPs.
     pub block_weight: u64,
-    /// How much safe work to do before looking at the input again.
+    /// How much safe work to do in one step of a worker at most.
     pub safe_stretch: usize,
-    /// How much speculative work to do before looking at the input again.
-    pub speculative_stretch: usize,
-    /// How much work to do in a round before reporting, if there is that much to do.
-    pub round: usize,
+    /// How much work of any kind to do in one step at least, if there is that much.
+    pub least_step: usize,
+    /// The most speculative work that a worker's own blocks do in one round.
+    pub speculation: usize,
+    /// A round with no more events and blocks than this is quicker if one worker does all of it.
+    pub solo_round: u64,
     /// The most work that a round's waiting can make up for, if speculation wastes it.
-    pub most_leisure: u64,
+    pub most_idle: u64,
     /// With so many speculative events in hand, or an eighth as many safe ones, a quick round is long enough.
     pub ample: usize,
 }
@@ -82,7 +84,7 @@ impl Tuning {
     /// The grain for workers that share cores, whose every wasted event takes time from another.
     #[must_use]
     pub fn for_shared_cores(self) -> Self {
-        Self { most_leisure: 0, ..self }
+        Self { most_idle: 0, ..self }
     }
 }
 
@@ -91,9 +93,10 @@ impl Default for Tuning {
         Self {
             block_weight: 8192,
             safe_stretch: 16_384,
-            speculative_stretch: 256,
-            round: 256,
-            most_leisure: 16_384,
+            least_step: 64,
+            speculation: 4096,
+            solo_round: 48,
+            most_idle: 16_384,
             ample: 4096,
         }
     }

@@ -1,96 +1,162 @@
-//! The memory that a host's workers and gateway share: for each of these *ports* a [`Ring`] of
-//! incoming batches and a [`Bell`] to wake it, and for all of them one [`Board`] of GVT rounds.
+//! The memory that a host's processes share.
+//!
+//! The workers keep the simulation in a [`SharedHeap`], which the host's own process never sees. It shares a
+//! [`Region`] with them: a [`Futex`] to wake each, a [`Ring`] for the frames of each peer, and a few counters.
 
-mod bell;
-mod board;
+mod cut_request;
+mod futex;
+pub(crate) mod heap;
 mod mapping;
 mod ring;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering, fence};
 
-pub(crate) use bell::Bell;
-pub(crate) use board::Board;
+pub(crate) use cut_request::CutRequest;
+pub(crate) use futex::{Futex, Sleep};
+pub(crate) use heap::SharedHeap;
 use mapping::Mapping;
 pub(crate) use ring::Ring;
-use warpsim_engine::BATCH_BYTES;
 use warpsim_engine::breadcrumb::Breadcrumb;
-use warpsim_engine::partition::HostPlan;
 
 /// Words in a pair of cache lines, which is what processors fetch together.
 const LINE: usize = 16;
-/// What all of a host's rings may take. Every worker touches them all, so it counts as resident in each.
+/// What all of a host's rings may take.
 const RING_BUDGET: usize = 16 << 20;
+/// The longest message in a ring.
+pub(crate) const CHUNK_BYTES: usize = 32 << 10;
+
+/// The host's counters, each on a line of its own. Then comes a line for each worker, and then the rings.
+enum Line {
+    CutRequest,
+    Crowding,
+    Receiver,
+    Progress,
+    LoadReading,
+    FirstWorker,
+}
 
 /// One epoch's shared memory. A new epoch gets a new one, so nothing stale can reach it.
 pub(crate) struct Region {
     mapping: Mapping,
     workers: usize,
-    ports: usize,
+    /// The ranks of the hosts that this one exchanges frames with, ascending.
+    peers: Vec<usize>,
 }
 
 impl Region {
-    pub fn create(plan: &HostPlan) -> io::Result<Self> {
-        let (workers, ports) = (plan.workers(), ports_of(plan));
-        let words = LINE + Board::words(ports) + ports * ring_words(ports) + workers * LINE;
-        Ok(Self { mapping: Mapping::create(ports * 2 * LINE, words)?, workers, ports })
+    pub fn create(workers: usize, peers: Vec<usize>) -> io::Result<Self> {
+        let rings = if peers.is_empty() { 0 } else { peers.len() + 1 };
+        let words = (Line::FirstWorker as usize + workers) * LINE + rings * ring_words(peers.len());
+        Ok(Self { mapping: Mapping::create((workers + 1) * 2 * LINE, words)?, workers, peers })
     }
 
     /// Opens the region that another process [offers](Self::path).
-    pub fn open(path: &Path, plan: &HostPlan) -> io::Result<Self> {
-        let (workers, ports) = (plan.workers(), ports_of(plan));
-        Ok(Self { mapping: Mapping::open(path, ports * 2 * LINE)?, workers, ports })
+    pub fn open(path: &Path, workers: usize, peers: Vec<usize>) -> io::Result<Self> {
+        Ok(Self { mapping: Mapping::open(path, (workers + 1) * 2 * LINE)?, workers, peers })
     }
 
     pub fn path(&self) -> PathBuf {
         self.mapping.path()
     }
 
-    pub fn ports(&self) -> usize {
-        self.ports
+    pub fn workers(&self) -> usize {
+        self.workers
     }
 
-    pub fn bell(&self, port: usize) -> Bell<'_> {
-        Bell::new(&self.mapping.futexes()[port * 2 * LINE])
+    pub fn peers(&self) -> &[usize] {
+        &self.peers
     }
 
-    /// Set by the host to ask for a checkpoint, and cleared by the worker that passes the request on.
-    pub fn cut_request(&self) -> &AtomicU64 {
-        &self.mapping.words()[0]
+    /// What a worker sleeps on.
+    pub fn futex(&self, worker: usize) -> Futex<'_> {
+        Futex(&self.mapping.futexes()[worker * 2 * LINE])
     }
 
-    /// How many ports are waiting for cores that other programs hold.
-    pub fn crowded_ports(&self) -> &AtomicU64 {
-        &self.mapping.words()[LINE / 2]
+    /// What the thread that passes on the workers' frames sleeps on.
+    pub fn gateway(&self) -> Futex<'_> {
+        self.futex(self.workers)
     }
 
-    /// Where a worker marks the event in hand. These come last, with a line each.
+    /// See [`Futex::wake_some`].
+    pub fn wake_workers(&self, depth: Sleep, wanted: usize) {
+        Futex::wake_some((0..self.workers).map(|worker| self.futex(worker)), depth, wanted);
+    }
+
+    /// The last worker to wait for frames.
+    pub fn receiver(&self) -> &AtomicU64 {
+        &self.line(Line::Receiver as usize)[0]
+    }
+
+    /// Wakes that worker, after a frame has been pushed.
+    pub fn wake_receiver(&self) {
+        fence(Ordering::SeqCst);
+        let receiver = self.futex(self.receiver().load(Ordering::Relaxed) as usize);
+        receiver.wake();
+    }
+
+    pub fn cut_request(&self) -> CutRequest<'_> {
+        CutRequest(&self.line(Line::CutRequest as usize)[0])
+    }
+
+    /// How many workers are short of cores that other programs hold, and how many more sit out for that reason.
+    pub fn crowded_workers(&self) -> &AtomicU64 {
+        &self.line(Line::Crowding as usize)[0]
+    }
+
+    pub fn resting_workers(&self) -> &AtomicU64 {
+        &self.line(Line::Crowding as usize)[1]
+    }
+
+    /// When the host is next told of progress, in nanoseconds since the workers were forked.
+    pub fn progress_due(&self) -> &AtomicU64 {
+        &self.line(Line::Progress as usize)[0]
+    }
+
+    /// When the load was last read, the workers' time on safe events until then, and GVT.
+    pub fn last_load_reading(&self) -> &[AtomicU64; 3] {
+        self.line(Line::LoadReading as usize).first_chunk().expect("a line is longer")
+    }
+
+    /// Where a worker marks the event in hand.
     pub fn breadcrumb(&self, worker: usize) -> Breadcrumb<'_> {
-        let line = self.mapping.words().rchunks(LINE).nth(worker);
-        Breadcrumb(line.and_then(<[_]>::first_chunk).expect("each worker has a line"))
+        Breadcrumb(self.line(Line::FirstWorker as usize + worker).first_chunk().expect("a line is longer"))
     }
 
-    pub fn board(&self) -> Board<'_> {
-        Board::new(&self.mapping.words()[LINE..][..Board::words(self.ports)], self.workers, self.ports)
+    /// The time that a worker has spent on safe events.
+    pub fn safe_nanoseconds(&self, worker: usize) -> &AtomicU64 {
+        &self.line(Line::FirstWorker as usize + worker)[LINE - 1]
     }
 
-    pub fn ring(&self, port: usize) -> Ring<'_> {
-        let words = ring_words(self.ports);
-        Ring::new(&self.mapping.words()[LINE + Board::words(self.ports) + port * words..][..words])
+    /// The frames for all peers.
+    pub fn outgoing(&self) -> Ring<'_> {
+        self.ring(self.peers.len())
+    }
+
+    /// The frames from one.
+    pub fn incoming(&self, peer: usize) -> Ring<'_> {
+        self.ring(self.peers.binary_search(&peer).expect("frames come only from peers"))
+    }
+
+    #[inline]
+    fn line(&self, line: usize) -> &[AtomicU64] {
+        &self.mapping.words()[line * LINE..][..LINE]
+    }
+
+    fn ring(&self, index: usize) -> Ring<'_> {
+        let (first, words) =
+            ((Line::FirstWorker as usize + self.workers) * LINE, ring_words(self.peers.len()));
+        Ring::new(&self.mapping.words()[first + index * words..][..words])
     }
 }
 
-fn ports_of(plan: &HostPlan) -> usize {
-    plan.workers() + usize::from(plan.has_gateway())
-}
-
-fn ring_words(ports: usize) -> usize {
-    let bytes = (RING_BUDGET / ports).clamp(4 * BATCH_BYTES, 2 << 20);
+fn ring_words(peers: usize) -> usize {
+    let bytes = (RING_BUDGET / (peers + 1)).clamp(8 * CHUNK_BYTES, 4 << 20);
     ring::HEADER + (1 << (bytes / 8).ilog2())
 }
 
-/// An atomic word. Rings and boards are generic over it so that `loom` can test them.
+/// An atomic word. Rings are generic over it so that `loom` can test them.
 pub(crate) trait Word {
     fn load(&self, order: Ordering) -> u64;
     fn store(&self, value: u64, order: Ordering);

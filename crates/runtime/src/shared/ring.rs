@@ -1,7 +1,7 @@
-//! A queue of batches in shared memory, with many writers and one reader.
+//! A queue of messages in shared memory, with many writers and one reader.
 //!
 //! Writers take turns by a lock bit in the tail. Nobody ever waits for it: a writer that finds the ring
-//! locked or full keeps its batch and tries again later, and the reader ignores the lock.
+//! locked or full keeps its message and tries again later, and the reader ignores the lock.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -12,7 +12,7 @@ use super::{LINE, Word};
 pub(super) const HEADER: usize = 2 * LINE;
 const LOCKED: u64 = 1 << 63;
 
-/// One process's view of a ring. Each batch is its length, and then its words.
+/// One process's view of a ring. Each message is a word with its tag and length, and then its bytes.
 pub(crate) struct Ring<'a, W = AtomicU64> {
     /// How many words were ever written, and read.
     tail: &'a W,
@@ -29,11 +29,9 @@ impl<'a, W: Word> Ring<'a, W> {
         Self { tail: &words[0], head: &words[LINE], data, known_head: 0 }
     }
 
-    /// Adds a batch of whole words, unless the ring is locked or full.
-    pub fn try_push(&mut self, batch: &[u8]) -> bool {
-        let (words, []) = batch.as_chunks::<8>() else { panic!("a batch ends within a word") };
-        let (needed, capacity) = (1 + words.len() as u64, self.data.len() as u64);
-        assert!(needed <= capacity, "an event is too large to send");
+    /// Adds a message, unless the ring is locked or full.
+    pub fn try_push(&mut self, tag: u32, message: &[u8]) -> bool {
+        let (needed, capacity) = (words_for(message.len()), self.data.len() as u64);
         let tail = self.tail.fetch_or(LOCKED, Acquire);
         if tail & LOCKED != 0 {
             return false;
@@ -43,10 +41,13 @@ impl<'a, W: Word> Ring<'a, W> {
         }
         let fits = tail + needed <= self.known_head + capacity;
         if fits {
-            self.word(tail).store(words.len() as u64, Relaxed);
+            self.word(tail).store(u64::from(tag) << 32 | message.len() as u64, Relaxed);
+            let ((words, rest), mut last) = (message.as_chunks::<8>(), [0; 8]);
+            last[..rest.len()].copy_from_slice(rest);
             for (position, bytes) in (tail + 1..).zip(words) {
                 self.word(position).store(u64::from_le_bytes(*bytes), Relaxed);
             }
+            self.word(tail + needed - 1).store(u64::from_le_bytes(last), Relaxed);
         }
         // Adding the top bit to itself clears it.
         self.tail.fetch_add(if fits { LOCKED + needed } else { LOCKED }, Release);
@@ -58,18 +59,29 @@ impl<'a, W: Word> Ring<'a, W> {
         self.tail.load(Acquire) & !LOCKED == self.head.load(Relaxed)
     }
 
-    /// Reads every batch that was in the ring when the call began, through `buffer`.
-    pub fn drain(&self, buffer: &mut Vec<[u8; 8]>, mut read: impl FnMut(&[u8])) {
-        let tail = self.tail.load(Acquire) & !LOCKED;
-        let mut head = self.head.load(Relaxed);
-        while head < tail {
-            let next = head + 1 + self.word(head).load(Relaxed);
-            buffer.clear();
-            buffer.extend((head + 1..next).map(|position| self.word(position).load(Relaxed).to_le_bytes()));
-            head = next;
-            self.head.store(head, Release);
-            read(buffer.as_flattened());
+    /// Whether a message of this length would fit.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        (self.tail.load(Relaxed) & !LOCKED) + words_for(bytes)
+            <= self.head.load(Relaxed) + self.data.len() as u64
+    }
+
+    /// Appends the next message, if there is one, to the buffer for its tag. Returns the tag.
+    pub fn pop<'b>(&self, buffer_for: impl FnOnce(u32) -> &'b mut Vec<u8>) -> Option<u32> {
+        if self.is_empty() {
+            return None;
         }
+        let head = self.head.load(Relaxed);
+        let first = self.word(head).load(Relaxed);
+        let (tag, length) = ((first >> 32) as u32, first as u32 as usize);
+        let (buffer, next) = (buffer_for(tag), head + words_for(length));
+        let start = buffer.len();
+        buffer.resize(start + 8 * (next - head - 1) as usize, 0);
+        for (position, bytes) in (head + 1..).zip(buffer[start..].as_chunks_mut().0) {
+            *bytes = self.word(position).load(Relaxed).to_le_bytes();
+        }
+        buffer.truncate(start + length);
+        self.head.store(next, Release);
+        Some(tag)
     }
 
     #[inline]
@@ -78,26 +90,39 @@ impl<'a, W: Word> Ring<'a, W> {
     }
 }
 
+/// The first word, the whole words, and one for the bytes that are left over.
+fn words_for(bytes: usize) -> u64 {
+    2 + bytes as u64 / 8
+}
+
 #[cfg(test)]
 mod tests {
     use super::super::loom_words;
     use super::*;
 
     #[test]
-    fn every_accepted_batch_is_read_once_and_whole_in_any_interleaving() {
+    fn every_accepted_message_is_read_once_and_whole_in_any_interleaving() {
         let mut model = loom::model::Builder::new();
         model.preemption_bound = Some(3);
         model.check(|| {
-            // Room for one batch at a time, so the second wraps round and must wait for the reader.
+            // Room for one message at a time, so the second wraps round and must wait for the reader.
             let words = loom_words(HEADER + 4);
             let writers = [1, 2].map(|byte| {
                 let words = words.clone();
-                loom::thread::spawn(move || Ring::new(&words).try_push(&[byte; 16]).then_some(vec![byte; 16]))
+                loom::thread::spawn(move || {
+                    Ring::new(&words).try_push(7, &[byte; 13]).then_some(vec![byte; 13])
+                })
             });
             let mut read = Vec::new();
-            Ring::new(&words).drain(&mut Vec::new(), |batch| read.push(batch.to_vec()));
+            let mut drain = || {
+                let mut message = Vec::new();
+                while Ring::new(&words).pop(|_| &mut message) == Some(7) {
+                    read.push(std::mem::take(&mut message));
+                }
+            };
+            drain();
             let accepted: Vec<_> = writers.into_iter().filter_map(|writer| writer.join().unwrap()).collect();
-            Ring::new(&words).drain(&mut Vec::new(), |batch| read.push(batch.to_vec()));
+            drain();
             read.sort();
             assert!(!accepted.is_empty());
             assert_eq!(read, accepted);

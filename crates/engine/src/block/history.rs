@@ -1,4 +1,4 @@
-//! What a worker has done on speculation, and the means to undo it.
+//! What a block has done on speculation, and the means to undo it.
 //!
 //! All its LPs share one log, which is written, committed and freed a [page](super::page) at a time, in
 //! order, without a look at any LP. An LP has only the [`Mark`] of its last step, and each step has the
@@ -13,15 +13,15 @@
 use warpsim_model::{Effects, Envelope, Key, Model};
 
 use super::Lp;
-use super::page::{Before, Fate, LINES, Mark, Page, Step, part};
+use super::page::{Before, LINES, Mark, Page, Status, Step, part};
 use super::saving_time::SavingTime;
 use crate::Ledger;
 
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
 const BYTES_PER_EVENT: usize = 256;
 
-/// A step's event, what its fate was, and what it sent.
-type Undone<'a, E> = (Envelope<E>, Fate, &'a [Envelope<E>]);
+/// A step's event, what its status was, and what it sent.
+type Undone<'a, E> = (Envelope<E>, Status, &'a [Envelope<E>]);
 
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
@@ -35,7 +35,6 @@ pub(super) struct History<M: Model> {
     first_open: u64,
     /// That of the pages in use, but for the current one.
     footprint: usize,
-    pub saving_time: SavingTime,
 }
 
 impl<M: Model> History<M> {
@@ -48,7 +47,6 @@ impl<M: Model> History<M> {
             pages_begun: 0,
             first_open: 0,
             footprint: 0,
-            saving_time: SavingTime::default(),
         }
     }
 
@@ -64,7 +62,7 @@ impl<M: Model> History<M> {
     /// Their events.
     pub fn open_events(&self) -> impl Iterator<Item = &Envelope<M::Event>> {
         let steps = self.used.iter().flat_map(|&slot| &self.pages[slot as usize].steps);
-        steps.filter(|step| step.fate.is_open()).map(|step| &step.envelope)
+        steps.filter(|step| step.status.is_open()).map(|step| &step.envelope)
     }
 
     /// The bytes that it holds, and that its sends hold in someone's queue.
@@ -81,22 +79,22 @@ impl<M: Model> History<M> {
     /// The mark of an LP's last step that has not been undone.
     #[inline]
     fn latest(&self, lp: &Lp<M>) -> Mark {
-        self.step(lp.mark).filter(|step| step.fate == Fate::Undone).map_or(lp.mark, |step| step.previous)
+        self.step(lp.mark).filter(|step| step.status == Status::Undone).map_or(lp.mark, |step| step.previous)
     }
 
     /// Prepares to undo the step that an LP is about to take. Returns the work that took too, in events.
     #[inline]
-    pub fn save(&mut self, lp: &Lp<M>) -> (Before, usize) {
+    pub fn save(&mut self, lp: &Lp<M>, time: &mut SavingTime) -> (Before, usize) {
         let counters = lp.process.counters;
         // The pages behind an open step are all there, but sharing too old a snapshot would keep many.
-        let last = self.step(lp.mark).filter(|step| step.fate == Fate::Ran).and_then(|step| step.before);
+        let last = self.step(lp.mark).filter(|step| step.status == Status::Ran).and_then(|step| step.before);
         if let Some(last) = last.filter(|last| last.shares > 0 && last.snapshot_page >= self.first_open) {
             return (Before { counters, snapshot: None, shares: last.shares - 1, ..last }, 0);
         }
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
         let start = page.saved.len();
-        let bytes = self.saving_time.measure(|| {
+        let bytes = time.measure(|| {
             lp.process.take_snapshot(&mut page.saved).expect("states must be serialisable");
             page.saved.len() - start
         });
@@ -111,7 +109,7 @@ impl<M: Model> History<M> {
         &mut self,
         lp: &mut Lp<M>,
         envelope: Envelope<M::Event>,
-        fate: Fate,
+        status: Status,
         before: Option<Before>,
         effects: &mut Effects<M>,
     ) {
@@ -123,7 +121,7 @@ impl<M: Model> History<M> {
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
         page.steps.push(Step {
             envelope,
-            fate,
+            status,
             previous: if previous == Mark::NOWHERE { Mark::BEGINNING } else { previous },
             before,
             sends: sends..page.sends.len() as u32,
@@ -159,22 +157,22 @@ impl<M: Model> History<M> {
         self.current = None;
     }
 
-    /// Undoes an LP's last step if it is at or after `key`. The state catches up later, in [`Self::refresh`].
+    /// Undoes an LP's last step if it is at or after `key`. The state catches up later, in [`Self::coast_forward`].
     pub fn undo_from(&mut self, key: Key, lp: &mut Lp<M>) -> Option<Undone<'_, M::Event>> {
         let mark = self.latest(lp);
         let page = self.pages.get_mut(mark.slot())?;
         let line = page.line(mark)?;
         let step = Some(&mut page.steps[line]).filter(|step| step.envelope.key >= key)?;
-        let fate = std::mem::replace(&mut step.fate, Fate::Undone);
-        assert!(fate.is_open(), "the committed event at {:?} was rolled back", step.envelope.key);
-        lp.mark = if fate == Fate::Deferred { step.previous } else { mark };
+        let status = std::mem::replace(&mut step.status, Status::Undone);
+        assert!(status.is_open(), "the committed event at {:?} was rolled back", step.envelope.key);
+        lp.mark = if status == Status::Deferred { step.previous } else { mark };
         page.open -= 1;
-        Some((step.envelope, fate, part(&page.sends, &step.sends)))
+        Some((step.envelope, status, part(&page.sends, &step.sends)))
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.
-    pub fn refresh(&self, model: &M, lp: &mut Lp<M>, scratch: &mut Effects<M>) -> usize {
-        let Some(undone) = self.step(lp.mark).filter(|step| step.fate == Fate::Undone) else { return 0 };
+    pub fn coast_forward(&self, model: &M, lp: &mut Lp<M>, scratch: &mut Effects<M>) -> usize {
+        let Some(undone) = self.step(lp.mark).filter(|step| step.status == Status::Undone) else { return 0 };
         let (mut mark, mut step, mut replay) = (lp.mark, undone, Vec::new());
         let (start, before) = loop {
             if let Some(before @ Before { snapshot: Some(start), .. }) = step.before {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use warpsim_model::Envelope;
 
-use super::days::Days;
+use super::buckets::Days;
 
 /// The bits of a digit.
 const DIGIT: u32 = 7;

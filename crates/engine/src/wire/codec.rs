@@ -17,9 +17,9 @@ const ROWS_BITS: u32 = 24;
 const TABLES_BITS: u32 = 9;
 const WIDTH_BITS: u32 = 5;
 
-/// Squeezes batches and expands them again. It keeps nothing between them but its memory.
+/// Compresses batches and expands them again. It keeps nothing between them but its memory.
 #[derive(Default)]
-pub(crate) struct Press {
+pub(crate) struct Codec {
     tables: Vec<Table>,
     /// The table that each row is in.
     order: Vec<u16>,
@@ -32,9 +32,9 @@ struct Table {
     rows: Vec<u32>,
 }
 
-impl Press {
+impl Codec {
     /// Appends the short form of a sound batch.
-    pub fn squeeze(&mut self, batch: &[u8], frame: &mut Vec<u8>) {
+    pub fn compress(&mut self, batch: &[u8], frame: &mut Vec<u8>) {
         let (words, _) = batch.as_chunks::<8>();
         let tables = self.sort_into_tables(words);
         let tables = &self.tables[..tables];
@@ -79,10 +79,10 @@ impl Press {
         tables
     }
 
-    /// Replaces `batch` with what was squeezed. If that was garbled, so may the batch be.
-    pub fn expand(&mut self, squeezed: &[u8], batch: &mut Vec<Word>) -> Result<(), Malformed> {
+    /// Replaces `batch` with what was compressed. If that was garbled, so may the batch be.
+    pub fn expand(&mut self, compressed: &[u8], batch: &mut Vec<Word>) -> Result<(), Malformed> {
         self.clear();
-        let mut bits = Reader::new(squeezed);
+        let mut bits = Reader::new(compressed);
         let (rows, tables) = (bits.take_one(ROWS_BITS)? as usize, bits.take_one(TABLES_BITS)? as usize);
         let tables = self.tables.get_mut(..tables).ok_or(Malformed::Framing)?;
         bits.take(WIDTH_BITS, tables.len())?
@@ -147,38 +147,38 @@ fn common_part(cells: impl Iterator<Item = u64>) -> (u64, u64) {
 mod tests {
     use warpsim_model::{Key, LpId, mix};
 
-    use super::super::Outbox;
+    use super::super::push_anti_message;
     use super::super::tests::assorted_batch;
     use super::*;
 
-    fn squeezed(batch: &[u8]) -> Vec<u8> {
-        let (mut press, mut frame, mut back) = (Press::default(), Vec::new(), vec![[7; 8]; 5]);
-        press.squeeze(batch, &mut frame);
-        press.expand(&frame, &mut back).unwrap();
+    fn compressed(batch: &[u8]) -> Vec<u8> {
+        let (mut codec, mut frame, mut back) = (Codec::default(), Vec::new(), vec![[7; 8]; 5]);
+        codec.compress(batch, &mut frame);
+        codec.expand(&frame, &mut back).unwrap();
         assert_eq!(back.as_flattened(), batch);
         frame
     }
 
     #[test]
     fn entries_of_all_kinds_come_back_in_order() {
-        (0..40).for_each(|entries| drop(squeezed(&assorted_batch(entries).1)));
+        (0..40).for_each(|entries| drop(compressed(&assorted_batch(entries).1)));
     }
 
     #[test]
     fn only_the_bits_that_vary_are_sent_even_across_a_power_of_two() {
-        let mut outbox = Outbox::new(1);
-        (0..600).for_each(|i| outbox.push_anti(0, LpId(1020 + mix(i) as u32 % 8), Key::ZERO));
-        outbox.flush(|_, batch| assert!(squeezed(batch).len() < 600 * (1 + 3) / 8 + 80));
+        let mut batch = Vec::new();
+        (0..600).for_each(|i| push_anti_message(&mut batch, LpId(1020 + mix(i) as u32 % 8), Key::ZERO));
+        assert!(compressed(&batch).len() < 600 * (1 + 3) / 8 + 80);
     }
 
     #[test]
     fn a_frame_that_is_cut_short_or_garbled_causes_no_panic() {
-        let (frame, mut press) = (squeezed(&assorted_batch(20).1), Press::default());
+        let (frame, mut codec) = (compressed(&assorted_batch(20).1), Codec::default());
         for at in 0..frame.len() - 8 {
-            assert_eq!(press.expand(&frame[..at], &mut Vec::new()), Err(Malformed::Framing));
+            assert_eq!(codec.expand(&frame[..at], &mut Vec::new()), Err(Malformed::Framing));
             let mut garbled = frame.clone();
             garbled[at] ^= mix(at as u64) as u8;
-            _ = press.expand(&garbled, &mut Vec::new());
+            _ = codec.expand(&garbled, &mut Vec::new());
         }
     }
 }

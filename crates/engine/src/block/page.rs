@@ -35,7 +35,7 @@ pub(super) struct Mark {
 /// An event that an LP took on speculation.
 pub(super) struct Step<E> {
     pub envelope: Envelope<E>,
-    pub fate: Fate,
+    pub status: Status,
     /// The LP's step before this one.
     pub previous: Mark,
     /// `None` if the step changed nothing, or is never to be undone.
@@ -46,7 +46,7 @@ pub(super) struct Step<E> {
 
 /// What has become of a step. The first three are *open*.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fate {
+pub(super) enum Status {
     Ran,
     /// The LP found it impossible, and is suspended.
     Failed,
@@ -71,7 +71,7 @@ pub(super) struct Before {
 impl Mark {
     /// That of an LP that has not speculated, or of whose speculation nothing is left.
     pub const NOWHERE: Self = Self { place: u32::MAX, edition: 0 };
-    /// That of an LP with no steps, whose sends may still be in doubt.
+    /// That of an LP with no steps, whose sends may still be unconfirmed.
     pub const BEGINNING: Self = Self { place: u32::MAX, edition: 1 };
 
     #[inline]
@@ -80,7 +80,7 @@ impl Mark {
     }
 }
 
-impl Fate {
+impl Status {
     #[inline]
     pub fn is_open(self) -> bool {
         !matches!(self, Self::Committed | Self::Undone)
@@ -118,16 +118,16 @@ impl<M: Model> Page<M> {
     /// belong to the run: up to `last_real`, which they may raise.
     pub fn commit(&mut self, bound: Key, last_real: &mut Key, model: &M, ledger: &mut Ledger<M::Statistics>) {
         let mut earliest = Key::MAX;
-        for step in self.steps.iter_mut().filter(|step| step.fate.is_open()) {
+        for step in self.steps.iter_mut().filter(|step| step.status.is_open()) {
             let key = step.envelope.key;
             // A real event that is final belongs to the run, because a maintenance event may send one
             // only once it is known to belong to the run itself.
             let belongs = !step.envelope.event.is_maintenance() || key <= *last_real;
-            if key >= bound || step.fate != Fate::Ran || !belongs {
+            if key >= bound || step.status != Status::Ran || !belongs {
                 earliest = earliest.min(key);
                 continue;
             }
-            step.fate = Fate::Committed;
+            step.status = Status::Committed;
             self.open -= 1;
             ledger.totals.count(&step.envelope);
             let real_sends =

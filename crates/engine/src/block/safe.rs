@@ -6,7 +6,7 @@
 
 use warpsim_model::{Envelope, Event, Impossible, Model, Time};
 
-use super::Worker;
+use super::{Turn, Workspace};
 use crate::fetch::fetch_ahead;
 
 /// Whether an event may have to be undone.
@@ -28,26 +28,27 @@ enum Break {
     Failed(Impossible),
 }
 
-impl<M: Model> Worker<'_, M> {
-    /// Runs and commits a stretch of a block's safe events. Returns true if there are no more.
-    pub(super) fn run_safe_events(&mut self, block: usize) -> bool {
-        let mut budget = self.options.tuning.safe_stretch;
+impl<M: Model> Turn<'_, M> {
+    /// Runs and commits a stretch of the block's safe events. Returns true if there are no more.
+    pub fn run_safe_events(&mut self) -> bool {
+        let (horizon, mut budget) = (self.plan.horizon, self.pool.tuning.safe_stretch);
         while budget > 0 {
-            if !self.blocks[block].calendar.has_before(self.horizon) {
+            if !self.block.calendar.has_before(horizon) {
                 return true;
             }
-            let (events, end) = self.run_streak(block, budget);
-            self.activity.processed += events as u64;
-            self.note_safe(events);
-            self.commit_sends(block);
+            let (events, end) = self.run_streak(budget);
+            self.worker.activity.processed += events as u64;
+            self.worker.work += events;
+            self.block.saving_debt = self.block.saving_debt.saturating_sub(events);
+            self.commit_sends();
             budget = budget.saturating_sub(events.max(1));
             match end {
                 Break::PastTheEnd if events == 0 => return true,
                 Break::Exhausted | Break::PastTheEnd => {}
-                Break::History => self.run_after_history(block),
+                Break::History => self.run_after_history(),
                 Break::Failed(reason) => {
-                    let envelope = self.blocks[block].calendar.pop_before(self.horizon);
-                    self.activity.processed += 1;
+                    let envelope = self.block.calendar.pop_before(horizon);
+                    self.worker.activity.processed += 1;
                     self.suspend(envelope.expect("the event that failed is still the first"), None, reason);
                 }
             }
@@ -57,10 +58,10 @@ impl<M: Model> Worker<'_, M> {
 
     /// Runs and counts `budget` events at most, and says how many. Their sends are left in the pile.
     #[inline(never)]
-    fn run_streak(&mut self, block: usize, budget: usize) -> (usize, Break) {
-        let Self { model, reach, lookaheads, lps, effects, ledger, .. } = self;
-        let block = &mut self.blocks[block];
-        let due = block.calendar.due(self.horizon);
+    fn run_streak(&mut self, budget: usize) -> (usize, Break) {
+        let Workspace { effects, ledger, last_real, .. } = self.worker;
+        let (model, lookaheads, first) = (self.model, &self.pool.lookaheads, self.block.ids.start);
+        let (lps, due) = (&mut self.block.lps[..], self.block.calendar.due(self.plan.horizon));
         let mut left = &due[due.len().saturating_sub(budget)..];
         let (all, mut totals, mut soonest_sent) = (left.len(), ledger.totals, Time::MAX);
         let end = loop {
@@ -68,14 +69,14 @@ impl<M: Model> Worker<'_, M> {
             if envelope.key.time() >= soonest_sent {
                 break Break::Exhausted;
             }
-            if envelope.key > self.last_real {
+            if envelope.key > *last_real {
                 if envelope.event.is_maintenance() {
                     break Break::PastTheEnd;
                 }
-                self.last_real = envelope.key;
+                *last_real = envelope.key;
             }
-            fetch_ahead(*model, later, lps, reach.worker.start);
-            let lp = &mut lps[reach.index(envelope.to)];
+            fetch_ahead(model, later, lps, first);
+            let lp = &mut lps[(envelope.to.0 - first) as usize];
             if lp.has_history() {
                 break Break::History;
             }
@@ -89,25 +90,25 @@ impl<M: Model> Worker<'_, M> {
             left = later;
         };
         let events = all - left.len();
-        block.calendar.consume(events);
-        self.ledger.totals = totals;
+        self.block.calendar.consume(events);
+        ledger.totals = totals;
         (events, end)
     }
 
-    /// Runs a block's next event, once its LP is rid of its history.
-    fn run_after_history(&mut self, block: usize) {
-        let Some(envelope) = self.blocks[block].calendar.pop_before(self.horizon) else { return };
-        self.note_safe(1);
-        if !self.settle(block, envelope) {
+    /// Runs the next event, once its LP is rid of its history.
+    fn run_after_history(&mut self) {
+        let Some(envelope) = self.block.calendar.pop_before(self.plan.horizon) else { return };
+        self.worker.work += 1;
+        if !self.settle(envelope) {
             return;
         }
         match self.execute(&envelope, Certainty::Safe) {
             Ok(()) => {
-                self.ledger.totals.count(&envelope);
-                self.effects.observations.clear();
+                self.worker.ledger.totals.count(&envelope);
+                self.worker.effects.observations.clear();
                 self.note_real_sends();
-                self.resolve_doubts(&envelope);
-                self.dispatch(block);
+                self.confirm_or_cancel(&envelope);
+                self.dispatch();
             }
             Err(reason) => self.suspend(envelope, None, reason),
         }
@@ -120,32 +121,32 @@ impl<M: Model> Worker<'_, M> {
         envelope: &Envelope<M::Event>,
         certainty: Certainty,
     ) -> Result<(), Impossible> {
-        self.activity.processed += 1;
+        let (index, Workspace { effects, ledger, discarded, activity, .. }) =
+            (self.block.index(envelope.to), &mut *self.worker);
+        activity.processed += 1;
         let output = match certainty {
-            Certainty::Safe => &mut self.ledger.output,
-            Certainty::Speculative => &mut self.discarded,
+            Certainty::Safe => &mut ledger.output,
+            Certainty::Speculative => discarded,
         };
-        let lp = &mut self.lps[self.reach.index(envelope.to)];
-        lp.process.execute(self.model, &self.lookaheads, envelope, &mut self.effects, output).map(drop)
-    }
-
-    fn note_safe(&mut self, events: usize) {
-        self.pace.work += events;
-        self.window.note_safe(events);
+        self.block.lps[index]
+            .process
+            .execute(self.model, &self.pool.lookaheads, envelope, effects, output)
+            .map(drop)
     }
 
     /// Puts what committed events sent on its way.
     #[inline]
-    pub(super) fn commit_sends(&mut self, block: usize) {
+    pub(super) fn commit_sends(&mut self) {
         self.note_real_sends();
-        self.dispatch(block);
+        self.dispatch();
     }
 
     #[inline]
     fn note_real_sends(&mut self) {
-        for sent in &self.effects.sends {
-            if sent.key.time() >= self.last_real.time() && !sent.event.is_maintenance() {
-                self.last_real = self.last_real.max(sent.key);
+        let Workspace { effects, last_real, .. } = self.worker;
+        for sent in &effects.sends {
+            if sent.key.time() >= last_real.time() && !sent.event.is_maintenance() {
+                *last_real = sent.key.max(*last_real);
             }
         }
     }

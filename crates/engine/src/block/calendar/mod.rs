@@ -5,13 +5,13 @@
 //! calendar, far ahead or in the past after a rollback, goes to a B-tree, so no pattern of times costs
 //! more than a logarithm.
 
-mod days;
+mod buckets;
 mod sorting;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use days::{DAYS, Days};
+use buckets::{DAYS, Days};
 use sorting::Sorter;
 use warpsim_model::{Envelope, Key, Time};
 
@@ -29,9 +29,6 @@ pub(super) struct Calendar<E> {
     days: Days<E>,
     outliers: BTreeMap<Key, Envelope<E>>,
     first_outlier: Key,
-    /// Events that are yet to be filed, none of them before tomorrow.
-    post: Vec<Envelope<E>>,
-    first_in_post: Key,
     /// The time of the last event taken.
     now: u64,
     census: Census,
@@ -66,8 +63,6 @@ impl<E: Copy + 'static> Calendar<E> {
             days: Days::new(),
             outliers: BTreeMap::new(),
             first_outlier: Key::MAX,
-            post: Vec::new(),
-            first_in_post: Key::MAX,
             now: now.0,
             census: Census::new(0),
             sorter: Sorter::default(),
@@ -89,27 +84,6 @@ impl<E: Copy + 'static> Calendar<E> {
         }
         self.census.remaining = self.census.remaining.saturating_sub(envelopes.len());
         self.file(envelopes);
-    }
-
-    /// Adds an event from another block. This one is probably not in the cache, so unless the event may
-    /// be due today it waits in a pile, to be filed when the block has its turn.
-    #[inline]
-    pub fn post(&mut self, envelope: Envelope<E>) {
-        if self.day_of(envelope.key) < self.tomorrow {
-            return self.push(envelope);
-        }
-        self.first_in_post = self.first_in_post.min(envelope.key);
-        self.post.push(envelope);
-    }
-
-    #[inline]
-    fn file_post(&mut self) {
-        if !self.post.is_empty() {
-            let mut post = std::mem::take(&mut self.post);
-            self.extend(post.iter());
-            post.clear();
-            (self.post, self.first_in_post) = (post, Key::MAX);
-        }
     }
 
     #[inline(always)]
@@ -179,7 +153,6 @@ impl<E: Copy + 'static> Calendar<E> {
     /// Puts the earliest event first in today, if it is before `limit`.
     #[inline(never)]
     fn make_ready(&mut self, limit: Key) -> bool {
-        self.file_post();
         if self.census.remaining == 0 {
             self.tune();
         }
@@ -211,12 +184,11 @@ impl<E: Copy + 'static> Calendar<E> {
             let day = self.days.first_from(self.tomorrow)?;
             self.days.events(day).map(|envelope| envelope.key).min()
         });
-        filed.unwrap_or(Key::MAX).min(self.first_outlier).min(self.first_in_post)
+        filed.unwrap_or(Key::MAX).min(self.first_outlier)
     }
 
     /// Removes the event at `key`, and says whether there was one.
     pub fn remove(&mut self, key: Key) -> bool {
-        self.file_post();
         let day = self.day_of(key);
         let mut crowd = Vec::new();
         if self.held().contains(&day) {
@@ -245,11 +217,7 @@ impl<E: Copy + 'static> Calendar<E> {
 
     /// All the events, in no order.
     pub fn events(&self) -> impl Iterator<Item = &Envelope<E>> {
-        self.today
-            .iter()
-            .chain(&self.post)
-            .chain((0..DAYS).flat_map(|day| self.days.events(day)))
-            .chain(self.outliers.values())
+        self.today.iter().chain((0..DAYS).flat_map(|day| self.days.events(day))).chain(self.outliers.values())
     }
 
     /// Chooses the longest day with which nearly as many delays as possible land in the calendar.
@@ -313,8 +281,7 @@ mod tests {
                 let time = (now + random.below(spread)).saturating_sub(random.below(spread / 8 + 1));
                 let key = Key::from_bits(u128::from(time) << 64 | u128::from(random.bits()));
                 if random.chance(pushes) {
-                    let add = if random.chance(0.3) { Calendar::post } else { Calendar::push };
-                    add(&mut calendar, Envelope { key, to: LpId(0), event: () });
+                    calendar.push(Envelope { key, to: LpId(0), event: () });
                     expected.insert(key);
                     recent.push(key);
                 } else if random.chance(0.1) && !recent.is_empty() {

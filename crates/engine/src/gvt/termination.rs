@@ -1,6 +1,6 @@
 //! What a round means for the run: go on, cut a checkpoint, halt at a real bug, or end.
 //!
-//! Every worker sees the same reports and draws the same conclusions, so nobody has to announce them.
+//! Every host sees the same reports and draws the same conclusions, so nobody has to announce them.
 
 use warpsim_model::{Key, Time};
 
@@ -22,28 +22,22 @@ pub(crate) enum Decision {
 }
 
 /// The conclusions so far.
-pub(crate) struct Course {
-    /// Whether the whole run has had a round.
-    has_begun: bool,
+pub(crate) struct Termination {
     gvt: Key,
     lookahead: Time,
     /// The times of the cuts to come, the next one last. Nothing runs at or after the next.
     cuts: Vec<Time>,
     /// The next cut was taken in the last round. It stays in force for one more, so that nobody
-    /// sends anything to a worker that has yet to save its state.
+    /// sends anything to a host that has yet to save its state.
     cut_taken: bool,
 }
 
-impl Course {
+impl Termination {
     /// `lookahead` bounds how far past GVT any worker may have run events for good.
     pub fn new(lookahead: Time, mut cuts: Vec<Time>) -> Self {
         cuts.sort_by(|a, b| b.cmp(a));
         cuts.dedup();
-        Self { has_begun: false, gvt: Key::ZERO, lookahead, cuts, cut_taken: false }
-    }
-
-    pub fn has_begun(&self) -> bool {
-        self.has_begun
+        Self { gvt: Key::ZERO, lookahead, cuts, cut_taken: false }
     }
 
     pub fn gvt(&self) -> Key {
@@ -56,7 +50,6 @@ impl Course {
     }
 
     pub fn decide(&mut self, run: &Report) -> Decision {
-        self.has_begun = true;
         let previous = std::mem::replace(&mut self.gvt, run.gvt());
         assert!(self.gvt >= previous, "GVT went back from {previous:?} to {:?}", self.gvt);
 

@@ -7,7 +7,7 @@ const WORTH_TIMING: usize = 128;
 
 /// Adds up the time of snapshots, once a model has shown that its states are large enough to matter.
 #[derive(Default)]
-pub(super) struct SavingTime {
+pub(crate) struct SavingTime {
     /// The engine has no clock of its own. Nothing that it does depends on this one.
     pub clock: Option<fn() -> Instant>,
     pub total: Duration,

@@ -6,14 +6,14 @@
 
 use warpsim_model::{Envelope, Impossible, Key, LpId, Model};
 
-use super::Worker;
-use super::page::{Before, Fate};
+use super::page::{Before, Status};
+use super::{Block, Turn};
 use crate::Diagnostic;
 
 /// The event that an LP found impossible, and why.
 pub(super) type Suspension<E> = (Envelope<E>, Impossible);
 
-impl<M: Model> Worker<'_, M> {
+impl<M: Model> Turn<'_, M> {
     /// Freezes an LP at an event that it found impossible. A safe event has no `before`, since nothing can undo it.
     ///
     /// What the handler sent is dropped now. What it changed is undone when a rollback wakes the LP, and
@@ -25,37 +25,38 @@ impl<M: Model> Worker<'_, M> {
         before: Option<Before>,
         reason: Impossible,
     ) {
-        self.effects.clear();
-        self.record(envelope, Fate::Failed, before);
-        self.suspended.insert((envelope.key, envelope.to), (envelope, reason));
-        self.activity.suspensions += 1;
+        self.worker.effects.clear();
+        self.record(envelope, Status::Failed, before);
+        self.block.suspended.insert((envelope.key, envelope.to), (envelope, reason));
+        self.worker.activity.suspensions += 1;
     }
 
-    /// Makes the run halt in its first round, before any event. Of all workers' failures, that of the
+    /// Makes the run halt in its first round, before any event. Of all blocks' failures, that of the
     /// lowest LP is the first, as in a sequential run.
-    pub(super) fn with_failed_start(mut self, lp: LpId, diagnostic: Box<Diagnostic>) -> Self {
+    pub(super) fn fail_to_start(&mut self, lp: LpId, diagnostic: Box<Diagnostic>) {
         // An event at time zero has a zero-delay depth, so its key is above all of these.
         let trigger = Key::from_bits(u128::from(lp.0) + 1);
-        self.last_real = self.last_real.max(trigger);
-        self.failed_start = Some((trigger, diagnostic));
-        self
+        self.worker.last_real = self.worker.last_real.max(trigger);
+        self.block.failed_start = Some((trigger, diagnostic));
     }
+}
 
-    /// The earliest key at which one of this worker's LPs has failed.
+impl<M: Model> Block<M> {
+    /// The earliest key at which one of its LPs has failed.
+    #[inline]
     pub(super) fn first_trigger(&self) -> Key {
         match self.failed_start {
             Some((trigger, _)) => trigger,
-            None => self.suspended.keys().next().map_or(Key::MAX, |&(trigger, _)| trigger),
+            None => self.suspended.first_key_value().map_or(Key::MAX, |(&(trigger, _), _)| trigger),
         }
     }
 
-    /// Describes the real bug at `trigger`, if its LP is this worker's.
-    pub(super) fn diagnose(&self, trigger: Key) -> Option<Diagnostic> {
+    /// Describes the real bug at `trigger`, if its LP is in this block.
+    pub fn diagnose(&self, model: &M, trigger: Key) -> Option<Diagnostic> {
         if let Some((failed, diagnostic)) = &self.failed_start {
             return (*failed == trigger).then(|| Diagnostic::clone(diagnostic));
         }
         let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
-        let lp = &self.lps[self.reach.index(envelope.to)];
-        Some(Diagnostic::of_event(self.model, envelope, &lp.process.state, reason))
+        Some(Diagnostic::of_event(model, envelope, &self.lps[self.index(envelope.to)].process.state, reason))
     }
 }

@@ -1,19 +1,21 @@
-//! Cancelling what undone events sent, lazily.
+//! Lazy cancellation of what undone events sent.
 //!
 //! An event that runs again after a rollback mostly sends just what it sent before. So those sends stand,
-//! *in doubt*, until it has run again or is cancelled itself, and only what it does not repeat is
+//! *unconfirmed*, until it has run again or is cancelled itself, and only what it does not repeat is
 //! cancelled. GVT needs no word of them: their cause is pending, and so holds it back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use warpsim_model::{Envelope, Event, Key, LpId, Model};
 
+use super::Turn;
 use super::rollback::Cause;
-use super::{Place, Worker};
+use crate::lookahead::holds;
+use crate::worker::AntiMessage;
 use crate::{Malformed, wire};
 
-/// The sends that are in doubt.
-pub(super) struct Doubts<E> {
+/// The sends that are unconfirmed.
+pub(super) struct LazyCancellation<E> {
     sends: BTreeMap<Key, Envelope<E>>,
     /// Their senders, their causes and their keys. Some may have been settled already.
     causes: BTreeSet<(LpId, Key, Key)>,
@@ -23,7 +25,7 @@ pub(super) struct Doubts<E> {
     bytes: [Vec<u8>; 2],
 }
 
-impl<E: Event> Doubts<E> {
+impl<E: Event> LazyCancellation<E> {
     pub fn new() -> Self {
         Self {
             sends: BTreeMap::new(),
@@ -39,16 +41,16 @@ impl<E: Event> Doubts<E> {
             + self.causes.len() * size_of::<(LpId, Key, Key)>()
     }
 
-    /// Casts doubt on what an undone event sent.
-    pub fn cast(&mut self, cause: &Envelope<E>, sends: &[Envelope<E>]) {
+    /// Takes what an undone event sent.
+    pub fn add(&mut self, cause: &Envelope<E>, sends: &[Envelope<E>]) {
         for sent in sends {
             self.sends.insert(sent.key, *sent);
             self.causes.insert((cause.to, cause.key, sent.key));
         }
     }
 
-    /// Whether any of an LP's sends may be in doubt.
-    pub fn concern(&self, lp: LpId) -> bool {
+    /// Whether any of an LP's sends may be unconfirmed.
+    pub fn has_sends_of(&self, lp: LpId) -> bool {
         self.causes.range((lp, Key::ZERO, Key::ZERO)..).next().is_some_and(|&(sender, ..)| sender == lp)
     }
 
@@ -65,69 +67,68 @@ impl<E: Event> Doubts<E> {
         is_same
     }
 
-    /// Refutes whatever is still in doubt of what an LP's event at `cause` sent.
+    /// Refutes whatever is still unconfirmed of what an LP's event at `cause` sent.
     fn refute(&mut self, lp: LpId, cause: Key) {
         let keys = self.causes.extract_if((lp, cause, Key::ZERO)..=(lp, cause, Key::MAX), |_| true);
         self.refuted.extend(keys.filter_map(|(.., key)| self.sends.remove(&key)));
     }
 }
 
-impl<M: Model> Worker<'_, M> {
-    /// Compares what an event has just sent with what is in doubt. It drops the sends that stand already,
+impl<M: Model> Turn<'_, M> {
+    /// Compares what an event has just sent with what is unconfirmed. It drops the sends that stand already,
     /// and cancels those that the event has not repeated.
     #[inline]
-    pub(super) fn resolve_doubts(&mut self, envelope: &Envelope<M::Event>) {
-        if !self.doubts.causes.is_empty() {
-            let sends = self.effects.sends.len();
-            self.effects.sends.retain(|sent| !self.doubts.confirm(sent));
-            self.activity.spared += (sends - self.effects.sends.len()) as u64;
-            self.doubts.refute(envelope.to, envelope.key);
+    pub(super) fn confirm_or_cancel(&mut self, envelope: &Envelope<M::Event>) {
+        let (unconfirmed, sends) = (&mut self.block.unconfirmed, &mut self.worker.effects.sends);
+        if !unconfirmed.causes.is_empty() {
+            let all = sends.len();
+            sends.retain(|sent| !unconfirmed.confirm(sent));
+            self.worker.activity.spared += (all - sends.len()) as u64;
+            unconfirmed.refute(envelope.to, envelope.key);
             self.cancel_refuted();
         }
     }
 
-    /// Cancels all that is in doubt, without waiting for its causes to run again.
-    pub(super) fn cancel_doubts(&mut self) {
-        while let Some((_, sent)) = self.doubts.sends.pop_first() {
-            self.doubts.refuted.push(sent);
+    /// Cancels all that is unconfirmed, without waiting for its causes to run again.
+    pub(super) fn cancel_unconfirmed(&mut self) {
+        while let Some((_, sent)) = self.block.unconfirmed.sends.pop_first() {
+            self.block.unconfirmed.refuted.push(sent);
             self.cancel_refuted();
         }
-        self.doubts.causes.clear();
+        self.block.unconfirmed.causes.clear();
     }
 
-    pub(super) fn handle_anti_message(&mut self, block: usize, to: LpId, key: Key) -> Result<(), Malformed> {
-        let found = self.annihilate(block, to, key);
+    pub(super) fn handle_anti_message(
+        &mut self,
+        AntiMessage { to, key }: AntiMessage,
+    ) -> Result<(), Malformed> {
+        let found = self.annihilate(to, key);
         self.cancel_refuted();
         if found { Ok(()) } else { Err(Malformed::Unmatched(key)) }
     }
 
     /// Removes an event, undoing it first if it has run, and refutes what it sent. Returns false if there
     /// is none.
-    fn annihilate(&mut self, block: usize, to: LpId, key: Key) -> bool {
-        let found = self.blocks[block].calendar.remove(key) || {
-            self.roll_back(block, to, key, Cause::AntiMessage);
-            self.blocks[block].calendar.remove(key)
+    fn annihilate(&mut self, to: LpId, key: Key) -> bool {
+        let found = self.block.calendar.remove(key) || {
+            self.roll_back(to, key, Cause::AntiMessage);
+            self.block.calendar.remove(key)
         };
-        let refuted = self.doubts.refuted.len();
-        self.doubts.refute(to, key);
-        self.activity.cascades += u64::from(self.doubts.refuted.len() > refuted);
+        let unconfirmed = &mut self.block.unconfirmed;
+        let refuted = unconfirmed.refuted.len();
+        unconfirmed.refute(to, key);
+        self.worker.activity.cascades += u64::from(unconfirmed.refuted.len() > refuted);
         found
     }
 
-    /// Sends anti-messages, and follows the cascade through this worker's LPs.
+    /// Sends anti-messages, and follows the cascade through this block's LPs.
     fn cancel_refuted(&mut self) {
-        while let Some(Envelope { key, to, .. }) = self.doubts.refuted.pop() {
-            self.activity.anti_messages += 1;
-            match self.directory.find(to) {
-                Place::Block(block) => {
-                    let found = self.annihilate(block as usize, to, key);
-                    assert!(found, "the anti-message for {key:?} found no event");
-                }
-                Place::Port(port) => {
-                    self.outbox.push_anti(port as usize, to, key);
-                    self.member.note_sent(key, to);
-                    self.pace.should_flush = true;
-                }
+        while let Some(Envelope { key, to, .. }) = self.block.unconfirmed.refuted.pop() {
+            self.worker.activity.anti_messages += 1;
+            if holds(&self.block.ids, to) {
+                assert!(self.annihilate(to, key), "the anti-message for {key:?} found no event");
+            } else {
+                self.send_anti_message(to, key);
             }
         }
     }

@@ -1,0 +1,58 @@
+//! Committing what speculation got right, and keeping the rest within the memory limit.
+
+use warpsim_model::{Key, Model, Output, Time};
+
+use super::Turn;
+
+impl<M: Model> Turn<'_, M> {
+    /// Commits the events that nothing can undo any more, and makes room if the rest take too much.
+    pub fn collect_fossils(&mut self) {
+        self.commit_final_events();
+        if self.block.is_short_of_memory() {
+            self.shed_load();
+        }
+    }
+
+    fn commit_final_events(&mut self) {
+        if !self.block.history.is_empty() {
+            self.commit_before(self.plan.horizon.min(self.block.calendar.earliest()));
+        }
+    }
+
+    /// Commits the events before `bound` that belong to the run, and frees what only they needed.
+    pub(super) fn commit_before(&mut self, bound: Key) {
+        while let Some(id) = self.block.stale.pop() {
+            self.coast_forward(id);
+        }
+        let worker = &mut *self.worker;
+        let before = worker.ledger.totals.events();
+        self.block.history.commit(bound, &mut worker.last_real, self.model, &mut worker.ledger);
+        worker.work += (worker.ledger.totals.events() - before) as usize / 4;
+        if worker.discarded.rows().cell_count() > 0 || self.plan.gvt_rounds.is_multiple_of(1024) {
+            worker.discarded = Output::default();
+        }
+    }
+
+    /// Undoes the further half of the speculation, if nearer work waits for room. The unconfirmed sends go in
+    /// any case, since there is no room to run their causes again.
+    fn shed_load(&mut self) {
+        let (horizon, history) = (self.plan.horizon, &self.block.history);
+        let furthest = history.open_events().map(|envelope| envelope.key).max().unwrap_or(Key::ZERO);
+        let midpoint = Key::at(Time(horizon.time().0.midpoint(furthest.time().0))).max(horizon);
+        if self.block.calendar.earliest() < midpoint {
+            self.roll_all_back(midpoint);
+        }
+        self.cancel_unconfirmed();
+        self.commit_final_events();
+    }
+
+    /// Leaves every LP as it was just after the run's `last` event, and adds what it knows to the ledger.
+    pub fn finish(&mut self, last: Key) {
+        // What comes after the end never happens, so nobody needs to hear that it was undone.
+        self.roll_all_back(last.next());
+        self.commit_before(last.next());
+        assert!(self.block.history.is_empty(), "the run ended with events uncommitted");
+        let states = self.block.ids.clone().zip(self.block.lps.iter().map(|lp| &lp.process.state));
+        self.worker.ledger.finish(self.model, states, last.time());
+    }
+}

@@ -1,0 +1,247 @@
+//! Time Warp for one block of LPs.
+//!
+//! ```text
+//!  committed        safe              speculative            not yet
+//! ────────────┬──────────────┬───────────────────────────┬────────────▶ virtual time
+//!            GVT          horizon                  window's limit
+//!                    (GVT + lookahead)
+//! ```
+//!
+//! A block has a *turn* in each round, on whichever worker claims it. It reads its mail, and runs the events
+//! that lookahead proves safe, which are committed on the spot. Then it collects fossils, and runs ahead on
+//! speculation, keeping a history of what it does. A straggler or an anti-message rolls one LP back.
+//!
+//! | for | read |
+//! | --- | --- |
+//! | pending events | `calendar`, which `delivery` fills |
+//! | running them | `safe` and `speculation` |
+//! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
+//! | committing and saving | `fossil` and `shard` |
+
+mod calendar;
+mod cancellation;
+mod delivery;
+mod fossil;
+mod history;
+mod page;
+mod rollback;
+mod safe;
+mod saving_time;
+mod shard;
+mod speculation;
+mod suspension;
+
+use std::borrow::Borrow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use calendar::Calendar;
+use cancellation::LazyCancellation;
+use delivery::Sieve;
+use history::History;
+use page::Mark;
+pub(crate) use saving_time::SavingTime;
+pub use shard::{Checkpoint, Damaged, Shard};
+use suspension::Suspension;
+use warpsim_model::{Effects, Key, LpId, Model, Output, Time};
+
+use crate::execution::Process;
+use crate::worker::{Activity, Optimism, Options, Pool, RoundOutput, RoundPlan};
+use crate::{Diagnostic, Ledger};
+
+/// LPs that share a queue, and are few enough that their turn finds much of their state in the cache.
+pub(crate) struct Block<M: Model> {
+    /// Its number among the host's tasks.
+    pub task: usize,
+    pub ids: Range<u32>,
+    lps: Vec<Lp<M>>,
+    calendar: Calendar<M::Event>,
+    /// Its earliest pending event, as of the end of its last turn.
+    floor: Key,
+    /// The events of its last turn, and of all since the load was last measured.
+    last_cost: u64,
+    pub load: u64,
+
+    quota: Quota,
+    /// The safe events that it must run before it saves any more states.
+    saving_debt: usize,
+    history: History<M>,
+    /// The LPs that have been rolled back since fossils were last collected.
+    stale: Vec<LpId>,
+    unconfirmed: LazyCancellation<M::Event>,
+    /// The suspended LPs, by their triggers.
+    suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
+    /// The first LP that could not be started, with a trigger that comes before all events.
+    failed_start: Option<(Key, Box<Diagnostic>)>,
+    /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
+    revival: Key,
+    /// A round of GVT, and how many maintenance events have run in it that are later than every known real event.
+    past_the_end: (u64, usize),
+}
+
+/// A block's share of what its worker may spend on speculation.
+#[derive(Clone, Copy)]
+pub(crate) struct Quota {
+    memory: u64,
+    /// In one turn.
+    work: usize,
+    /// Whether it holds back after saving a large state.
+    limits_saving: bool,
+}
+
+impl Quota {
+    /// For each of a worker's `blocks`.
+    pub fn new(options: &Options, blocks: usize) -> Self {
+        let blocks = blocks.max(1);
+        Self {
+            memory: options.memory.0 / blocks as u64,
+            work: options.tuning.speculation.div_ceil(blocks),
+            limits_saving: options.optimism == Optimism::Auto,
+        }
+    }
+}
+
+struct Lp<M: Model> {
+    process: Process<M>,
+    /// Its last step in the history.
+    mark: Mark,
+}
+
+impl<M: Model> Lp<M> {
+    fn new(process: Process<M>) -> Self {
+        Self { process, mark: Mark::NOWHERE }
+    }
+
+    /// Whether its next safe event must look at its history, or at sends that are unconfirmed.
+    #[inline]
+    fn has_history(&self) -> bool {
+        self.mark != Mark::NOWHERE
+    }
+}
+
+impl<M: Model> Borrow<Process<M>> for Lp<M> {
+    fn borrow(&self) -> &Process<M> {
+        &self.process
+    }
+}
+
+impl<M: Model> Block<M> {
+    /// A block whose LPs are yet to be built, or loaded from a checkpoint at `start`.
+    pub fn new(task: usize, ids: Range<u32>, start: Time, quota: Quota) -> Self {
+        Self {
+            task,
+            ids,
+            lps: Vec::new(),
+            calendar: Calendar::new(start),
+            floor: Key::ZERO,
+            last_cost: 0,
+            load: 0,
+            quota,
+            saving_debt: 0,
+            history: History::new(),
+            stale: Vec::new(),
+            unconfirmed: LazyCancellation::new(),
+            suspended: BTreeMap::new(),
+            failed_start: None,
+            revival: Key::ZERO,
+            past_the_end: (0, 0),
+        }
+    }
+
+    pub fn last_cost(&self) -> u64 {
+        self.last_cost
+    }
+
+    /// Whether a turn would do nothing, unless there is mail.
+    #[inline]
+    pub fn is_idle(&self, plan: &RoundPlan) -> bool {
+        self.floor >= plan.horizon.max(plan.limit) && self.history.is_empty() && !self.is_short_of_memory()
+    }
+
+    /// Adds the block's part to the round's report, after a turn that took so much `work`.
+    #[inline]
+    pub fn report(&mut self, work: usize, plan: &RoundPlan, output: &mut RoundOutput<M>) {
+        self.last_cost = work as u64;
+        self.load += work as u64;
+        output.report.floor = output.report.floor.min(self.floor);
+        output.report.trigger = output.report.trigger.min(self.first_trigger());
+        output.feedback.was_too_narrow |= (plan.limit..plan.barrier).contains(&self.floor);
+    }
+
+    #[inline]
+    fn index(&self, lp: LpId) -> usize {
+        (lp.0 - self.ids.start) as usize
+    }
+
+    #[inline]
+    fn is_short_of_memory(&self) -> bool {
+        let footprint = self.history.footprint() + self.unconfirmed.footprint();
+        footprint as u64 >= self.quota.memory && (footprint > 0 || self.quota.memory == 0)
+    }
+}
+
+/// What a worker brings to every turn.
+pub(crate) struct Workspace<M: Model> {
+    /// What the turns that it has run have committed.
+    pub ledger: Ledger<M::Statistics>,
+    pub activity: Activity,
+    pub saving_time: SavingTime,
+    /// The latest real event that is known to belong to the run.
+    pub last_real: Key,
+    /// All that it has done, in events.
+    pub work: usize,
+    effects: Effects<M>,
+    sieve: Sieve,
+    /// Takes the observations of speculative events, only to find out whether tallying them fails.
+    discarded: Output<M::Statistics>,
+}
+
+impl<M: Model> Workspace<M> {
+    pub fn new(all_lps: u32) -> Self {
+        Self {
+            ledger: Ledger::default(),
+            activity: Activity::default(),
+            saving_time: SavingTime::default(),
+            last_real: Key::ZERO,
+            work: 0,
+            effects: Effects::new(all_lps),
+            sieve: Sieve::default(),
+            discarded: Output::default(),
+        }
+    }
+}
+
+/// A block in the hands of a worker.
+pub(crate) struct Turn<'a, M: Model> {
+    pub model: &'a M,
+    pub pool: &'a Pool<M>,
+    pub plan: &'a RoundPlan,
+    pub block: &'a mut Block<M>,
+    pub worker: &'a mut Workspace<M>,
+    pub output: &'a mut RoundOutput<M>,
+}
+
+impl<M: Model> Turn<'_, M> {
+    /// Builds the LPs, at time zero.
+    pub fn start(&mut self) {
+        self.block.lps.reserve_exact(self.block.ids.len());
+        for id in self.block.ids.clone().map(LpId) {
+            let Workspace { effects, ledger, .. } = self.worker;
+            match Process::start(self.model, id, effects, &mut ledger.output) {
+                Ok(process) => self.block.lps.push(Lp::new(process)),
+                Err(diagnostic) => return self.fail_to_start(id, diagnostic),
+            }
+            self.commit_sends();
+        }
+    }
+
+    /// Notes what the block has left to do.
+    pub fn end(&mut self) {
+        let (block, feedback) = (&mut *self.block, &mut self.output.feedback);
+        block.floor = block.calendar.earliest();
+        if !block.history.is_empty() {
+            feedback.uncommitted += block.history.open_steps() as u64;
+            feedback.is_short_of_memory |= block.is_short_of_memory();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! A cut at an exact virtual time, saved by ranges of LPs so that any partition can load it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Envelope, Key, Model, Output, Time};
+
+use super::{Lp, Turn};
+use crate::execution::Process;
+use crate::panics::attempt;
+use crate::{Ledger, Totals, wire};
+
+/// Some or all of a run's state just before `time`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Exactly the events before this time have happened.
+    pub time: Time,
+    /// In any order.
+    pub shards: Vec<Shard>,
+}
+
+/// One block's LPs and the events that are pending at them, or else one worker's part of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// The LPs. A part of the ledger has none, and goes with the LP at which its empty range begins.
+    pub lps: Range<u32>,
+    /// The totals of its part of the ledger. Those of a whole checkpoint add up to the run's so far.
+    pub totals: Totals,
+    /// The rest, which only a worker can read.
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// Shards that do not hold what a worker needs.
+#[derive(Debug, thiserror::Error)]
+#[error("the checkpoint is damaged or incomplete at LP {0}")]
+pub struct Damaged(u32);
+
+/// What a shard's bytes hold.
+type Contents<M> =
+    (Vec<Process<M>>, Vec<Envelope<<M as Model>::Event>>, Option<Output<<M as Model>::Statistics>>);
+
+impl Shard {
+    /// Whether those who run `lps` need it.
+    pub fn overlaps(&self, lps: &Range<u32>) -> bool {
+        lps.contains(&self.lps.start) || self.lps.start.max(lps.start) < self.lps.end.min(lps.end)
+    }
+
+    /// A part of the ledger, to be loaded with the LP `beside`.
+    pub(crate) fn of_ledger<M: Model>(ledger: &Ledger<M::Statistics>, beside: u32) -> Self {
+        let (none, mut bytes): (&[()], _) = (&[], Vec::new());
+        wire::append(&(none, none, Some(&ledger.output)), &mut bytes);
+        Self { lps: beside..beside, totals: ledger.totals, bytes }
+    }
+}
+
+impl<M: Model> Turn<'_, M> {
+    /// Saves the block, in which exactly the events before `time` have happened.
+    pub fn cut(&mut self, time: Time) -> Shard {
+        self.commit_before(Key::at(time));
+        let block = &*self.block;
+        assert!(block.history.is_empty(), "a cut was taken with events uncommitted");
+        let processes = Vec::from_iter(block.lps.iter().map(|lp| &lp.process));
+        let mut bytes = Vec::new();
+        wire::append(&(processes, Vec::from_iter(block.calendar.events()), None::<()>), &mut bytes);
+        Shard { lps: block.ids.clone(), totals: Totals::default(), bytes }
+    }
+
+    /// Loads the block from a checkpoint that has at least the shards that overlap it.
+    pub fn resume(&mut self, checkpoint: &Checkpoint) -> Result<(), Damaged> {
+        let mine = self.block.ids.clone();
+        self.block.lps.reserve_exact(mine.len());
+        let mut shards = Vec::from_iter(checkpoint.shards.iter().filter(|shard| shard.overlaps(&mine)));
+        shards.sort_by_key(|shard| (shard.lps.start, shard.lps.end));
+        let mut next = mine.start;
+        for shard in shards {
+            if shard.lps.start.max(mine.start) != next {
+                return Err(Damaged(next));
+            }
+            attempt(|| self.load(shard, checkpoint.time)).ok_or(Damaged(next))?;
+            next = shard.lps.end.min(mine.end);
+        }
+        if next == mine.end { Ok(()) } else { Err(Damaged(next)) }
+    }
+
+    fn load(&mut self, shard: &Shard, time: Time) -> Option<()> {
+        let mine = self.block.ids.clone();
+        let (processes, pending, output): Contents<M> = postcard::from_bytes(&shard.bytes).ok()?;
+        let belongs =
+            |envelope: &Envelope<_>| shard.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
+        if shard.lps.start > shard.lps.end
+            || processes.len() != shard.lps.len()
+            || !pending.iter().all(belongs)
+        {
+            return None;
+        }
+        let processes = shard.lps.clone().zip(processes).filter(|(id, _)| mine.contains(id));
+        self.block.lps.extend(processes.map(|(_, process)| Lp::new(process)));
+        self.worker.effects.sends.extend(pending.iter().filter(|envelope| mine.contains(&envelope.to.0)));
+        self.commit_sends();
+        if mine.contains(&shard.lps.start) {
+            let output = output.unwrap_or_default();
+            self.worker.ledger.merge(Ledger { totals: shard.totals, output, failure: None });
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,139 @@
+//! Running events that may have to be undone.
+
+use warpsim_model::{Envelope, Event, Model};
+
+use super::Turn;
+use super::page::{Before, Mark, Status};
+use super::rollback::Cause;
+use super::safe::Certainty;
+
+/// Saving a state is allowed to take this much work, in events. Larger states are saved on credit: the
+/// block speculates no more until it has run [`REPAYMENT`] safe events for each one of the excess. So saving takes
+/// a bounded share of the time however long a queue grows.
+const FREE_SAVING: usize = 32;
+const REPAYMENT: usize = 8;
+
+impl<M: Model> Turn<'_, M> {
+    /// Runs events on speculation, as far as the window and the block's quota allow.
+    pub fn speculate(&mut self) {
+        if self.plan.limit <= self.plan.horizon && !self.block.calendar.has_before(self.plan.limit) {
+            return;
+        }
+        let end = self.worker.work + self.block.quota.work;
+        while self.worker.work < end && self.block.saving_debt == 0 {
+            if self.block.is_short_of_memory() {
+                self.worker.activity.memory_stalls += 1;
+                return;
+            }
+            let Some(envelope) = self.pop_unless_ended() else { return };
+            self.run_speculative_event(envelope);
+        }
+    }
+
+    /// Takes the next event within the window, unless the run may well have ended before it.
+    #[inline]
+    fn pop_unless_ended(&mut self) -> Option<Envelope<M::Event>> {
+        let (block, last_real) = (&mut *self.block, self.worker.last_real);
+        if block.revival > last_real && block.calendar.earliest() == block.revival {
+            return None;
+        }
+        let envelope = block.calendar.pop_before(self.plan.limit)?;
+        // Keep-alives never run out, so a block with nothing real to do would fill its memory with them
+        // in every round, only for the next real event to undo them all.
+        if envelope.event.is_maintenance() && envelope.key > last_real {
+            let (round, count) = block.past_the_end;
+            let count = if round == self.plan.gvt_rounds { count } else { 0 };
+            if count >= block.quota.work.div_ceil(8) {
+                block.calendar.push(envelope);
+                return None;
+            }
+            block.past_the_end = (self.plan.gvt_rounds, count + 1);
+        }
+        Some(envelope)
+    }
+
+    #[inline]
+    fn run_speculative_event(&mut self, envelope: Envelope<M::Event>) {
+        self.worker.work += 1;
+        if !self.check_straggler(envelope) {
+            return;
+        }
+        let (index, block) = (self.block.index(envelope.to), &mut *self.block);
+        let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
+        if block.quota.limits_saving {
+            block.saving_debt += REPAYMENT * work.saturating_sub(FREE_SAVING);
+        }
+        self.note_overhead(work);
+        self.worker.activity.speculated += 1;
+        self.output.feedback.speculated += 1;
+
+        if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
+            return self.suspend(envelope, Some(before), reason);
+        }
+        // If the run ended before this event, the real events that it sends would keep it going.
+        let is_revival = envelope.event.is_maintenance()
+            && envelope.key > self.worker.last_real
+            && self.worker.effects.sends.iter().any(|sent| !sent.event.is_maintenance());
+        if is_revival {
+            self.worker.effects.clear();
+        }
+        self.record(envelope, Status::Ran, Some(before));
+        self.dispatch();
+        if is_revival {
+            self.roll_back(envelope.to, envelope.key, Cause::Caution);
+            self.block.revival = envelope.key;
+        }
+    }
+
+    /// Rids an LP of its history before a safe event: what came later is undone, and the rest is final.
+    /// Returns false if the LP is suspended, and has kept the event.
+    #[inline(never)]
+    pub(super) fn settle(&mut self, envelope: Envelope<M::Event>) -> bool {
+        let may_run = self.check_straggler(envelope);
+        if may_run {
+            let (index, block) = (self.block.index(envelope.to), &mut *self.block);
+            let is_unconfirmed = block.unconfirmed.has_sends_of(envelope.to);
+            block.lps[index].mark = if is_unconfirmed { Mark::BEGINNING } else { Mark::NOWHERE };
+        }
+        may_run
+    }
+
+    /// Brings an LP to the state in which `envelope` finds it, rolling it back if the event is a
+    /// straggler. Returns false if the LP is suspended, and has kept the event.
+    #[inline]
+    fn check_straggler(&mut self, envelope: Envelope<M::Event>) -> bool {
+        let last = self.block.history.step(self.block.lps[self.block.index(envelope.to)].mark);
+        let is_ready = last.is_none_or(|last| {
+            matches!(last.status, Status::Ran | Status::Committed) && last.envelope.key < envelope.key
+        });
+        is_ready || self.roll_back_for(envelope)
+    }
+
+    #[inline(never)]
+    fn roll_back_for(&mut self, envelope: Envelope<M::Event>) -> bool {
+        self.roll_back(envelope.to, envelope.key, Cause::Straggler);
+        self.coast_forward(envelope.to);
+        let last = self.block.history.step(self.block.lps[self.block.index(envelope.to)].mark);
+        let is_suspended = last.is_some_and(|last| matches!(last.status, Status::Failed | Status::Deferred));
+        if is_suspended {
+            self.worker.activity.deferred += 1;
+            self.record(envelope, Status::Deferred, None);
+        }
+        !is_suspended
+    }
+
+    /// Logs an event with its effects, and confirms or cancels what it sent when it ran before.
+    #[inline]
+    pub(super) fn record(&mut self, envelope: Envelope<M::Event>, status: Status, before: Option<Before>) {
+        let (index, block) = (self.block.index(envelope.to), &mut *self.block);
+        block.history.record(&mut block.lps[index], envelope, status, before, &mut self.worker.effects);
+        self.confirm_or_cancel(&envelope);
+    }
+
+    /// Counts work on saving and restoring state, which a sequential run would not have done.
+    #[inline]
+    pub(super) fn note_overhead(&mut self, events: usize) {
+        self.worker.work += events;
+        self.output.feedback.overhead += events as u64;
+    }
+}

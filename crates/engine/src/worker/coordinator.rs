@@ -1,0 +1,158 @@
+//! What happens between two rounds on a host: the outputs of one are turned into the plan of the next.
+//!
+//! It is no process of its own. Whichever worker finishes a round's last task does this work.
+
+use warpsim_model::{Key, Model, Time};
+
+use super::Options;
+use super::round::{RoundOutput, RoundPlan};
+use super::scheduler::{Demand, Outputs};
+use super::window::{Feedback, Window};
+use crate::gvt::{Decision, Exchange, Grid, Report, Termination, horizon};
+use crate::partition::HostPlan;
+
+/// Rounds of at least so many events a worker are long enough to pay for sorting the queues now and then.
+const LONG_ROUND: u64 = 1024;
+const SORT_EVERY: u64 = 4;
+/// About how many rounds make up the moving average of their work.
+const RECENT: u64 = 8;
+
+pub(super) struct Coordinator {
+    pub plan: RoundPlan,
+    /// Someone has asked for a checkpoint, and none has been cut since.
+    pub wants_cut: bool,
+    workers: usize,
+    /// The lookahead between the host's blocks, and between hosts.
+    near: Time,
+    far: Time,
+    /// This host's part in the rounds between hosts, if there are others.
+    exchange: Option<Exchange>,
+    termination: Termination,
+    window: Window,
+    /// The host's counts so far.
+    counts: Report,
+    long_rounds: u64,
+    /// A moving average of a round's events and blocks, times [`RECENT`].
+    recent_work: u64,
+    blocks: u64,
+    solo_round: u64,
+}
+
+/// What the worker that closed a round has to know.
+pub(super) struct Closure {
+    /// The report of the whole run, if GVT has just been computed.
+    pub run: Option<Report>,
+    /// Who is wanted in the next round. If nobody is, it must not open until a frame has come.
+    pub demand: Option<Demand>,
+    pub should_sort_queues: bool,
+}
+
+impl Coordinator {
+    /// For an epoch that begins at `start`.
+    pub fn new(host: &HostPlan, grid: &Grid, options: &Options, start: Time) -> Self {
+        // A run that is asked to stop in its past stops where it is.
+        let until = options.until.map(|until| until.max(start));
+        let cuts = options.cut_at.iter().copied().filter(|&cut| cut > start).chain(until).collect();
+        let termination = Termination::new(host.far, cuts);
+        Self {
+            plan: RoundPlan {
+                decision: None,
+                horizon: Key::ZERO,
+                limit: Key::ZERO,
+                barrier: termination.barrier(),
+                last_real: Key::ZERO,
+                gvt_rounds: 0,
+                senders: Vec::new(),
+                reports: Vec::new(),
+            },
+            wants_cut: false,
+            workers: host.workers(),
+            near: host.near,
+            far: host.far,
+            exchange: host.has_peers().then(|| Exchange::new(grid, host.rank, host.far)),
+            termination,
+            window: Window::new(options.optimism, options.tuning, host.far, host.workers()),
+            counts: Report::EMPTY,
+            long_rounds: 0,
+            recent_work: 0,
+            blocks: host.blocks.iter().map(|bounds| bounds.len() as u64 - 1).sum(),
+            solo_round: options.tuning.solo_round,
+        }
+    }
+
+    /// Makes the plan of the next round.
+    pub fn close_round<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Closure {
+        let (round, exported) = self.gather(outputs);
+        let Report { committed, processed, rolled_back, .. } = self.counts.merge(round);
+        self.counts = Report { committed, processed, rolled_back, ..Report::EMPTY };
+        let host = Report { wants_cut: self.wants_cut, committed, processed, rolled_back, ..round };
+        self.plan.reports.clear();
+        let run = match &mut self.exchange {
+            Some(exchange) => exchange.advance(&host, exported, &mut self.plan.reports),
+            None => Some(host),
+        };
+        let before = (self.plan.horizon, self.plan.limit, self.plan.last_real);
+        self.plan.last_real = self.plan.last_real.max(host.last_real);
+        self.plan.decision = Some(run.map_or(Decision::Continue, |run| self.decide(&run)));
+        self.set_bounds(host.gvt());
+
+        let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
+        let is_long = round.processed >= LONG_ROUND * self.workers as u64;
+        self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + self.blocks;
+        self.long_rounds += u64::from(is_long);
+        Closure {
+            run,
+            demand: self.demand(&round, has_changed || run.is_some()),
+            should_sort_queues: is_long && self.long_rounds.is_multiple_of(SORT_EVERY),
+        }
+    }
+
+    /// Merges the workers' reports. Returns the earliest key that was sent to another host too.
+    fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> (Report, Key) {
+        let (mut report, mut exported, mut feedback) = (Report::EMPTY, Key::MAX, Feedback::default());
+        self.plan.senders.clear();
+        for (worker, output) in outputs.iter() {
+            (report, exported) = (report.merge(output.report), exported.min(output.exported));
+            feedback.merge(&output.feedback);
+            self.plan.senders.extend(output.has_mail.then_some(worker));
+            if let Some(exchange) = &mut self.exchange {
+                output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
+            }
+        }
+        self.window.note_round(&feedback);
+        (report, exported)
+    }
+
+    fn decide(&mut self, run: &Report) -> Decision {
+        self.plan.gvt_rounds += 1;
+        self.plan.last_real = self.plan.last_real.max(run.last_real);
+        self.window.adapt(run, run.gvt().time().saturating_sub(self.termination.gvt().time()));
+        let decision = self.termination.decide(run);
+        self.wants_cut &= !matches!(decision, Decision::Cut(_));
+        decision
+    }
+
+    fn set_bounds(&mut self, host_gvt: Key) {
+        if self.plan.gvt_rounds == 0 {
+            return;
+        }
+        let (plan, gvt) = (&mut self.plan, self.termination.gvt());
+        plan.barrier = self.termination.barrier();
+        let safe = horizon(host_gvt, self.near).min(horizon(gvt, self.far));
+        plan.horizon = plan.horizon.max(safe.min(plan.barrier).min(self.window.ceiling(gvt)));
+        plan.limit = self.window.limit(gvt, plan.horizon).min(plan.barrier);
+    }
+
+    fn demand(&self, round: &Report, has_news: bool) -> Option<Demand> {
+        if matches!(self.plan.decision, Some(Decision::Cut(_) | Decision::Halt(_) | Decision::End(_))) {
+            return Some(Demand::Everyone);
+        }
+        let is_waiting = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
+        if !is_waiting || has_news || !self.plan.reports.is_empty() {
+            let is_thin = self.exchange.is_none() && self.recent_work / RECENT <= self.solo_round;
+            return Some(if is_thin { Demand::Solo } else { Demand::Many });
+        }
+        let was_active = round.processed + round.rolled_back > 0 || !self.plan.senders.is_empty();
+        was_active.then_some(if self.plan.limit > self.plan.horizon { Demand::Many } else { Demand::Solo })
+    }
+}

@@ -1,0 +1,78 @@
+//! Events and anti-messages on their way between the tasks of one host.
+//!
+//! A worker has a mailbox for every task. What it puts there in one round is read in the next, straight
+//! from its memory, by whichever worker runs that task.
+
+use warpsim_model::{Envelope, Key, LpId};
+
+/// A mailbox keeps room for so many events however few it had.
+const SPARE_ROOM: usize = 256;
+
+/// What one worker sends to one task in one round, in order.
+pub(crate) struct Mailbox<E> {
+    events: Vec<Envelope<E>>,
+    /// Each with the number of events that were sent before it.
+    anti_messages: Vec<(usize, AntiMessage)>,
+}
+
+/// Cancels the event with this key.
+#[derive(Clone, Copy)]
+pub(crate) struct AntiMessage {
+    pub to: LpId,
+    pub key: Key,
+}
+
+impl<E> Default for Mailbox<E> {
+    fn default() -> Self {
+        Self { events: Vec::new(), anti_messages: Vec::new() }
+    }
+}
+
+impl<E: Copy> Mailbox<E> {
+    #[inline(always)]
+    pub fn push_event(&mut self, envelope: &Envelope<E>) {
+        if self.events.len() == self.events.capacity() {
+            self.grow();
+        }
+        self.events.push(*envelope);
+    }
+
+    /// There are workers × tasks mailboxes, so doubling would waste much.
+    #[cold]
+    fn grow(&mut self) {
+        self.events.reserve_exact(self.events.len() / 4 + 8);
+    }
+
+    pub fn push_anti_message(&mut self, anti_message: AntiMessage) {
+        self.anti_messages.push((self.events.len(), anti_message));
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.anti_messages.is_empty()
+    }
+
+    /// The contents in order: runs of events, each with the anti-message that follows it, if any.
+    #[inline]
+    pub fn runs(&self) -> impl Iterator<Item = (&[Envelope<E>], Option<AntiMessage>)> {
+        let ends = self.anti_messages.iter().map(|&(end, anti_message)| (end, Some(anti_message)));
+        ends.chain([(self.events.len(), None)]).scan(0, |start, (end, anti_message)| {
+            Some((&self.events[std::mem::replace(start, end)..end], anti_message))
+        })
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        fn clear<T>(list: &mut Vec<T>) {
+            if list.capacity() > SPARE_ROOM + 8 * list.len() {
+                list.shrink_to(2 * list.len());
+            }
+            list.clear();
+        }
+        // A write would take the cache line from the workers that only look whether there is mail.
+        if !self.is_empty() || self.events.capacity() > SPARE_ROOM {
+            clear(&mut self.events);
+            clear(&mut self.anti_messages);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! All that a host's workers share: its blocks of LPs, its links to other hosts, and the state of the rounds.
+
+use std::ops::Range;
+
+use warpsim_model::{LpId, Model, Segment, Time};
+
+use super::coordinator::Coordinator;
+use super::link::Link;
+use super::round::RoundOutput;
+use super::scheduler::Scheduler;
+use super::{Options, Tuning};
+use crate::block::{Block, Quota};
+use crate::directory::Directory;
+use crate::gvt::Grid;
+use crate::lookahead::Lookaheads;
+use crate::partition::HostPlan;
+
+/// One host's share of a run.
+///
+/// Workers that are separate processes must all see it, and everything that they allocate, at the same address.
+pub struct Pool<M: Model> {
+    pub(super) scheduler: Scheduler<Coordinator, Task<M>, RoundOutput<M>>,
+    pub(crate) routes: Routes,
+    pub(crate) lookaheads: Lookaheads,
+    pub(crate) tuning: Tuning,
+    pub(super) tasks: usize,
+}
+
+/// What one worker at a time does in a round. A task's number is its place among them: blocks first, then links.
+#[expect(clippy::large_enum_variant, reason = "most tasks are blocks")]
+pub(super) enum Task<M: Model> {
+    Block(Block<M>),
+    Link(usize, Link),
+}
+
+/// Which task takes the mail for each LP of the model.
+pub(crate) struct Routes {
+    directory: Directory<u32>,
+    /// The LPs of this host, and how many the model has.
+    pub host: Range<u32>,
+    pub all_lps: u32,
+}
+
+impl Routes {
+    #[inline(always)]
+    pub fn task_of(&self, lp: LpId) -> usize {
+        self.directory.find(lp) as usize
+    }
+}
+
+impl<M: Model> Pool<M> {
+    /// The pool of an epoch that begins at `start`. Its workers build or load the LPs in their first round.
+    pub fn new(layout: &[Segment], plan: &HostPlan, grid: Grid, options: &Options, start: Time) -> Self {
+        let (mut tasks, mut own_ranges) = (Vec::new(), Vec::new());
+        for (worker, bounds) in plan.blocks.iter().enumerate() {
+            let quota = Quota::new(options, bounds.len() - 1);
+            for ends in bounds.windows(2) {
+                own_ranges.push((ends[1], tasks.len() as u32));
+                tasks.push((worker, Task::Block(Block::new(tasks.len(), ends[0]..ends[1], start, quota))));
+            }
+        }
+        if tasks.is_empty() {
+            tasks.push((0, Task::Block(Block::new(0, plan.lps(), start, Quota::new(options, 1)))));
+        }
+        let (first_link, peers) = (tasks.len(), grid.peers(plan.rank));
+        let mut ranges = Vec::new();
+        for (host, &end) in plan.hosts[1..].iter().enumerate() {
+            if host == plan.rank {
+                ranges.append(&mut own_ranges);
+            } else {
+                let link = peers.partition_point(|&peer| peer < grid.next_hop(plan.rank, host));
+                ranges.push((end, (first_link + link) as u32));
+            }
+        }
+        // Links go to the workers with the fewest blocks first.
+        let mut workers = Vec::from_iter(0..plan.workers());
+        workers.sort_by_key(|&worker| plan.blocks[worker].len());
+        for (&peer, &worker) in peers.iter().zip(workers.iter().cycle()) {
+            tasks.push((worker, Task::Link(tasks.len(), Link::new(&grid, plan.rank, peer))));
+        }
+        Self {
+            tasks: tasks.len(),
+            scheduler: Scheduler::new(Coordinator::new(plan, &grid, options, start), plan.workers(), tasks),
+            routes: Routes { directory: Directory::new(ranges), host: plan.lps(), all_lps: plan.all_lps() },
+            lookaheads: Lookaheads::new(layout, plan.lps()),
+            tuning: options.tuning,
+        }
+    }
+}
+
+impl<M: Model> Task<M> {
+    /// What it is likely to cost in the next round. Links go first, so that the network works while the workers do.
+    pub fn cost(&self) -> u64 {
+        match self {
+            Self::Block(block) => block.last_cost(),
+            Self::Link(..) => u64::MAX,
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What goes into a round on one host, and what comes out of it.
+
+use warpsim_model::{Key, Model};
+
+use super::mail::Mailbox;
+use super::scheduler::Reset;
+use super::window::Feedback;
+use crate::gvt::{Decision, Report};
+
+/// What every task is told about the round.
+pub(crate) struct RoundPlan {
+    /// What the last GVT means for the run. There is none in the first round, which builds or loads the LPs.
+    pub decision: Option<Decision>,
+    /// No block can be sent anything below this key any more, once it has read its mail.
+    pub horizon: Key,
+    /// Events below this key may run on speculation.
+    pub limit: Key,
+    /// Nothing at or after this key may run, because a checkpoint is to be cut there.
+    pub barrier: Key,
+    /// The latest real event that is known to belong to the run.
+    pub last_real: Key,
+    /// How often GVT has been computed for the whole run.
+    pub gvt_rounds: u64,
+    /// The workers that sent mail in the round before.
+    pub senders: Vec<usize>,
+    /// The reports that the links are to send, each with its step in the round between hosts.
+    pub reports: Vec<(usize, Report)>,
+}
+
+/// What the tasks that one worker ran in a round have produced.
+pub(crate) struct RoundOutput<M: Model> {
+    /// Its counts are of this round alone.
+    pub report: Report,
+    /// The earliest event or anti-message for another host.
+    pub exported: Key,
+    pub feedback: Feedback,
+    pub has_mail: bool,
+    /// By task.
+    pub mail: Vec<Mailbox<M::Event>>,
+    /// The reports that have come from other hosts, each with its sender.
+    pub received: Vec<(usize, Report)>,
+}
+
+impl<M: Model> Default for RoundOutput<M> {
+    fn default() -> Self {
+        Self {
+            report: Report::EMPTY,
+            exported: Key::MAX,
+            feedback: Feedback::default(),
+            has_mail: false,
+            mail: Vec::new(),
+            received: Vec::new(),
+        }
+    }
+}
+
+impl<M: Model> Reset for RoundOutput<M> {
+    fn reset(&mut self) {
+        (self.report, self.exported, self.feedback) = (Report::EMPTY, Key::MAX, Feedback::default());
+        if std::mem::take(&mut self.has_mail) {
+            self.mail.iter_mut().for_each(Mailbox::clear);
+        }
+        self.received.clear();
+    }
+}

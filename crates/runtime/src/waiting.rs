@@ -1,0 +1,172 @@
+//! How a worker waits for the next round: by spinning, by sleeping, or by sitting rounds out.
+//!
+//! On a core of its own it should spin, since waking an idle core can take longer than a round. But if other
+//! programs want most of the cores, spinning is ruinous: it gives away whole time slices, where a sleeper that is
+//! woken runs at once. And if they want only a few, the workers that share those should sit out, since a worker that
+//! loses its core in the middle of a block holds everyone up for a time slice.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use warpsim_engine::partition::HostPlan;
+
+use crate::shared::{Region, Sleep};
+
+/// How long workers with cores of their own spin. On a lone host, a longer wait means that one of them has
+/// stalled; in a cluster, that they are waiting for the network, which needs the cores.
+const SPIN_ALONE: Duration = Duration::from_millis(5);
+const SPIN_IN_A_CLUSTER: Duration = Duration::from_micros(100);
+/// While a few workers are crowded, the rest soon sleep, to leave them cores to move to.
+const SPIN_WHILE_CROWDED: Duration = Duration::from_micros(200);
+/// After so long, a spinning worker offers its core to other threads between looks.
+const YIELD_AFTER: Duration = Duration::from_micros(30);
+/// A block is slower in another core's cache, so it is stolen only from a worker that is this late.
+const STEAL_AFTER: Duration = Duration::from_micros(15);
+
+const REVIEW_EVERY: Duration = Duration::from_millis(25);
+/// A worker is crowded if it has no core for one part in this many of the time that it is awake.
+const CROWDED: u32 = 3;
+/// One worker in so many may sit out at a time.
+const MOST_RESTING: u64 = 8;
+/// How long a crowded worker sits out. The time doubles for as long as it finds itself crowded again.
+const REST: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(1600));
+
+/// How a host's workers share the machine's cores.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CorePolicy {
+    /// The longest that a worker spins.
+    spin: Duration,
+    /// How many are woken for an ordinary round.
+    pub most_awake: usize,
+}
+
+impl CorePolicy {
+    /// For a machine with so many `cores`, which run so many workers of this host and others.
+    pub fn new(plan: &HostPlan, workers_on_machine: usize, cores: usize) -> Self {
+        let spin = if plan.has_peers() { SPIN_IN_A_CLUSTER } else { SPIN_ALONE };
+        match workers_on_machine > cores {
+            true => Self {
+                spin: Duration::ZERO,
+                most_awake: (plan.workers() * cores).div_ceil(workers_on_machine),
+            },
+            false => Self { spin, most_awake: plan.workers() },
+        }
+    }
+}
+
+pub(crate) struct Waiter<'r> {
+    region: &'r Region,
+    me: usize,
+    spin: Duration,
+    is_crowded: bool,
+    /// The time of the last review, the processor time used by then, and the time spent asleep since.
+    reviewed: (Instant, Duration),
+    slept: Duration,
+    next_rest: Duration,
+    resting_until: Option<Instant>,
+}
+
+impl<'r> Waiter<'r> {
+    pub fn new(region: &'r Region, me: usize, policy: CorePolicy) -> Self {
+        Self {
+            region,
+            me,
+            spin: policy.spin,
+            is_crowded: false,
+            reviewed: (Instant::now(), processor_time()),
+            slept: Duration::ZERO,
+            next_rest: REST.0,
+            resting_until: None,
+        }
+    }
+
+    /// Whether a worker that has run its own tasks should steal others' without waiting.
+    pub fn steals_at_once(&self) -> bool {
+        self.spin.is_zero()
+    }
+
+    /// Waits as long as others get to run their own tasks. Returns true if there is news meanwhile.
+    pub fn wait_before_stealing(&self, now: Instant, is_news: impl Fn() -> bool) -> bool {
+        spin(now, STEAL_AFTER.min(self.spin), is_news)
+    }
+
+    /// Waits for news. It may return early.
+    pub fn wait(&mut self, now: Instant, is_news: impl Fn() -> bool) {
+        let longest = match self.region.crowded_workers().load(Relaxed) {
+            0 => self.spin,
+            few if 2 * few <= self.region.workers() as u64 => self.spin.min(SPIN_WHILE_CROWDED),
+            _ => Duration::ZERO,
+        };
+        if !spin(now, longest, &is_news) {
+            self.sleep(Sleep::Light, Duration::from_secs(1), is_news);
+        }
+    }
+
+    pub fn sleep(&mut self, depth: Sleep, at_most: Duration, is_news: impl FnOnce() -> bool) {
+        let start = Instant::now();
+        self.region.futex(self.me).sleep(depth, at_most, is_news);
+        self.slept += start.elapsed();
+    }
+
+    /// Sits out, if this worker is one of a few that are crowded, until it `is_needed` or is to try again.
+    /// Returns false if it does not. The worker must have no task left in the open round.
+    pub fn sit_out_if_crowded(&mut self, now: Instant, is_needed: impl Fn() -> bool) -> bool {
+        if self.resting_until.is_none() && now >= self.reviewed.0 + REVIEW_EVERY && !self.spin.is_zero() {
+            self.review(now);
+        }
+        let Some(until) = self.resting_until else { return false };
+        while !is_needed() {
+            let Some(left) = until.checked_duration_since(Instant::now()) else {
+                self.region.resting_workers().fetch_sub(1, Relaxed);
+                (self.resting_until, self.reviewed, self.slept) =
+                    (None, (Instant::now(), processor_time()), Duration::ZERO);
+                break;
+            };
+            self.sleep(Sleep::Deep, left, &is_needed);
+        }
+        true
+    }
+
+    fn review(&mut self, now: Instant) {
+        let (then, ran_before) = std::mem::replace(&mut self.reviewed, (now, processor_time()));
+        let awake = (now - then).saturating_sub(std::mem::take(&mut self.slept));
+        let mut is_crowded = awake.saturating_sub(self.reviewed.1 - ran_before) * CROWDED > awake;
+        let room =
+            |resting| ((resting + 1) * MOST_RESTING <= self.region.workers() as u64).then_some(resting + 1);
+        if !is_crowded {
+            self.next_rest = REST.0.max(self.next_rest / 2);
+        } else if self.region.resting_workers().fetch_update(Relaxed, Relaxed, room).is_ok() {
+            (self.resting_until, is_crowded) = (Some(now + self.next_rest), false);
+            self.next_rest = REST.1.min(2 * self.next_rest);
+        }
+        match (std::mem::replace(&mut self.is_crowded, is_crowded), is_crowded) {
+            (false, true) => _ = self.region.crowded_workers().fetch_add(1, Relaxed),
+            (true, false) => _ = self.region.crowded_workers().fetch_sub(1, Relaxed),
+            _ => {}
+        }
+    }
+}
+
+/// Returns true if there is news within so long of `start`.
+fn spin(start: Instant, longest: Duration, is_news: impl Fn() -> bool) -> bool {
+    let mut elapsed = Duration::ZERO;
+    while elapsed < longest {
+        for _ in 0..8 {
+            if is_news() {
+                return true;
+            }
+            std::hint::spin_loop();
+        }
+        if elapsed > YIELD_AFTER {
+            std::thread::yield_now();
+        }
+        elapsed = start.elapsed();
+    }
+    false
+}
+
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
