@@ -1,10 +1,14 @@
-//! A small network under load, whose batches and shards are the seeds of several fuzzers.
+//! A small network under load, whose frames, batches and shards are the seeds of several fuzzers.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
-use warpsim_engine::gvt::{Gateway, Report, Round};
-use warpsim_engine::partition::{HostPlan, Partition, Shape};
-use warpsim_engine::worker::{Checkpoint, Optimism, Options, Outcome, Tuning, Worker};
+use warpsim_engine::Codec;
+use warpsim_engine::gvt::Grid;
+use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::worker::{
+    BadInput, Checkpoint, Optimism, Options, Outcome, Pool, Step, Transport, Tuning, Worker,
+};
 use warpsim_model::{FromScenario, Inputs, Invalid, Model, Time};
 use warpsim_network::Network;
 
@@ -34,63 +38,96 @@ impl Inputs for AnyFile<'_> {
     fn warn(&mut self, _: Invalid) {}
 }
 
-/// The first host's plan.
-pub fn plan(hosts: usize, workers: usize) -> HostPlan {
-    plan_of(0, hosts, workers)
+/// The pool of one host in an epoch that begins at `start`. Its workers run far ahead, a few events at a time.
+pub fn pool(shape: &Shape, rank: usize, start: Time) -> Pool<Network> {
+    let (layout, hosts) = (MODEL.layout(), shape.hosts());
+    let options = Options {
+        optimism: Optimism::Unbounded,
+        cut_at: [1, 400, 900].map(Time::from_ns).into(),
+        tuning: Tuning { speculation: 16, ..Tuning::default() },
+        ..Options::default()
+    };
+    // Four hosts form a square, and so relay.
+    let grid = Grid::with_dimensions(hosts, if hosts < 4 { 1 } else { 2 });
+    Pool::new(&layout, &Partition::new(&layout, shape).plan(rank, 1), grid, &options, start)
 }
 
-pub fn plan_of(rank: usize, hosts: usize, workers: usize) -> HostPlan {
-    Partition::new(&MODEL.layout(), &Shape::even(hosts, workers)).plan(rank, 1)
+/// One host's frames: those that it has yet to read, by sender, and those that it has sent, with their receivers.
+#[derive(Default)]
+pub struct Port {
+    inboxes: BTreeMap<usize, VecDeque<Vec<u8>>>,
+    sent: Vec<(usize, Vec<u8>)>,
 }
 
-/// Holds rounds in a host whose workers have nothing to say, until its gateway must wait for other hosts.
-pub fn close_rounds(gateway: &mut Gateway) {
-    while let Some(part) = gateway.poll_output(|_, _| {}) {
-        gateway.handle_round(&Round::close([Report::EMPTY].into_iter(), Some(part)));
+impl Transport for Port {
+    fn send(&mut self, peer: usize, frame: &[u8]) {
+        self.sent.push((peer, frame.to_vec()));
+    }
+
+    fn receive(&mut self, peer: usize, frame: &mut Vec<u8>) -> bool {
+        self.inboxes.entry(peer).or_default().pop_front().map(|next| frame.extend(next)).is_some()
+    }
+
+    fn has_input(&self) -> bool {
+        self.inboxes.values().any(|frames| !frames.is_empty())
     }
 }
 
-/// A worker with these runs far ahead, a few events at a time.
-pub fn options() -> Options {
-    let tuning = Tuning { speculative_stretch: 16, ..Tuning::default() };
-    Options { optimism: Optimism::Unbounded, tuning, ..Options::default() }
+impl Port {
+    pub fn deliver(&mut self, peer: usize, frame: Vec<u8>) {
+        self.inboxes.entry(peer).or_default().push_back(frame);
+    }
+
+    /// Lets a host's only worker close so many rounds, or fewer if it has to wait.
+    pub fn run(&mut self, worker: &mut Worker<Network>, mut rounds: usize) -> Result<(), BadInput> {
+        while rounds > 0 {
+            match worker.step(self, false)? {
+                Step::Closed(_) => rounds -= 1,
+                Step::AwaitsFrames | Step::Idle => break,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
 }
 
-/// What a run on two workers leaves behind.
+/// What a run leaves behind.
 #[derive(Default)]
 pub struct Recording {
-    /// Those that the first worker received.
-    pub batches: Vec<Vec<u8>>,
-    /// Each worker's part of each cut.
+    /// Those that the first host received, each with its sender.
+    pub frames: Vec<(usize, Vec<u8>)>,
+    /// Each host's part of each cut.
     pub cuts: Vec<Checkpoint>,
 }
 
-pub fn recording() -> Recording {
-    let options = Options { cut_at: [1, 400, 900].map(Time::from_ns).into(), ..options() };
-    let mut workers = [0, 1].map(|me| Worker::start(&*MODEL, &plan(1, 2), me, options.clone()));
-    let mut recording = Recording::default();
-    loop {
-        let mut mail = Vec::new();
-        let reports =
-            workers.iter_mut().map(|worker| report(worker, |to, batch| mail.push((to, batch.to_vec()))));
-        let round = Round::close(reports, None);
-        for (to, batch) in mail {
-            workers[to].handle_batch(&batch).unwrap();
-            recording.batches.extend((to == 0).then_some(batch));
-        }
-        for outcome in workers.iter_mut().filter_map(|worker| worker.handle_round(&round)) {
-            let Outcome::Cut(cut) = outcome else { return recording };
-            recording.cuts.push(cut);
-        }
+impl Recording {
+    /// The batches in those frames.
+    pub fn batches(&self) -> Vec<Vec<u8>> {
+        let batch_of = |(_, frame): &(usize, Vec<u8>)| {
+            let ((&report_length, rest), mut batch) = (frame.split_last()?, Vec::new());
+            Codec::default().expand(&rest[..rest.len() - usize::from(report_length)], &mut batch).ok()?;
+            Some(batch.into_flattened())
+        };
+        self.frames.iter().filter_map(batch_of).collect()
     }
 }
 
-/// Lets a worker work until it reports.
-pub fn report(worker: &mut Worker<Network>, mut send: impl FnMut(usize, &[u8])) -> Report {
-    loop {
-        worker.advance();
-        if let Some(report) = worker.poll_output(&mut send) {
-            return report;
+/// Records a run on so many hosts, with one worker each.
+pub fn recording(hosts: usize) -> Recording {
+    let pools = Vec::from_iter((0..hosts).map(|rank| pool(&Shape::even(hosts, hosts), rank, Time::ZERO)));
+    let mut workers = Vec::from_iter(pools.iter().map(|pool| Worker::new(&*MODEL, pool, 0, None)));
+    let (mut ports, mut recording) =
+        (Vec::from_iter(pools.iter().map(|_| Port::default())), Recording::default());
+    for host in (0..hosts).cycle() {
+        match workers[host].step(&mut ports[host], false).unwrap() {
+            Step::Outcome(Outcome::Cut(part)) => recording.cuts.push(part),
+            Step::Outcome(_) => break,
+            _ => {}
+        }
+        for (peer, frame) in std::mem::take(&mut ports[host].sent) {
+            recording.frames.extend((peer == 0).then(|| (host, frame.clone())));
+            ports[peer].deliver(host, frame);
         }
     }
+    recording
 }

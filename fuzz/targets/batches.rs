@@ -1,31 +1,37 @@
-//! Batches of events and anti-messages, at a worker that speculates in between.
+//! Batches of events and anti-messages from another host, at a worker that speculates in between.
 
 #![no_main]
 
-use warpsim_engine::gvt::Round;
+use warpsim_engine::Codec;
+use warpsim_engine::gvt::Report;
+use warpsim_engine::partition::Shape;
 use warpsim_engine::worker::Worker;
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{MODEL, options, plan, recording, report};
-use warpsim_model::Key;
+use warpsim_fuzz::specimen::{MODEL, Port, pool, recording};
+use warpsim_model::{Key, Time};
 
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 
 fn run(input: &[u8]) {
     let Ok(batches) = postcard::from_bytes::<Vec<&[u8]>>(input) else { return };
-    let mut worker = Worker::start(&*MODEL, &plan(1, 2), 0, options());
-    let mut first = report(&mut worker, |_, _| {});
-    first.floor = Key::ZERO;
-    worker.handle_round(&Round::close([first].into_iter(), None));
+    let (pool, mut port) = (pool(&Shape::even(2, 2), 0, Time::ZERO), Port::default());
+    let mut worker = Worker::new(&*MODEL, &pool, 0, None);
+    let mut frame = postcard::to_stdvec(&Report { floor: Key::ZERO, ..Report::EMPTY }).unwrap();
+    frame.push(frame.len() as u8);
+    port.deliver(1, frame);
+    port.run(&mut worker, 2).unwrap();
     for batch in batches.into_iter().take(16) {
-        if worker.handle_batch(batch).is_err() {
+        let mut frame = Vec::new();
+        Codec::default().compress(batch, &mut frame);
+        frame.push(0);
+        port.deliver(1, frame);
+        if port.run(&mut worker, 4).is_err() {
             return;
         }
-        (0..8).for_each(|_| _ = worker.advance());
-        worker.poll_output(|_, _| {});
     }
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let batches = recording().batches;
+    let batches = recording(2).batches();
     (1..=batches.len().min(8)).map(|count| postcard::to_stdvec(&batches[..count]).unwrap()).collect()
 }

@@ -1,42 +1,33 @@
-//! Frames from other hosts, at a gateway that relays over a grid.
+//! Frames from other hosts, at a host that relays over a grid.
 
 #![no_main]
 
-use warpsim_engine::gvt::{Gateway, Grid};
+use warpsim_engine::partition::Shape;
+use warpsim_engine::worker::Worker;
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{close_rounds, plan, recording};
+use warpsim_fuzz::specimen::{MODEL, Port, pool, recording};
+use warpsim_model::Time;
 
-const HOSTS: u8 = 4;
+const HOSTS: usize = 4;
+/// The first host's neighbours in the square.
+const PEERS: [usize; 2] = [1, 2];
 
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 
 fn run(input: &[u8]) {
-    let Ok(frames) = postcard::from_bytes::<Vec<(u8, &[u8])>>(input) else { return };
-    let mut gateway = gateway();
-    for (peer, frame) in frames {
-        close_rounds(&mut gateway);
-        if gateway.handle_frame((peer % HOSTS).into(), frame).is_err() {
+    let Ok(frames) = postcard::from_bytes::<Vec<(bool, &[u8])>>(input) else { return };
+    let (pool, mut port) = (pool(&Shape::even(HOSTS, HOSTS), 0, Time::ZERO), Port::default());
+    let mut worker = Worker::new(&*MODEL, &pool, 0, None);
+    for (is_second, frame) in frames.into_iter().take(32) {
+        port.deliver(PEERS[usize::from(is_second)], frame.to_vec());
+        if port.run(&mut worker, 4).is_err() {
             return;
         }
-        while gateway.poll_frame().is_some() {}
     }
 }
 
-fn gateway() -> Gateway {
-    let hosts = HOSTS.into();
-    Gateway::new(&plan(hosts, hosts), Grid::with_dimensions(hosts, 2))
-}
-
 fn seeds() -> Vec<Vec<u8>> {
-    let seed = |batch: &Vec<u8>| {
-        let mut sender = gateway();
-        sender.handle_batch(batch).unwrap();
-        let mut frames = Vec::new();
-        close_rounds(&mut sender);
-        while let Some((_, frame)) = sender.poll_frame() {
-            frames.extend([1u8, 2, 2, 1].map(|peer| (peer, frame.clone())));
-        }
-        postcard::to_stdvec(&frames).unwrap()
-    };
-    recording().batches.iter().take(4).map(seed).collect()
+    let frames = recording(HOSTS).frames.into_iter().map(|(peer, frame)| (peer == PEERS[1], frame));
+    let frames = Vec::from_iter(frames.take(16));
+    (1..=frames.len()).map(|count| postcard::to_stdvec(&frames[..count]).unwrap()).collect()
 }

@@ -1,10 +1,10 @@
 //! Lookaheads and times at the far end of the 64-bit range, which the seeded simulation does not reach.
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::gvt::Round;
+use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::sequential::{Pause, Sequential, simulate};
-use warpsim_engine::worker::{Checkpoint, Optimism, Options, Outcome, Worker};
+use warpsim_engine::worker::{Checkpoint, NoPeers, Optimism, Options, Outcome, Pool, Step, Worker};
 use warpsim_engine::{Diagnostic, Totals};
 use warpsim_model::{Context, Event, Impossible, LpId, Model, Segment, Time};
 
@@ -53,7 +53,25 @@ impl Model for Rallies {
     }
 }
 
-/// Runs workers in lock step, asking for cuts all the time. Returns the cuts, and how the run ended.
+/// Steps the workers in turn until each has its part of the next outcome.
+fn next_outcomes(workers: &mut [Worker<Rallies>], rounds_left: &mut u64) -> Vec<Outcome<()>> {
+    let mut outcomes = Vec::from_iter(workers.iter().map(|_| None));
+    while outcomes.iter().any(Option::is_none) {
+        for (worker, outcome) in
+            workers.iter_mut().zip(&mut outcomes).filter(|(_, outcome)| outcome.is_none())
+        {
+            worker.request_cut();
+            match worker.step(&mut NoPeers, false).unwrap() {
+                Step::Outcome(part) => *outcome = Some(part),
+                Step::Closed(_) => *rounds_left = rounds_left.checked_sub(1).expect("the run does not end"),
+                _ => {}
+            }
+        }
+    }
+    outcomes.into_iter().flatten().collect()
+}
+
+/// Runs the workers of one host, asking for cuts all the time. Returns the cuts, and how the run ended.
 fn run(
     model: &Rallies,
     workers: usize,
@@ -61,24 +79,13 @@ fn run(
     from: Option<&Checkpoint>,
 ) -> (Vec<Checkpoint>, Result<Totals, Diagnostic>) {
     let plan = Partition::new(&model.layout(), &Shape::even(1, workers)).plan(0, 1);
-    let start = |me| match from {
-        Some(cut) => Worker::resume(model, &plan, me, options.clone(), cut).unwrap(),
-        None => Worker::start(model, &plan, me, options.clone()),
-    };
-    let (mut workers, mut cuts): (Vec<_>, _) = ((0..workers).map(start).collect(), Vec::new());
-    for _ in 0..100 * HOPS {
-        let mut mail = Vec::new();
-        let report = |worker: &mut Worker<_>| loop {
-            worker.request_cut();
-            worker.advance();
-            if let Some(report) = worker.poll_output(|to, batch| mail.push((to, batch.to_vec()))) {
-                break report;
-            }
-        };
-        let round = Round::close(workers.iter_mut().map(report), None);
-        mail.iter().for_each(|(to, batch)| workers[*to].handle_batch(batch).unwrap());
+    let pool =
+        Pool::new(&model.layout(), &plan, Grid::new(1), options, from.map_or(Time::ZERO, |cut| cut.time));
+    let mut workers = Vec::from_iter((0..workers).map(|me| Worker::new(model, &pool, me, from.cloned())));
+    let (mut cuts, mut rounds_left) = (Vec::new(), 100 * HOPS);
+    loop {
         let (mut cut, mut totals) = (None::<Checkpoint>, None::<Totals>);
-        for outcome in workers.iter_mut().filter_map(|worker| worker.handle_round(&round)) {
+        for outcome in next_outcomes(&mut workers, &mut rounds_left) {
             match outcome {
                 Outcome::Cut(part) => {
                     let whole = cut.get_or_insert(Checkpoint { time: part.time, shards: Vec::new() });
@@ -94,7 +101,6 @@ fn run(
             return (cuts, Ok(totals));
         }
     }
-    panic!("{model:?} does not end");
 }
 
 fn assert_exact_and_cut_to_the_end(model: Rallies) {

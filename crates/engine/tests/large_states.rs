@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
-use warpsim_engine::gvt::Round;
+use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::worker::{Options, Worker};
+use warpsim_engine::worker::{NoPeers, Options, Pool, Step, Worker};
 use warpsim_model::{Context, Event, Impossible, Model, Segment, Time};
 
 const LOOKAHEAD: Time = Time(10);
@@ -63,14 +63,10 @@ impl Model for Overload {
 #[test]
 fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare() {
     let plan = Partition::new(&Overload.layout(), &Shape::even(1, 1)).plan(0, 1);
-    let mut worker = Worker::start(&Overload, &plan, 0, Options::default());
-    loop {
-        worker.advance();
-        let Some(report) = worker.poll_output(|_, _| {}) else { continue };
+    let pool = Pool::new(&Overload.layout(), &plan, Grid::new(1), &Options::default(), Time::ZERO);
+    let mut worker = Worker::new(&Overload, &pool, 0, None);
+    while !matches!(worker.step(&mut NoPeers, false).unwrap(), Step::Outcome(_)) {
         worker.note_wait(Duration::from_millis(1));
-        if worker.handle_round(&Round::close([report].into_iter(), None)).is_some() {
-            break;
-        }
     }
     let saved_per_event = ITEMS_SAVED.load(Relaxed) / worker.activity().processed;
     assert!(saved_per_event < 10, "{saved_per_event} items were saved for each event");

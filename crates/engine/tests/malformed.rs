@@ -1,10 +1,13 @@
-//! Batches and shards that no sound worker sends are errors, never panics.
+//! Frames and shards that no sound worker sends are errors, never panics.
 
+mod peer;
+
+use peer::{Peer, first_batch, frame_of_batch, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::Malformed;
-use warpsim_engine::gvt::{Report, Round};
+use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::worker::{Checkpoint, Options, Shard, Worker};
+use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Options, Pool, Shard, Step, Worker};
 use warpsim_model::{
     Context, Counters, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Segment, Time,
 };
@@ -49,16 +52,24 @@ impl Model for Pair {
     }
 }
 
+/// What the first LP's host makes of a frame, when GVT is zero.
+fn receive(frame: Vec<u8>) -> Result<(), Malformed> {
+    let (pool, mut peer) = (peer::pool(&Pair, 0, &Options::default()), Peer::default());
+    let mut worker = Worker::new(&Pair, &pool, 0, None);
+    peer.inbox.push_back(frame_of_report(&Report { floor: Key::ZERO, ..Report::EMPTY }));
+    peer.run(&mut worker).unwrap();
+    peer.inbox.push_back(frame);
+    peer.run(&mut worker).map_err(|error| match error {
+        BadInput::Frame(malformed) => malformed,
+        BadInput::Checkpoint(_) => unreachable!("there is no checkpoint"),
+    })
+}
+
 /// Spoils that event's batch, and returns what its receiver makes of it, and the batch.
 fn deliver(spoil: impl FnOnce(&mut Vec<u8>)) -> (Result<(), Malformed>, Vec<u8>) {
-    let plan = Partition::new(&Pair.layout(), &Shape::even(1, 2)).plan(0, 1);
-    let [mut receiver, mut sender] = [0, 1].map(|me| Worker::start(&Pair, &plan, me, Options::default()));
-    let mut batch = Vec::new();
-    sender.poll_output(|_, sent| batch.extend_from_slice(sent));
-    receiver.poll_output(|_, _| {});
-    receiver.handle_round(&Round::close([Report { floor: Key::ZERO, ..Report::EMPTY }].into_iter(), None));
+    let mut batch = first_batch(&Pair);
     spoil(&mut batch);
-    (receiver.handle_batch(&batch), batch)
+    (receive(frame_of_batch(&batch)), batch)
 }
 
 fn key_of(entry: &[u8]) -> Key {
@@ -77,7 +88,7 @@ fn a_sound_batch_is_taken() {
 
 #[test]
 fn an_entry_that_is_cut_short_or_claims_to_be_longer_is_refused() {
-    for length in 1..deliver(|_| {}).1.len() {
+    for length in (8..first_batch(&Pair).len()).step_by(8) {
         assert_eq!(deliver(|batch| batch.truncate(length)).0, Err(Malformed::Framing));
     }
     assert_eq!(deliver(|batch| batch[TAG] += 1).0, Err(Malformed::Framing));
@@ -85,6 +96,16 @@ fn an_entry_that_is_cut_short_or_claims_to_be_longer_is_refused() {
         deliver(|batch| batch[TAG..TIME].copy_from_slice(&[0xe0, 255, 255, 255, 255])).0,
         Err(Malformed::Framing)
     );
+}
+
+#[test]
+fn a_frame_that_is_empty_or_has_only_a_part_of_its_report_is_refused() {
+    let report = frame_of_report(&Report::EMPTY);
+    let mut cut_short = report[..report.len() - 2].to_vec();
+    cut_short.push(cut_short.len() as u8);
+    for frame in [Vec::new(), report[1..].to_vec(), cut_short] {
+        assert_eq!(receive(frame), Err(Malformed::Framing));
+    }
 }
 
 #[test]
@@ -131,7 +152,10 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
         };
         let plan = Partition::new(&Pair.layout(), &Shape::even(1, 1)).plan(0, 1);
         let checkpoint = Checkpoint { time: Time(1), shards: vec![shard(0), shard(1)] };
-        Worker::resume(&Pair, &plan, 0, Options::default(), &checkpoint).is_ok()
+        let pool = Pool::new(&Pair.layout(), &plan, Grid::new(1), &Options::default(), checkpoint.time);
+        let mut worker = Worker::new(&Pair, &pool, 0, Some(checkpoint));
+        let mut steps = std::iter::repeat_with(|| worker.step(&mut NoPeers, false));
+        steps.find(|step| !matches!(step, Ok(Step::Worked(_)))).unwrap().is_ok()
     };
     assert!(can_resume(100) && !can_resume(u64::MAX));
 }

@@ -1,9 +1,11 @@
 //! What a worker holds for speculation, which the seeded simulation limits but does not measure.
 
+mod peer;
+
+use peer::{Peer, first_batch, frame_of_batch, frame_of_report};
 use serde::{Deserialize, Serialize};
-use warpsim_engine::gvt::{Report, Round};
-use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::worker::{Optimism, Options, Task, Tuning, Worker};
+use warpsim_engine::gvt::Report;
+use warpsim_engine::worker::{Optimism, Options, Step, Tuning, Worker};
 use warpsim_model::{Bytes, Context, Envelope, Event, Impossible, Key, LpId, Model, Segment, Time};
 
 const CALLS: u64 = 2000;
@@ -45,24 +47,20 @@ impl Model for Canyon {
 }
 
 #[test]
-fn sends_in_doubt_stay_within_the_limit_while_each_straggler_is_undone_by_the_next() {
+fn unconfirmed_sends_stay_within_the_limit_while_each_straggler_is_undone_by_the_next() {
     let memory = Bytes(64 << 10);
-    let tuning = Tuning { speculative_stretch: 1, round: 0, ..Tuning::default() };
+    let tuning = Tuning { speculation: 1, ..Tuning::default() };
     let options = Options { optimism: Optimism::Unbounded, memory, tuning, ..Options::default() };
-    let plan = Partition::new(&Canyon.layout(), &Shape::even(1, 2)).plan(0, 1);
-    let [mut wall, mut caller] = [0, 1].map(|me| Worker::start(&Canyon, &plan, me, options.clone()));
-    let mut calls = Vec::new();
-    caller.poll_output(|_, batch| calls.extend_from_slice(batch));
+    let (pool, mut caller) = (peer::pool(&Canyon, 0, &options), Peer::default());
+    let mut wall = Worker::new(&Canyon, &pool, 0, None);
     let laggard = Report { floor: Key::ZERO, last_real: Key::at(LOOKAHEAD * CALLS), ..Report::EMPTY };
+    caller.inbox.push_back(frame_of_report(&laggard));
+    caller.run(&mut wall).unwrap();
 
+    let calls = first_batch(&Canyon);
     for call in calls.chunks(calls.len() / CALLS as usize) {
-        let report = wall.poll_output(|_, _| {}).expect("a round needs no work");
-        wall.handle_round(&Round::close([report, laggard].into_iter(), None));
-        while wall.next_task() != Task::Speculation {
-            wall.advance();
-        }
-        wall.handle_batch(call).unwrap();
-        wall.advance();
+        caller.inbox.push_back(frame_of_batch(call));
+        while !matches!(wall.step(&mut caller, false).unwrap(), Step::Closed(_)) {}
 
         let activity = wall.activity();
         let standing = activity.speculated * ECHOES - activity.spared - activity.anti_messages;

@@ -49,7 +49,8 @@ impl Parcel {
 
     fn shards_of(&self, lps: &Range<u32>) -> Result<Vec<Packed>, Damaged> {
         let (_, mut shards): (Label, Vec<Packed>) = seal::read(&self.file)?;
-        shards.retain(|shard| shard.lps.start < lps.end && lps.start < shard.lps.end);
+        // A shard with no LPs goes with the LP at which its empty range begins.
+        shards.retain(|shard| lps.contains(&shard.lps.start) || shard.lps.contains(&lps.start));
         Ok(shards)
     }
 

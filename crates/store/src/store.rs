@@ -277,6 +277,13 @@ mod tests {
         assert_eq!(read.unpack::<String>(&(10..21)).unwrap(), ["second", "third"]);
     }
 
+    #[test]
+    fn a_shard_with_no_lps_goes_to_exactly_one_reader() {
+        let parcel = Parcel::pack(parcel(1).label(), [(10..10, "ledger")]);
+        let found = [0..10, 10..20, 20..30].map(|lps| parcel.unpack::<String>(&lps).unwrap().len());
+        assert_eq!(found, [0, 1, 0]);
+    }
+
     #[tokio::test]
     async fn pruning_keeps_the_latest_the_spare_and_every_record() {
         let folder = tempfile::tempdir().unwrap();

@@ -19,7 +19,7 @@ const WIDTH_BITS: u32 = 5;
 
 /// Compresses batches and expands them again. It keeps nothing between them but its memory.
 #[derive(Default)]
-pub(crate) struct Codec {
+pub struct Codec {
     tables: Vec<Table>,
     /// The table that each row is in.
     order: Vec<u16>,
@@ -33,7 +33,7 @@ struct Table {
 }
 
 impl Codec {
-    /// Appends the short form of a sound batch.
+    /// Appends the short form of a batch. Any whole words will do, though only sound entries shrink.
     pub fn compress(&mut self, batch: &[u8], frame: &mut Vec<u8>) {
         let (words, _) = batch.as_chunks::<8>();
         let tables = self.sort_into_tables(words);
@@ -72,8 +72,12 @@ impl Codec {
         };
         while let Some(first) = words.get(next) {
             let (tag, start) = (Tag::of(first), next);
-            add_row(tag.0.into(), tag.words(), start);
             next += tag.words() + tag.loose_words(first);
+            if next > words.len() {
+                (start..words.len()).for_each(|loose| add_row(LOOSE_WORDS, 1, loose));
+                break;
+            }
+            add_row(tag.0.into(), tag.words(), start);
             (start + tag.words()..next).for_each(|loose| add_row(LOOSE_WORDS, 1, loose));
         }
         tables

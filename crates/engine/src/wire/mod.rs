@@ -16,7 +16,7 @@
 mod bits;
 mod codec;
 
-pub(crate) use codec::Codec;
+pub use codec::Codec;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use warpsim_model::{Envelope, Event, Key, LpId, Packed};

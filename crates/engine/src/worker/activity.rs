@@ -45,4 +45,6 @@ counts! {
     woken_by_straggler,
     /// Rounds in which the memory limit stopped speculation.
     memory_stalls,
+    /// Tasks that a worker took from another's queue, in rounds that all could work in.
+    stolen,
 }

@@ -26,6 +26,23 @@ pub trait Transport {
     fn has_input(&self) -> bool;
 }
 
+/// The transport of a run that has only one host.
+pub struct NoPeers;
+
+impl Transport for NoPeers {
+    fn send(&mut self, peer: usize, _: &[u8]) {
+        unreachable!("a lone host sent a frame to host {peer}")
+    }
+
+    fn receive(&mut self, _: usize, _: &mut Vec<u8>) -> bool {
+        false
+    }
+
+    fn has_input(&self) -> bool {
+        false
+    }
+}
+
 pub(super) struct Link {
     peer: usize,
     /// The step of a round between hosts in which the peer is sent a report, if there is one.
@@ -94,6 +111,7 @@ impl Link {
     /// Turns the frames that have come into mail, for this host's blocks or for the links that relay it.
     pub fn import<M: Model>(
         &mut self,
+        own_task: usize,
         routes: &Routes,
         horizon: Key,
         output: &mut RoundOutput<M>,
@@ -106,7 +124,7 @@ impl Link {
                 rest.split_at(rest.len().checked_sub(length.into()).ok_or(Malformed::Framing)?);
             if !compressed.is_empty() {
                 buffers.codec.expand(compressed, &mut buffers.batch)?;
-                import_batch(buffers.batch.as_flattened(), routes, horizon, output)?;
+                import_batch(buffers.batch.as_flattened(), own_task, routes, horizon, output)?;
             }
             if !report.is_empty() {
                 let report = postcard::from_bytes(report).ok().filter(|_| self.is_source);
@@ -120,6 +138,7 @@ impl Link {
 
 fn import_batch<M: Model>(
     mut batch: &[u8],
+    own_task: usize,
     routes: &Routes,
     horizon: Key,
     output: &mut RoundOutput<M>,
@@ -127,7 +146,7 @@ fn import_batch<M: Model>(
     while !batch.is_empty() {
         let entry @ Entry { key, to, .. } = wire::take_entry(&mut batch)?;
         let is_relayed = !holds(&routes.host, to);
-        if to.0 >= routes.all_lps || holds(&routes.host, key.sender()) {
+        if to.0 >= routes.all_lps || holds(&routes.host, key.sender()) || routes.task_of(to) == own_task {
             return Err(Malformed::Route(key));
         }
         if (key < horizon && !is_relayed) || key.time() == Time::MAX {

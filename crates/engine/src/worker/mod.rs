@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 pub use activity::Activity;
 use coordinator::Coordinator;
 use link::Buffers;
-pub use link::Transport;
+pub use link::{NoPeers, Transport};
 pub(crate) use mail::{AntiMessage, Mailbox};
 pub use options::{Optimism, Options, Tuning};
 pub use pool::Pool;
@@ -163,6 +163,7 @@ impl<'p, M: Model> Worker<'p, M> {
             match self.phase {
                 Phase::Claiming if self.participant.claim(may_steal) => {
                     (self.phase, self.turn_began) = (Phase::Running(Work::Messaging), self.workspace.work);
+                    self.workspace.activity.stolen += u64::from(self.participant.is_stealing());
                 }
                 Phase::Claiming => return Ok(self.outcome().map_or_else(|| self.report(), Step::Outcome)),
                 Phase::Running(work) => {
@@ -200,7 +201,7 @@ impl<'p, M: Model> Worker<'p, M> {
             Task::Block(block) => block,
             Task::Link(task, link) => {
                 link.export(mail_for(*task), plan, &mut self.buffers, transport);
-                link.import(&pool.routes, plan.horizon, output, &mut self.buffers, transport)?;
+                link.import(*task, &pool.routes, plan.horizon, output, &mut self.buffers, transport)?;
                 worker.work += pool.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }

@@ -312,6 +312,11 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         self.is_new_round() && self.scheduler.open_round().is_full()
     }
 
+    /// Whether its last claim was from another worker's queue, in a round that is not a solo one.
+    pub fn is_stealing(&self) -> bool {
+        self.exhausted > 0 && !self.is_solo
+    }
+
     /// Whether it has yet to look into others' queues in the round that it last saw.
     pub fn has_queues_to_try(&self) -> bool {
         self.exhausted < self.scheduler.workers.len() && !self.round.is_full()

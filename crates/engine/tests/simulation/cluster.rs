@@ -2,24 +2,44 @@
 
 use std::collections::BTreeMap;
 
-use warpsim_engine::partition::Partition;
-use warpsim_engine::worker::{Activity, Checkpoint, Outcome};
+use warpsim_engine::partition::{HostPlan, Partition};
+use warpsim_engine::worker::{Activity, Checkpoint, Outcome, Pool};
 use warpsim_engine::{Diagnostic, Ledger};
 use warpsim_model::{LpId, Model, Random, Rows, Time};
 
+use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::host::Host;
 use crate::progress::Progress;
 use crate::setup::{Setup, Timing};
-use crate::switchboard::Lanes;
 use crate::tangle::Tangle;
 
-pub struct Cluster<'m> {
+/// How the model is divided in an epoch, and the pool that each host's workers share.
+pub struct Deployment {
     partition: Partition,
+    hosts: Vec<(HostPlan, Pool<Tangle>)>,
+}
+
+impl Deployment {
+    pub fn new(model: &Tangle, setup: &Setup, start: Time) -> Self {
+        let layout = model.layout();
+        let partition = match &setup.profile {
+            Some(profile) => Partition::by_load(&layout, &setup.shape, profile),
+            None => Partition::new(&layout, &setup.shape),
+        };
+        let host = |rank| {
+            let plan = partition.plan(rank, setup.options.tuning.block_weight);
+            let pool = Pool::new(&layout, &plan, setup.grid, &setup.options, start);
+            (plan, pool)
+        };
+        Self { hosts: (0..setup.shape.hosts()).map(host).collect(), partition }
+    }
+}
+
+pub struct Cluster<'m> {
+    partition: &'m Partition,
     hosts: Vec<Host<'m>>,
     peers: Vec<Vec<usize>>,
-    /// The frames that each host has sent and that are yet to arrive, by receiver.
-    uplinks: Vec<Lanes<Vec<u8>>>,
     /// Each actor, and the turn until which it is stalled.
     actors: Vec<(Actor, usize)>,
     turn: usize,
@@ -36,9 +56,7 @@ pub struct Cluster<'m> {
 
 #[derive(Clone, Copy)]
 enum Actor {
-    Worker { host: usize, port: usize },
-    Courier { host: usize, port: usize },
-    Gateway { host: usize },
+    Worker { host: usize, worker: usize },
     Uplink { host: usize },
 }
 
@@ -52,33 +70,26 @@ pub enum Milestone {
 
 impl<'m> Cluster<'m> {
     /// For a run that should be over at `end`.
-    pub fn new(model: &'m Tangle, setup: &Setup, from: Option<&Checkpoint>, end: Time) -> Self {
-        let partition = match &setup.profile {
-            Some(profile) => Partition::by_load(&model.layout(), &setup.shape, profile),
-            None => Partition::new(&model.layout(), &setup.shape),
-        };
+    pub fn new(
+        model: &'m Tangle,
+        deployment: &'m Deployment,
+        setup: &Setup,
+        from: Option<&Checkpoint>,
+        end: Time,
+    ) -> Self {
         let (mut hosts, mut actors) = (Vec::new(), Vec::new());
-        for (host, &workers) in setup.shape.workers.iter().enumerate() {
-            hosts.push(Host::new(
-                model,
-                &partition.plan(host, setup.options.tuning.block_weight),
-                setup,
-                from,
-            ));
-            actors.extend((0..workers).map(|port| Actor::Worker { host, port }));
-            actors.extend((0..hosts[host].ports()).map(|port| Actor::Courier { host, port }));
-            if setup.shape.hosts() > 1 {
-                actors.extend([Actor::Gateway { host }, Actor::Uplink { host }]);
-            }
+        for (host, (plan, pool)) in deployment.hosts.iter().enumerate() {
+            hosts.push(Host::new(model, plan, pool, setup, from));
+            actors.extend((0..plan.workers()).map(|worker| Actor::Worker { host, worker }));
+            actors.extend(plan.has_peers().then_some(Actor::Uplink { host }));
         }
         Self {
-            partition,
+            partition: &deployment.partition,
             peers: (0..hosts.len()).map(|host| setup.grid.peers(host)).collect(),
-            uplinks: hosts.iter().map(|_| Lanes::default()).collect(),
             hosts,
             actors: actors.into_iter().map(|actor| (actor, 0)).collect(),
             turn: 0,
-            progress: Progress::new(end, setup.shape.hosts()),
+            progress: Progress::new(end),
             timing: setup.timing,
             workers: setup.shape.workers.iter().sum(),
             cuts: BTreeMap::new(),
@@ -106,36 +117,39 @@ impl<'m> Cluster<'m> {
         if self.turn < *stalled_until {
             return None;
         }
-        if random.chance(self.timing.stalls) {
+        let stalls = random.chance(self.timing.stalls);
+        if stalls {
             *stalled_until = self.turn + actors * random.size(self.timing.longest_stall);
         }
         let actor = *actor;
-        (0..=random.index(self.timing.longest_turn)).find_map(|_| self.step(actor, random))
+        let milestone = (0..=random.index(self.timing.longest_turn)).find_map(|_| self.step(actor, random));
+        if let (Actor::Worker { host, worker }, true) = (actor, stalls) {
+            self.hosts[host].note_stall(worker);
+        }
+        milestone
     }
 
     fn step(&mut self, actor: Actor, random: &mut Random) -> Option<Milestone> {
         match actor {
-            Actor::Worker { host, port } => {
-                let outcome = self.hosts[host].step_worker(port, &mut self.progress, random)?;
-                self.rows.extend(&self.hosts[host].take_rows(port));
-                return self.collect(outcome);
+            Actor::Worker { host, worker } => {
+                let outcome = self.hosts[host].step_worker(worker, &mut self.progress, random);
+                while random.chance(self.timing.promptness) && self.carry_piece(host, random) {}
+                let outcome = outcome?;
+                self.rows.extend(&self.hosts[host].take_rows(worker));
+                self.collect(outcome)
             }
-            Actor::Courier { host, port } => self.hosts[host].step_courier(port, random),
-            Actor::Gateway { host } => {
-                for (peer, frame) in self.hosts[host].step_gateway(random) {
-                    assert!(self.peers[host].contains(&peer), "host {host} has no link to host {peer}");
-                    self.uplinks[host].push(peer, frame);
-                }
-                while random.chance(self.timing.promptness) && self.carry_frame(host, random) {}
+            Actor::Uplink { host } => {
+                self.carry_piece(host, random);
+                None
             }
-            Actor::Uplink { host } => _ = self.carry_frame(host, random),
         }
-        None
     }
 
-    fn carry_frame(&mut self, from: usize, random: &mut Random) -> bool {
-        let Some((to, frame)) = self.uplinks[from].pop(random) else { return false };
-        self.hosts[to].frames.push(from, frame);
+    /// Takes a piece of a frame that a host has sent to its receiver. Returns false if there is none.
+    fn carry_piece(&mut self, from: usize, random: &mut Random) -> bool {
+        let Some((to, piece)) = self.hosts[from].port.take_sent(random) else { return false };
+        assert!(self.peers[from].contains(&to), "host {from} has no link to host {to}");
+        self.hosts[to].port.deliver(from, piece);
         true
     }
 
@@ -165,6 +179,10 @@ impl<'m> Cluster<'m> {
         let mut total = Activity::default();
         self.hosts.iter().flat_map(Host::activities).for_each(|activity| total.merge(activity));
         total
+    }
+
+    pub fn note_situations(&self, coverage: &mut Coverage) {
+        self.hosts.iter().for_each(|host| host.note_situations(coverage));
     }
 
     /// Whether an event between two LPs must pass through a third host.

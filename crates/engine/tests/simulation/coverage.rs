@@ -31,6 +31,18 @@ pub enum Situation {
     PlannedCut,
     RequestedCut,
     DividedByLoad,
+    StolenTask,
+    /// A worker stalled in the middle of another's task.
+    StalledThief,
+    /// A host closed many rounds while one of its workers was asleep or stalled, and then that one worked again.
+    ReturnAfterAbsence,
+    SoloRound,
+    /// A full round came straight after a solo one, of which the other workers knew nothing.
+    FullRoundAfterSolo,
+    /// A host stood still until a frame came.
+    ParkedRound,
+    /// A link had only a part of a frame at the end of its turn.
+    PartialFrame,
     Resume,
 }
 
@@ -50,6 +62,7 @@ impl Coverage {
         self.note(Situation::WokenByAntiMessage, activity.woken_by_anti_message > 0);
         self.note(Situation::WokenByStraggler, activity.woken_by_straggler > 0);
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
+        self.note(Situation::StolenTask, activity.stolen > 0);
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -1,71 +1,78 @@
-//! One simulated host: its workers and its gateway, each run a step at a time.
+//! One simulated host, whose workers are each run a step at a time.
+//!
+//! It does no more for them than the engine asks of a runtime: a worker with nothing to claim sleeps, and only a
+//! full round is sure to wake it.
 
 use std::time::Duration;
 
-use warpsim_engine::gvt::Gateway;
 use warpsim_engine::partition::HostPlan;
-use warpsim_engine::worker::{Activity, Checkpoint, Outcome, Worker};
+use warpsim_engine::worker::{Activity, Checkpoint, Demand, Outcome, Pool, Step, Worker};
 use warpsim_model::{Random, Rows, Time};
 
-use crate::dice::Dice;
+use crate::coverage::{Coverage, Situation};
+use crate::network::{Access, Port};
 use crate::progress::Progress;
 use crate::setup::{Setup, Timing};
-use crate::switchboard::{Lanes, Part, Switchboard};
 use crate::tangle::Tangle;
+
+/// A worker that misses so many rounds has been away for long.
+const LONG_ABSENCE: u64 = 32;
 
 pub struct Host<'m> {
     rank: usize,
-    lookahead: Time,
     workers: Vec<Process<'m>>,
-    gateway: Option<Gateway>,
-    switchboard: Switchboard,
-    /// Frames on their way here, by sender.
-    pub frames: Lanes<Vec<u8>>,
+    pub port: Port,
     timing: Timing,
     /// The time of the cut at which workers stop.
     until: Option<Time>,
+    /// How many rounds have opened, and for whom the last did.
+    rounds: u64,
+    demand: Demand,
+    reached: Vec<Situation>,
 }
 
 struct Process<'m> {
     worker: Worker<'m, Tangle>,
     state: State,
+    /// The round in which it last worked.
+    last_round: u64,
+    /// Whether the task that it has in hand is known to be another's.
+    holds_stolen_task: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
-    Busy,
-    /// It said that it has nothing to do, so only input wakes it.
+    Awake { may_steal: bool },
     Asleep,
     Gone,
 }
 
 impl<'m> Host<'m> {
-    pub fn new(model: &'m Tangle, plan: &HostPlan, setup: &Setup, from: Option<&Checkpoint>) -> Self {
-        let worker = |me| match from {
-            None => Worker::start(model, plan, me, setup.options.clone()),
-            Some(checkpoint) => {
-                let mut needed = checkpoint.clone();
-                needed.shards.retain(|shard| shard.overlaps(&plan.worker_lps(me)));
-                Worker::resume(model, plan, me, setup.options.clone(), &needed).unwrap()
+    pub fn new(
+        model: &'m Tangle,
+        plan: &HostPlan,
+        pool: &'m Pool<Tangle>,
+        setup: &Setup,
+        from: Option<&Checkpoint>,
+    ) -> Self {
+        let process = |me| {
+            let mut origin = from.cloned();
+            if let Some(origin) = &mut origin {
+                origin.shards.retain(|shard| shard.overlaps(&plan.worker_lps(me)));
             }
+            let (worker, state) = (Worker::new(model, pool, me, origin), State::Awake { may_steal: false });
+            Process { worker, state, last_round: 0, holds_stolen_task: false }
         };
-        let gateway = (setup.shape.hosts() > 1).then(|| Gateway::new(plan, setup.grid));
         Self {
             rank: plan.rank,
-            lookahead: plan.far,
-            workers: (0..plan.workers())
-                .map(|me| Process { worker: worker(me), state: State::Busy })
-                .collect(),
-            switchboard: Switchboard::new(plan.workers() + usize::from(gateway.is_some())),
-            gateway,
-            frames: Lanes::default(),
+            workers: (0..plan.workers()).map(process).collect(),
+            port: Port::default(),
             timing: setup.timing,
             until: setup.options.until.map(|until| until.max(from.map_or(Time::ZERO, |from| from.time))),
+            rounds: 0,
+            demand: Demand::Everyone,
+            reached: Vec::new(),
         }
-    }
-
-    pub fn ports(&self) -> usize {
-        self.switchboard.ports()
     }
 
     pub fn activities(&self) -> impl Iterator<Item = Activity> {
@@ -82,70 +89,89 @@ impl<'m> Host<'m> {
         progress: &mut Progress,
         random: &mut Random,
     ) -> Option<Outcome<()>> {
-        let Process { worker, state } = &mut self.workers[me];
-        if *state == State::Gone {
+        let Process { worker, state: State::Awake { may_steal }, holds_stolen_task, .. } =
+            &mut self.workers[me]
+        else {
             return None;
+        };
+        if random.chance(self.timing.cut_requests) {
+            worker.request_cut();
         }
-        let (batches, round) = self.switchboard.receive(me, self.timing.attention, random);
-        if !batches.is_empty() || round.is_some() {
-            *state = State::Busy;
-        }
-        batches.iter().for_each(|batch| worker.handle_batch(batch).unwrap());
-        if let Some(round) = round {
-            if me == 0 {
-                progress.note_round(self.rank, self.lookahead, &round);
+        let before = worker.activity();
+        let mut transport = Access { port: &mut self.port, timing: &self.timing, random };
+        let step = worker.step(&mut transport, *may_steal).unwrap();
+        let after = worker.activity();
+        progress
+            .note_safe_events((after.processed - after.speculated) - (before.processed - before.speculated));
+        *holds_stolen_task = after.stolen > before.stolen && matches!(step, Step::Worked(_));
+        match step {
+            Step::Worked(_) => self.note_work(me),
+            Step::Idle => self.idle(me, random),
+            Step::Closed(run) => {
+                run.filter(|_| self.rank == 0).into_iter().for_each(|run| progress.note_gvt(run.gvt()))
             }
-            if let Some(outcome) = worker.handle_round(&round) {
+            Step::AwaitsFrames => {
+                self.workers[me].worker.note_wait(Duration::from_millis(1));
+                self.reach(Situation::ParkedRound, true);
+            }
+            Step::Opened(demand) => self.open_round(me, demand, random),
+            Step::Outcome(outcome) => {
                 if !matches!(&outcome, Outcome::Cut(cut) if Some(cut.time) != self.until) {
-                    *state = State::Gone;
+                    self.workers[me].state = State::Gone;
                 }
                 return Some(outcome);
             }
         }
-        if *state == State::Busy {
-            if random.chance(self.timing.cut_requests) {
-                worker.request_cut();
-            }
-            worker.set_backlog(self.switchboard.backlog(me));
-            // A runtime may ask for output as often or as seldom as it likes.
-            if !(0..random.pick(&[0, 1, 1, 1, 1, 3])).all(|_| worker.advance()) {
-                *state = State::Asleep;
-                worker.note_wait(Duration::from_millis(1));
-            }
-            let report = worker.poll_output(|to, batch| self.switchboard.send(me, to, batch));
-            self.finish_step(me, report.map(Part::Worker), random);
-        }
         None
     }
 
-    /// Returns the frames that the gateway sends, each with its receiver.
-    pub fn step_gateway(&mut self, random: &mut Random) -> Vec<(usize, Vec<u8>)> {
-        let (me, gateway) = (self.workers.len(), self.gateway.as_mut().expect("the host has a gateway"));
-        let (batches, round) = self.switchboard.receive(me, self.timing.attention, random);
-        batches.iter().for_each(|batch| gateway.handle_batch(batch).unwrap());
-        if let Some(round) = round {
-            gateway.handle_round(&round);
+    fn idle(&mut self, me: usize, random: &mut Random) {
+        let Process { worker, state, .. } = &mut self.workers[me];
+        if worker.could_steal() || worker.is_new_round() {
+            *state = State::Awake { may_steal: random.chance(self.timing.eagerness) };
+        } else {
+            *state = State::Asleep;
+            worker.note_wait(Duration::from_millis(1));
         }
-        for _ in 0..random.index(4) {
-            if let Some((peer, frame)) = self.frames.pop(random) {
-                gateway.handle_frame(peer, &frame).unwrap();
+    }
+
+    fn open_round(&mut self, opener: usize, demand: Demand, random: &mut Random) {
+        let is_shared = self.workers.len() > 1;
+        self.reach(Situation::SoloRound, is_shared && demand == Demand::Solo);
+        let follows_solo = is_shared && self.demand == Demand::Solo;
+        self.reach(Situation::FullRoundAfterSolo, follows_solo && demand == Demand::Everyone);
+        (self.rounds, self.demand) = (self.rounds + 1, demand);
+        for (me, process) in self.workers.iter_mut().enumerate() {
+            let is_woken = process.state == State::Asleep
+                && match demand {
+                    Demand::Solo => false,
+                    Demand::Many => random.chance(self.timing.wake_ups),
+                    Demand::Everyone => process.worker.is_needed(),
+                };
+            if is_woken || me == opener {
+                process.state = State::Awake { may_steal: false };
             }
         }
-        let frames = std::iter::from_fn(|| gateway.poll_frame()).collect();
-        let round = gateway.poll_output(|to, batch| self.switchboard.send(me, to, batch));
-        self.finish_step(me, round.map(Part::Gateway), random);
-        frames
     }
 
-    /// Delivers one of the batches that a port has sent.
-    pub fn step_courier(&mut self, port: usize, random: &mut Random) {
-        self.switchboard.deliver(port, random);
+    fn note_work(&mut self, me: usize) {
+        let absence = self.rounds - std::mem::replace(&mut self.workers[me].last_round, self.rounds);
+        self.reach(Situation::ReturnAfterAbsence, absence >= LONG_ABSENCE && self.demand == Demand::Many);
     }
 
-    fn finish_step(&mut self, port: usize, part: Option<Part>, random: &mut Random) {
-        if let Some(part) = part {
-            self.switchboard.speak(port, part);
+    /// Takes note that a worker will not run for a while.
+    pub fn note_stall(&mut self, worker: usize) {
+        self.reach(Situation::StalledThief, self.workers[worker].holds_stolen_task);
+    }
+
+    fn reach(&mut self, situation: Situation, is_reached: bool) {
+        if is_reached && !self.reached.contains(&situation) {
+            self.reached.push(situation);
         }
-        while random.chance(self.timing.promptness) && self.switchboard.deliver(port, random) {}
+    }
+
+    pub fn note_situations(&self, coverage: &mut Coverage) {
+        self.reached.iter().for_each(|&situation| coverage.note(situation, true));
+        coverage.note(Situation::PartialFrame, self.port.gave_partial_frame);
     }
 }

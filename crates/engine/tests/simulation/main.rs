@@ -1,7 +1,7 @@
 //! The seeded simulation test: Time Warp, as shipped, against the sequential reference.
 //!
 //! A seed chooses a [model](tangle), the [hosts and options](setup) that run it, and the timing of every
-//! message in a simulated [cluster]. A [trial] runs it to its end, through cuts and restarts, and compares
+//! step and frame in a simulated [cluster]. A [trial] runs it to its end, through cuts and restarts, and compares
 //! all that it commits with the reference.
 //!
 //! ```text
@@ -14,9 +14,9 @@ mod coverage;
 mod design;
 mod dice;
 mod host;
+mod network;
 mod progress;
 mod setup;
-mod switchboard;
 mod tangle;
 mod trial;
 

@@ -21,10 +21,16 @@ pub struct Setup {
 /// How the simulated runtime behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    /// The chance that a batch or frame goes straight to its receiver.
+    /// The chance that a piece of a frame goes straight to its receiver.
     pub promptness: f64,
-    /// The chance that a process looks at its input in a step.
+    /// The chance that a piece that has arrived is seen, when a link looks for it.
     pub attention: f64,
+    /// The chance that a frame travels in several pieces.
+    pub fragmentation: f64,
+    /// The chance that a worker with no tasks of its own left turns to stealing in a step.
+    pub eagerness: f64,
+    /// The chance that a sleeping worker is woken for a round that can do without it.
+    pub wake_ups: f64,
     /// The chance that a process or link stalls after its turn, and the most turns that it then misses.
     pub stalls: f64,
     pub longest_stall: usize,
@@ -47,6 +53,9 @@ impl Setup {
         let timing = Timing {
             promptness: random.pick(&[0.0, 0.5, 1.0]),
             attention: random.pick(&[0.2, 0.7, 1.0]),
+            fragmentation: random.pick(&[0.0, 0.1, 0.7]),
+            eagerness: random.pick(&[0.2, 1.0]),
+            wake_ups: random.pick(&[0.0, 0.3, 1.0, 1.0]),
             stalls: random.pick(&[0.0, 0.01, 0.1]),
             longest_stall: random.size(64),
             longest_turn: random.size(8),
@@ -80,9 +89,10 @@ fn random_options(end: Time, random: &mut Random) -> Options {
         tuning: Tuning {
             block_weight: random.size(16) as u64,
             safe_stretch: random.size(64),
-            speculative_stretch: random.size(16),
-            round: random.size(32) - 1,
-            most_leisure: random.pick(&[0, 16, 4096]),
+            least_step: random.size(64) - 1,
+            speculation: random.size(64),
+            solo_round: random.pick(&[0, 0, 8, 24, u64::MAX]),
+            most_idle: random.pick(&[0, 16, 4096]),
             ample: 2048,
         },
     }

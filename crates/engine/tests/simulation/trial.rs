@@ -5,7 +5,7 @@ use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_engine::{Diagnostic, Ledger, Totals, count_lps};
 use warpsim_model::{LpId, Model, Random, Rows, TableId, Time};
 
-use crate::cluster::{Cluster, Milestone};
+use crate::cluster::{Cluster, Deployment, Milestone};
 use crate::coverage::{Coverage, Situation};
 use crate::dice::{Dice, LOAD_STREAM, TRIAL_STREAM};
 use crate::setup::Setup;
@@ -57,7 +57,8 @@ impl Trial {
             setup.measure_load(count_lps(&model.layout()), load_dice);
         }
         self.coverage.note(Situation::DividedByLoad, setup.profile.is_some());
-        let mut cluster = Cluster::new(&model, &setup, from.as_ref(), self.end);
+        let deployment = Deployment::new(&model, &setup, start);
+        let mut cluster = Cluster::new(&model, &deployment, &setup, from.as_ref(), self.end);
         cluster.rows = inherited_rows.unwrap_or_default();
         let is_over = loop {
             match cluster.run(&mut self.random) {
@@ -93,6 +94,7 @@ impl Trial {
         let activity = cluster.activity();
         assert!(setup.options.optimism != Optimism::None || activity.speculated == 0, "it ran ahead unasked");
         self.coverage.note_activity(&activity);
+        cluster.note_situations(&mut self.coverage);
         self.coverage.note(Situation::ReplayedAcknowledgement, model.witness().replayed_acknowledgement);
         is_over
     }

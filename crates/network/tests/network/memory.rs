@@ -1,8 +1,8 @@
 //! What LPs hold must not grow with the length of a run. A snapshot or a checkpoint is as large as that.
 
-use warpsim_engine::gvt::Round;
+use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::worker::{Options, Outcome, Worker};
+use warpsim_engine::worker::{NoPeers, Options, Outcome, Pool, Step, Worker};
 use warpsim_model::{Model, Time};
 
 use crate::study::*;
@@ -12,16 +12,15 @@ fn checkpoint_bytes(study: &Study, time: &str) -> usize {
     let network = study.with("output.sample_every = '1s'").build().unwrap();
     let plan = Partition::new(&network.layout(), &Shape::even(1, 1)).plan(0, 1);
     let options = Options { until: Some(time.parse::<Time>().unwrap()), ..Options::default() };
-    let mut worker = Worker::start(&network, &plan, 0, options);
+    let pool = Pool::new(&network.layout(), &plan, Grid::new(1), &options, Time::ZERO);
+    let mut worker = Worker::new(&network, &pool, 0, None);
     loop {
-        worker.advance();
-        let Some(report) = worker.poll_output(|_, _| {}) else { continue };
-        match worker.handle_round(&Round::close([report].into_iter(), None)) {
-            Some(Outcome::Cut(checkpoint)) => {
+        match worker.step(&mut NoPeers, false).unwrap() {
+            Step::Outcome(Outcome::Cut(checkpoint)) => {
                 return checkpoint.shards.iter().map(|shard| shard.bytes.len()).sum();
             }
-            Some(_) => panic!("the run ended before {time}"),
-            None => {}
+            Step::Outcome(_) => panic!("the run ended before {time}"),
+            _ => {}
         }
     }
 }
