@@ -50,7 +50,7 @@ async fn run(input: &[u8]) {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let shards = recording().cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
+    let shards = recording(2).cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
     let parcel = Parcel::pack(LABEL, shards).file().to_vec();
     let commit =
         Commit { checkpoint: CHECKPOINT, totals: Default::default(), run: Round(7), rows: Vec::new() };

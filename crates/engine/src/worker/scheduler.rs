@@ -45,9 +45,12 @@ struct WorkerSlot<Output> {
     queue_length: u64,
     /// How many claims were ever made on the queue. Each round adds the queue's length.
     claims: CachePadded<AtomicU64>,
-    /// Its outputs of the last even and the last odd round that it worked in, each with that round.
-    outputs: [CachePadded<UnsafeCell<(Option<u64>, Output)>>; 2],
+    /// Its outputs of the last even and the last odd round that it worked in.
+    outputs: [CachePadded<OutputCell<Output>>; 2],
 }
+
+/// An output, with the number of the round that it is of.
+type OutputCell<Output> = UnsafeCell<(Option<u64>, Output)>;
 
 impl<Control, Task, Output: Default> Scheduler<Control, Task, Output> {
     /// Opens the first round, which is a full one. Each task comes with the worker that is to queue it.
@@ -230,7 +233,7 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         }
     }
 
-    fn own_output(&self) -> &UnsafeCell<(Option<u64>, Output)> {
+    fn own_output(&self) -> &OutputCell<Output> {
         &self.scheduler.workers[self.me].outputs[self.round.parity()]
     }
 

@@ -16,10 +16,15 @@ use std::{io, ptr, slice};
 use crossbeam_utils::CachePadded;
 use dlmalloc::Dlmalloc;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use rustix::process::{Resource, getrlimit};
 use spin::mutex::SpinMutex;
+
+use crate::memory::field;
 
 /// Arenas grow by whole huge pages.
 const GRANULE: usize = 2 << 20;
+/// The address space that is left for a worker's stack, where there is a limit on it.
+const SPARE_ADDRESS_SPACE: usize = 32 << 20;
 /// `MADV_COLLAPSE` asks Linux 6.1 and later for a huge page at once.
 const COLLAPSE: libc::c_int = 25;
 
@@ -51,8 +56,10 @@ impl SharedHeap {
         let (base, granules) = map_granules(memory / GRANULE + 2 * arenas)?;
         let used = &shared_slice(1, |_| AtomicUsize::new(0))?[0];
         let owners = shared_slice(granules, |_| AtomicU32::new(0))?;
+        // The kernel leaves shared memory out of its limit on a process's data, so each arena keeps to that itself.
+        let limit = getrlimit(Resource::Data).current.map_or(usize::MAX, |bytes| bytes as usize / GRANULE);
         let arena = |index| {
-            let granules = Granules { base, used, owners, arena: index as u32, taken: Cell::new(0) };
+            let granules = Granules { base, used, owners, arena: index as u32, taken: Cell::new(0), limit };
             SpinMutex::new(Dlmalloc::new_with_allocator(granules)).into()
         };
         Ok(Box::leak(Box::new(Self { base, used, owners, arenas: shared_slice(arenas, arena)? })))
@@ -92,8 +99,10 @@ impl SharedHeap {
 
 /// Maps up to `granules`, aligned to their size. Returns the first, and how many there are.
 fn map_granules(mut granules: usize) -> io::Result<(*mut u8, usize)> {
-    if let Some(limit) = rustix::process::getrlimit(rustix::process::Resource::As).current {
-        granules = granules.min(limit as usize / 4 * 3 / GRANULE);
+    if let Some(limit) = getrlimit(Resource::As).current {
+        let mapped = field("/proc/self/status", "VmSize:").unwrap_or(0) << 10;
+        let room = (limit.saturating_sub(mapped) as usize).saturating_sub(SPARE_ADDRESS_SPACE);
+        granules = granules.min(room / GRANULE).max(1);
     }
     loop {
         match map_shared((granules + 1) * GRANULE) {
@@ -130,7 +139,9 @@ struct Granules {
     used: &'static AtomicUsize,
     owners: &'static [AtomicU32],
     arena: u32,
+    /// How many granules it has, and may have.
     taken: Cell<usize>,
+    limit: usize,
 }
 
 // SAFETY: `base` points to memory that every thread and every worker may use.
@@ -140,7 +151,9 @@ unsafe impl Send for Granules {}
 unsafe impl dlmalloc::Allocator for Granules {
     fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
         let count = size.div_ceil(GRANULE);
-        let take = |used: usize| used.checked_add(count).filter(|&end| end <= self.owners.len());
+        let is_allowed = count <= self.limit - self.taken.get();
+        let take =
+            |used: usize| used.checked_add(count).filter(|&end| is_allowed && end <= self.owners.len());
         let Ok(first) = self.used.fetch_update(Relaxed, Relaxed, take) else {
             return (ptr::null_mut(), 0, 0);
         };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
-use crate::program::{Program, Running};
+use crate::program::{Finished, Program, Running};
 
 /// Waits until the workers are at work, and returns their process ids.
 fn workers(run: &mut Running) -> Vec<Pid> {
@@ -49,20 +49,41 @@ fn ctrl_c_leaves_no_worker_and_no_result() {
     assert_eq!(run.finish().file("result.json"), None);
 }
 
+/// With so few remote events, workers could run far ahead: each has millions of events to go.
+const LOOSELY_COUPLED: &str = "lps=5000 remote=0.001 lookahead=1us mean=1us end=4ms";
+const FAR_AHEAD: &str = "--workers 4 --optimism unbounded --memory 32MiB --pause-limit 1h";
+
+/// Returns the most memory that one of the run's workers used.
+fn peak_of_undisturbed(run: &Finished) -> u64 {
+    assert_eq!(run.result(), Program::phold(LOOSELY_COUPLED).run("--sequential").result());
+    // After a recovery, the peaks would be those of workers that never met the pause.
+    assert_eq!(run.count("recoveries"), 0);
+    run.count("peak_worker_rss_bytes")
+}
+
 #[test]
 fn the_others_keep_to_their_memory_while_one_worker_is_paused() {
-    // With so few remote events, the others could run far ahead: each has millions of events to go.
-    let phold = Program::phold("lps=5000 remote=0.001 lookahead=1us mean=1us end=4ms");
-    let mut run = phold.start("--workers 4 --optimism unbounded --memory 32MiB --pause-limit 1h");
+    let mut run = Program::phold(LOOSELY_COUPLED).start(FAR_AHEAD);
     let paused = workers(&mut run)[2];
     kill_process(paused, Signal::STOP).unwrap();
     sleep(Duration::from_secs(10));
     kill_process(paused, Signal::CONT).unwrap();
+    let peak = peak_of_undisturbed(&run.finish());
+    assert!(peak <= 96 << 20, "{peak}");
+}
+
+/// The workers of one host keep in step, so only another host can run ahead until its memory is full.
+#[test]
+fn the_others_keep_to_their_memory_while_one_host_is_held_back() {
+    let leash = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&leash, "10us").unwrap();
+    let flags = format!("{FAR_AHEAD} --hosts 2 --checkpoint-every 1h --leash {}", leash.path().display());
+    let mut run = Program::phold(LOOSELY_COUPLED).start(&flags);
+    workers(&mut run);
+    sleep(Duration::from_secs(10));
+    drop(leash);
     let run = run.finish();
-    assert_eq!(run.result(), phold.run("--sequential").result());
+    let peak = peak_of_undisturbed(&run);
     assert!(run.count("memory_stalls") > 0);
-    // After a recovery, the peaks would be those of workers that never met the pause.
-    assert_eq!(run.count("recoveries"), 0);
-    let peak = run.count("peak_worker_rss_bytes");
     assert!((16 << 20..=96 << 20).contains(&peak), "{peak}");
 }
