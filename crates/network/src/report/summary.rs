@@ -45,7 +45,8 @@ impl<'a> Findings<'a> {
         totals.entries.values().for_each(|entry| messages.add(entry));
         let window = network.recording.window.length(totals.last_delivery);
         Self {
-            accepted_load: utilisation(totals.accepted, totals.capacity, window),
+            // A packet counts whole where its last bit arrives, so a short window can hold more than fits in it.
+            accepted_load: utilisation(totals.accepted, totals.capacity, window).min(1.0),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
             cycle: totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)).collect(),
             patterns: network.traffic.iter().map(|pattern| pattern.conclude(&totals.patterns)).collect(),

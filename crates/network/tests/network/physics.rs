@@ -127,3 +127,11 @@ fn the_tables_add_up_to_the_result() {
     );
     assert_eq!(outcome.rows("events", ["time_ps"]).len() as u64, outcome.totals.events());
 }
+
+#[test]
+fn the_accepted_load_of_a_window_shorter_than_a_packet_is_at_most_one() {
+    let study = switch(2).with(UNRELIABLE).traffic("kind = 'alltoall', size = '100B'");
+    let just_before_the_end = study.run().count("completion_time_ps") - 1;
+    let outcome = study.with(&format!("output.measure.from = '{just_before_the_end}ps'")).run();
+    assert_eq!(outcome.real("accepted_load"), 1.0);
+}
