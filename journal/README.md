@@ -35,3 +35,5 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Tidying after the speed work](tidying.md)
 - [Utilisation in the measuring window, and warnings that can be trusted](warnings.md)
 - [Time and memory that do not grow with a run's length](memory.md)
+- [Runs that share machines: ports, strangers and secrets](shared-machines.md)
+- [Random scenarios](random-scenarios.md)

@@ -257,6 +257,13 @@ Counting hosts that are down as hopeless would also have ended runs that a survi
 
 Test: `a_launcher_gives_up_with_the_last_host_that_is_up_and_no_sooner`.
 
+That left the other order: one host gives up while another is up, and that one is destroyed later. Stopping as soon as nobody is up would also end a run whose
+remaining hosts are merely restarting. So the launcher now times each outage, during which no host has been up for 5 s and no commit comes. It stops after 30 s
+of that if a host has given up, and after 15 minutes in any case, which also ends a crash loop and the loss of all machines. On real processes, with one host giving up at 120 s and
+the other destroyed at 135 s, it exited with status 1 at 167 s.
+
+Test: `a_launcher_gives_up_if_one_host_did_and_the_other_is_destroyed_later`.
+
 ## The check of a stranded survivor, checked independently
 
 `c84e2dd` stopped demanding that a survivor finish alone if it has never worked. The old check was wrong: such a host can't tell its case from a first start, and

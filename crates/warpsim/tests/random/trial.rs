@@ -15,8 +15,8 @@ use crate::generator::{Scenario, generate};
 use crate::table::Table;
 
 const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
-/// Only a hang takes this long.
-const DEADLINE: Duration = Duration::from_secs(300);
+/// A run hangs if it gets no further for this long. One with no lookahead between its hosts may take much longer in all.
+const STALL_TIMEOUT: Duration = Duration::from_secs(150);
 
 pub struct Trial {
     pub seed: u64,
@@ -76,13 +76,21 @@ impl Trial {
     }
 
     fn finish(&self, mut child: Child, out: &str, should_kill: impl Fn() -> bool) -> Run {
-        let began = Instant::now();
-        while child.try_wait().unwrap().is_none() && !should_kill() && began.elapsed() < DEADLINE {
+        let (mut last_look, mut events) = (Instant::now(), None);
+        while child.try_wait().unwrap().is_none() && !should_kill() {
             sleep(Duration::from_millis(2));
+            if last_look.elapsed() > STALL_TIMEOUT {
+                let latest =
+                    json_lines(&self.read("stdout")).filter_map(|line| line["events"].as_u64()).max();
+                if latest <= events {
+                    _ = child.kill().and(child.wait());
+                    panic!("the last command hangs");
+                }
+                (last_look, events) = (Instant::now(), latest);
+            }
         }
         _ = child.kill();
         let status = child.wait().unwrap().code();
-        assert!(began.elapsed() < DEADLINE, "the last command hangs");
         Run {
             status,
             out: self.folder.path().join(out),
@@ -98,6 +106,10 @@ impl Trial {
 
 fn run_arguments(out: &str, flags: &str) -> String {
     format!("run scenario.toml --json --out {out} {flags}")
+}
+
+fn json_lines(text: &str) -> impl DoubleEndedIterator<Item = Value> {
+    text.lines().filter_map(|line| serde_json::from_str(line).ok())
 }
 
 impl Run {
@@ -124,8 +136,7 @@ impl Run {
 
     /// The time, the count of events and the digest in the last `commit` line.
     pub fn last_commit(&self) -> Option<[Value; 3]> {
-        let mut lines = self.stdout.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-        let commit = lines.rfind(|line| line["type"] == "commit")?;
+        let commit = json_lines(&self.stdout).rfind(|line| line["type"] == "commit")?;
         Some(["time_ps", "events", "digest"].map(|key| commit[key].clone()))
     }
 

@@ -1,0 +1,50 @@
+# Runs that share machines: ports, strangers and secrets
+
+## The problem
+
+Tried as an attacker and as a second user would, 47b31c8 had these holes:
+
+- A host could overwrite any of the user's files on the launcher's machine, since a publication's file names were joined to the folder unchecked.
+- `WARPSIM_SECRET=demo` was accepted, and the certificate that any caller is shown lets guesses be tested offline.
+- Hosts and etcd listened on all interfaces, and a host named `-Fevil` reached `ssh` as an option.
+- Two runs on the same machines met on port 7411. A host that dialled a running stranger exited for good, so one host that outlived its run by a second ended 30 of the next run's 32.
+
+Reading for cousins found one more. A launch of *another* scenario into the same path on a remote machine stopped the host there, before it was itself refused the folder.
+
+## Names are types
+
+`FileName` holds only the files that a run publishes, `TableName` only a `NAME.parquet` that is no path, and `HostName` only what starts with a letter or a digit and has no shell syntax.
+Each is checked as it is deserialised, so no code that takes one can forget the check. Refusing `/` and `..` alone would not have been enough: a peer could still have replaced `job.json`, or the design
+itself after `--out .`.
+
+## Ports
+
+Hosts that are started by hand have no launcher to hand out ports, and no shared disk to publish them on. Three ways were weighed, and only the last was built.
+
+| way | why not |
+| --- | --- |
+| Derive the port from the secret and the scenario | A host with a mistyped flag or secret never meets the others, so nobody can tell the user what differs. Collisions still need a fallback. |
+| A port-mapping daemon, or the first host on a machine as one | Its failure would reach runs that it is no part of. |
+| Take the first free one of 16 ports, and have peers look on all 16 | Chosen. A run that has the machines to itself still uses 7411, and the handshake that finds the peer also names what differs in a stranger. |
+
+A peer's last known port is tried first, and the other 15 together only if that fails. A peer that is down is dialled with every heartbeat, so it is scanned once a second at most.
+A port that is silent may be a paused peer's, so a peer counts as "not running" only if every port refuses or shows a stranger.
+
+Two runs with the same scenario, hosts file and secret can't be told apart, since `--out` may differ among the hosts of one run. The second copy of a host finds the first while it looks for a port, says so, and waits.
+
+## A stranger is never a reason to exit
+
+A host used to exit with status 2 if a host that differed from it claimed to have a majority. That ended a mistyped host at once, but it can't be told from a neighbour's run. Now every mismatch is
+a warning, and the peer is awaited. The price is that a mistyped host exits only after 120 s, though it says what is wrong at once.
+
+## The address
+
+Debian maps a machine's own name to 127.0.1.1. Listening strictly on what the name resolves to would make such a cluster fail, and listening everywhere was the hole. Such a host listens on
+the one address from which it reaches its peers, and says so. This was tried with three network namespaces, each with its own `/etc/hosts`: the run committed through its own etcd.
+
+## Secrets
+
+A secret needs 22 characters, which is 128 bits in base64, and 16 different pairs of neighbouring characters, which a short word repeated lacks. No rule can recognise a long but well-known phrase.
+Stretching the key would slow every host's start for the sake of secrets that are typed, and those that warpsim makes itself have 256 random bits.
+
+The tests are in `crates/warpsim/tests/cluster/{neighbours,strangers}.rs`. The five that were added there fail with 47b31c8.
