@@ -42,6 +42,9 @@ def parse():
     lone = commands.add_parser("alone", parents=[shared], help="lose one host of two before any checkpoint")
     lone.add_argument("seeds", type=seeds, nargs="+")
 
+    recording = commands.add_parser("rows", parents=[shared], help="damage or lose the stored rows of tables")
+    recording.add_argument("seeds", type=seeds, nargs="+")
+
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
@@ -69,7 +72,7 @@ def main():
     if options.command == "amnesia":
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)
-    if draw := {"commits": plan.owing_commits, "alone": plan.alone}.get(options.command):
+    if draw := {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows}.get(options.command):
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)
 

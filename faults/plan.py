@@ -20,6 +20,7 @@ LOAD = {
     "duplicate-ack": ("uneven.toml", [BUG.format("duplicate-ack", 200, "endpoint")], 10, []),
     "duplicate-credit": ("uneven.toml", [BUG.format("duplicate-credit", 200, "router")], 10, []),
     "stale-hello": ("uneven.toml", [BUG.format("stale-hello", 200, "router")], 10, []),
+    "every-event": ("uneven.toml", ['output.records=["messages", "events"]'], 8, []),
     "keep-alives": ("keep-alives.toml", [], 4, []),
     "traces": ("traces.toml", [], 10, []),
     "confined": ("confined.toml", [], 0, []),
@@ -28,7 +29,7 @@ LOAD = {
 }
 LATER_LOADS = ["traces", "confined", "confined-bug"]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
-DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", *LATER_LOADS)]
+DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", *LATER_LOADS)]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
@@ -161,6 +162,17 @@ def alone(seed):
     fault = [early, "alone-once-started", "alone-with-a-slow-disk"][seed % 3]
     mode = "launch" if seed % 6 == 0 else "by-hand"
     return Plan(seed, mode, 2, 2, DRAWN_LOADS[seed % len(DRAWN_LOADS)], ((fault, "together"),), checkpoint_every="5s")
+
+
+def losing_rows(seed):
+    """Every event is recorded. The stored rows are damaged or lost, and then any other fault strikes."""
+    random = Random(f"rows/{seed}")
+    mode = random.choice(MODES)
+    hosts = 1 if mode == "single" else random.choice([2, 3, 4, 5, 6])
+    first = ["flip-bit-in-rows", "lose-a-piece"][seed % 2]
+    others = [name for name, fault in sorted(FAULTS.items()) if not fault.later]
+    steps = (first, "under-way"), (draw_fault(others, mode, {"loss"}, random), random.choice(LATER_MOMENTS))
+    return Plan(seed, mode, hosts, hosts + 1, "every-event", steps)
 
 
 def owing_commits(seed):

@@ -32,6 +32,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [How many machines: the runs on 400 and 800 cores](large-clusters.md)
 - [Slurm, signals and sweeps](slurm.md)
 - [The report: a million links on one page](report.md)
+- [Tables larger than memory](rows.md)
 - [Tidying after the speed work](tidying.md)
 - [Utilisation in the measuring window, and warnings that can be trusted](warnings.md)
 - [Time and memory that do not grow with a run's length](memory.md)

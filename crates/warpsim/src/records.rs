@@ -7,7 +7,7 @@ use tokio::runtime::{Builder, Runtime};
 use warpsim_cluster::Folder;
 use warpsim_engine::Totals;
 use warpsim_model::Time;
-use warpsim_recovery::Commit;
+use warpsim_recovery::{Commit, PieceRange};
 use warpsim_runtime::Job;
 use warpsim_store::{Error, Store};
 
@@ -34,7 +34,7 @@ impl Recorder {
     }
 }
 
-/// Reads every commit record, and checks every parcel against its checksum.
+/// Reads every commit record, and checks every parcel and piece against its checksum.
 pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
     let (runtime, mut commits) = (runtime()?, Commits::new());
     for folder in stores(out, job) {
@@ -49,13 +49,20 @@ async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> 
         commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);
     }
     for label in store.labels().await? {
-        match store.get(label).await {
-            // A run that is still going may have removed it since.
-            Ok(_) | Err(Error::Missing(_)) => {}
-            Err(error) => return Err(error),
-        }
+        unless_missing(store.get(label).await)?;
+    }
+    for id in store.pieces().await?.into_iter().flat_map(PieceRange::ids) {
+        unless_missing(store.get_piece(id).await)?;
     }
     Ok(())
+}
+
+/// A run that is still going may have removed a file since it was listed.
+fn unless_missing<T>(read: Result<T, Error>) -> Result<(), Error> {
+    match read {
+        Ok(_) | Err(Error::Missing(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// How far a run has come, as far as the disks here know.

@@ -7,3 +7,4 @@ mod messages;
 mod processes;
 mod program;
 mod suspension;
+mod tables;
