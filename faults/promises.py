@@ -8,6 +8,7 @@ from .processes import LAUNCHER
 from .record import VERDICTS, Record
 
 COPIES = 3
+TABLE_BUDGET = 8 << 20  # The bytes of tables that go to hosts other than the first three.
 SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*parcels/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
 COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\d+$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
@@ -184,7 +185,6 @@ def a_real_bug_leaves_no_result(record, reference):
 
 @check
 def the_run_ends_with_the_sequential_verdict(record, reference):
-    """The tables of every load are small enough to go to all hosts, so none may end with `result_hosts` alone."""
     status = reference.whole["status"]
     if not any(VERDICTS[status] in entry["files"] for entry in record.of("published")):
         yield f"no {VERDICTS[status]} was published"
@@ -192,7 +192,19 @@ def the_run_ends_with_the_sequential_verdict(record, reference):
         if end["status"] in VERDICTS and end["status"] != status:
             yield f"{end['stream']} exited with {end['status']}, not {status}"
         elif end["status"] == status and VERDICTS[status] not in end["files"]:
-            yield f"{end['stream']} exited with {status} and left no {VERDICTS[status]}"
+            if not may_leave_the_files_to_others(record, end["stream"], reference):
+                yield f"{end['stream']} exited with {status} and left no {VERDICTS[status]}"
+
+
+def may_leave_the_files_to_others(record, stream, reference):
+    """Large tables go only to the first hosts, and the rest must name some that have them.
+
+    Of the loads, only `every-event` has tables that are too large to go to all hosts.
+    """
+    host = re.search(r"host(\d+)$", stream)
+    keepers = COPIES + TABLE_BUDGET // max(1, reference.whole["table_bytes"])
+    names_others = any(done["stream"] == stream and done.get("result_hosts") for done in record.of("done"))
+    return host and int(host[1]) >= keepers and names_others
 
 
 @check

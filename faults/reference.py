@@ -51,6 +51,7 @@ class Reference:
         return {
             "status": run.returncode,
             "files": published_in(out),
+            "table_bytes": sum(table.stat().st_size for table in out.glob("tables/*")),
             "verdict": json.loads(verdict.read_text()) if verdict.exists() else None,
             "last": json.loads(run.stdout.splitlines()[-1]),
         }
