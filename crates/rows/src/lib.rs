@@ -10,6 +10,7 @@
 
 mod block;
 mod merge;
+mod order;
 mod sorter;
 
 use rayon::prelude::*;
@@ -24,8 +25,7 @@ pub const CELLS_IN_A_PIECE: usize = 4 << 20;
 /// Sorts and compresses some rows of these tables into a piece.
 pub fn pack(tables: &[Table], rows: &Rows) -> Vec<u8> {
     let sorted_run = |(id, table): (usize, &Table)| {
-        let mut sorted = Vec::from_iter(rows.cells(TableId(id)).chunks_exact(table.columns.len()));
-        sorted.par_sort();
+        let sorted = order::sorted(rows.cells(TableId(id)).chunks_exact(table.columns.len()));
         ByteBuf::from(block::encode_all(&sorted))
     };
     let runs: Vec<_> = tables.par_iter().enumerate().map(sorted_run).collect();

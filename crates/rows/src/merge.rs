@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use warpsim_model::Cell;
 
 use crate::block::{self, Block, ROWS_IN_A_BLOCK};
+use crate::order;
 
 /// What bounds a merge's memory.
 #[derive(Clone, Copy)]
@@ -88,9 +89,7 @@ impl Runs {
             let mut cells: Vec<_> =
                 blocks.par_iter().map(|block| block.read(&self.file)).collect::<io::Result<_>>()?;
             cells.push(left_over);
-            let mut rows = Vec::from_iter(cells.iter().flat_map(|cells| cells.chunks_exact(self.width)));
-            // The stable sort makes use of the stretches that are in order already.
-            rows.par_sort();
+            let rows = order::sorted(cells.iter().flat_map(|cells| cells.chunks_exact(self.width)));
             let ready = match unread.first_row() {
                 Some(next) => rows.partition_point(|&row| row <= next) / unit * unit,
                 None => rows.len(),
