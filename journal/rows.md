@@ -1,0 +1,55 @@
+# Tables larger than memory
+
+## The problem
+
+With `output.records`, rows stayed in each worker's ledger until the end. Every checkpoint wrote them all again, and the leader sorted them in
+memory, read the finished files back, and sent them whole. The main job with `records = ["messages"]` has 28 million rows. At `47b31c8` it needed
+6,027 MiB in all processes together, where a run without records now needs about 2,100, and its last parcels took 1,198 MiB.
+
+## The design
+
+[The cluster page](../docs/cluster.md#the-rows-of-tables) describes it. The aim was to ask as little as possible of the recovery protocol.
+
+- **A host writes the pieces, and not a worker.** A piece for each worker and checkpoint would be 800 files to sync and copy where there are now 100.
+  And workers go in lock step, so one that stopped to sort would stop all. A worker only hands over 256 KiB at a time.
+- **A commit lists ranges of pieces.** A list of single files would grow by 72,000 entries an hour on 100 hosts. Each host numbers its pieces
+  within an epoch, so the list grows only with the number of epochs.
+- **Pieces are never removed.** A host that was paused, or is cut off, can't know which pieces some other epoch's commit lists. What a failure leaves
+  behind is at most the rows of the work that it lost.
+- **Lost copies must be made again before the next commit.** For parcels that is only a courtesy, since the next checkpoint is whole by itself. Rows are
+  inherited, so a commit is only as durable as its oldest piece. For the same reason a host checks at each checkpoint that its pieces are still there.
+- **The ledger counts the rows.** Whatever goes wrong with the files, a table with another count is not published.
+- **The merge takes blocks, and not rows.** A heap of rows would use one core. Blocks of 1,024 rows are read in the order of their first rows, 64 MiB at a
+  time, and sorted and encoded on all cores. More than 512 runs take several passes, so memory is bounded for any length.
+
+The alternatives in these points were rejected by reasoning, and not built.
+
+## Measurements
+
+The main job, on a machine that was shared and loaded three to five times over, so wall times say little. Each pair ran side by side on the same 24 cores.
+Memory is the peak of all processes' anonymous memory together, sampled every 50 ms.
+
+| | memory without records | with | the host's processor time without | with | all processes' without | with |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 workers, a checkpoint every 5 s | 2,238 MiB | 2,515 MiB | 23 s | 43 s | 473 s | 487 s |
+| 8 workers, no checkpoint | 1,204 MiB | 1,468 MiB | 2 s | 21 s | 405 s | 418 s |
+
+The runs with records took 2% and 1% longer. Merging and writing the tables took 2.6 and 3.8 s after the workers had ended, against 0.4 s. On an idle machine the run
+is much shorter, so that share will be larger. The pieces take 368 MiB, or 14 bytes a row, and the tables 332 MiB. `messages.parquet` is byte for byte that of `47b31c8`,
+on one host and on four.
+
+Three earlier runs with records, on 16 workers and not side by side with one without, peaked at 2,323, 2,741 and 3,192 MiB, against 2,069 and 2,159. The largest was so
+starved that it took 245 s, and so had several times as many checkpoints. We have not found how much of its excess was rows.
+
+A wrong guess: sorting was expected to take 3 s of processor time. Comparing rows through pointers took half of the host's 57 s. With a copy of the first cell beside each
+pointer, and an unstable sort, the host needs 21 s.
+
+## What the fault harness said
+
+`scripts/faults rows 1-16` first failed three runs of six hosts, since the last host ended without `result.json`. That is as documented: this load's tables take 3 MB, and
+so go to only five hosts. The checker had assumed that all tables are small. It now applies the documented rule, which changes nothing for the other loads.
+
+## What is left
+
+Only a read finds a damaged piece. So damage may go unnoticed until the end, and if it has then reached every copy, the run is computed again from zero.
+All pieces pass through the leader, whose network and disk set the pace of publishing on a large cluster.
