@@ -33,10 +33,11 @@ Memory is the peak of all processes' anonymous memory together, sampled every 50
 | --- | --- | --- | --- | --- | --- | --- |
 | 12 workers, a checkpoint every 5 s | 2,238 MiB | 2,515 MiB | 23 s | 43 s | 473 s | 487 s |
 | 8 workers, no checkpoint | 1,204 MiB | 1,468 MiB | 2 s | 21 s | 405 s | 418 s |
+| `--sequential`, before the faster sort below | 1,069 MiB | 1,292 MiB | | | 1,112 s | 1,186 s |
 
-The runs with records took 2% and 1% longer. Merging and writing the tables took 2.6 and 3.8 s after the workers had ended, against 0.4 s. On an idle machine the run
+The parallel runs with records took 2% and 1% longer. Merging and writing the tables took 2.6 and 3.8 s after the workers had ended, against 0.4 s. On an idle machine the run
 is much shorter, so that share will be larger. The pieces take 368 MiB, or 14 bytes a row, and the tables 332 MiB. `messages.parquet` is byte for byte that of `47b31c8`,
-on one host and on four.
+sequentially, on one host and on four.
 
 Three earlier runs with records, on 16 workers and not side by side with one without, peaked at 2,323, 2,741 and 3,192 MiB, against 2,069 and 2,159. The largest was so
 starved that it took 245 s, and so had several times as many checkpoints. We have not found how much of its excess was rows.
