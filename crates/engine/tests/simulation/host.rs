@@ -55,12 +55,13 @@ impl<'m> Host<'m> {
         setup: &Setup,
         from: Option<&Checkpoint>,
     ) -> Self {
+        let may_steal = setup.timing.eagerness == 1.0;
         let process = |me| {
             let mut origin = from.cloned();
             if let Some(origin) = &mut origin {
                 origin.shards.retain(|shard| shard.overlaps(&plan.worker_lps(me)));
             }
-            let (worker, state) = (Worker::new(model, pool, me, origin), State::Awake { may_steal: false });
+            let (worker, state) = (Worker::new(model, pool, me, origin), State::Awake { may_steal });
             Process { worker, state, last_round: 0, holds_stolen_task: false }
         };
         Self {
