@@ -1,9 +1,10 @@
 //! What a host and its workers say to each other, over a socket that is the worker's standard input.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufWriter, Read, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::HostPlan;
@@ -13,6 +14,8 @@ use warpsim_model::{Rows, Time};
 
 use crate::waiting::CorePolicy;
 use crate::{Effort, Ending, Job, Leash, Progress};
+
+const LARGEST_BUFFER: usize = 256 << 10;
 
 /// What all of a host's workers are told when they start. Each is then sent its part of the checkpoint, if any.
 #[derive(Serialize, Deserialize)]
@@ -47,11 +50,14 @@ pub(crate) enum Dispatch {
     Done(Ending),
 }
 
-pub(crate) fn write(mut socket: impl Write, message: &impl Serialize) -> io::Result<()> {
-    let mut bytes = postcard::to_extend(message, vec![0; 8]).map_err(io::Error::other)?;
-    let length = bytes.len() as u64 - 8;
-    bytes[..8].copy_from_slice(&length.to_le_bytes());
-    socket.write_all(&bytes)
+/// Writes a message's length and then its bytes. It makes no copy of a large one, such as a checkpoint, since
+/// a worker never gives memory back.
+pub(crate) fn write(socket: impl Write, message: &impl Serialize) -> io::Result<()> {
+    let length = postcard::serialize_with_flavor(message, Size::default()).map_err(io::Error::other)?;
+    let mut socket = BufWriter::with_capacity((8 + length).min(LARGEST_BUFFER), socket);
+    socket.write_all(&(length as u64).to_le_bytes())?;
+    postcard::to_io(message, &mut socket).map_err(|_| io::ErrorKind::BrokenPipe)?;
+    socket.flush()
 }
 
 pub(crate) fn read<T: DeserializeOwned>(mut socket: impl Read) -> io::Result<T> {

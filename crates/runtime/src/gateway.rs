@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use crossbeam_utils::Backoff;
 use warpsim_engine::worker::Transport;
 
 use crate::shared::{CHUNK_BYTES, Region, Ring, Sleep};
@@ -37,25 +38,32 @@ fn push_chunks(ring: &mut Ring, peer: usize, frame: &[u8], sent: &mut usize) -> 
 }
 
 /// A worker's end.
-pub(crate) struct WorkerTransport<'r>(pub &'r Region);
+pub(crate) struct WorkerTransport<'r> {
+    pub region: &'r Region,
+    pub worker: usize,
+}
 
 impl Transport for WorkerTransport<'_> {
     fn send(&mut self, peer: usize, frame: &[u8]) {
-        let (mut ring, mut sent) = (self.0.outgoing(), 0);
+        let (mut ring, mut sent, backoff) = (self.region.outgoing(), 0, Backoff::new());
         while !push_chunks(&mut ring, peer, frame, &mut sent) {
-            self.0.gateway().wake();
-            if ring.has_room_for(CHUNK_BYTES) { std::thread::yield_now() } else { std::thread::sleep(RETRY) }
+            self.region.gateway().wake();
+            if backoff.is_completed() {
+                // On its futex, or a slow network would make this host look short of cores.
+                self.region.futex(self.worker).sleep(Sleep::Deep, RETRY, || false);
+            }
+            backoff.snooze();
         }
-        self.0.gateway().wake();
+        self.region.gateway().wake();
     }
 
     fn receive(&mut self, peer: usize, frame: &mut Vec<u8>) -> bool {
-        let ring = self.0.incoming(peer);
+        let ring = self.region.incoming(peer);
         std::iter::from_fn(|| ring.pop(|_| &mut *frame)).any(|found| found == tag(peer, true))
     }
 
     fn has_input(&self) -> bool {
-        self.0.peers().iter().any(|&peer| !self.0.incoming(peer).is_empty())
+        self.region.peers().iter().any(|&peer| !self.region.incoming(peer).is_empty())
     }
 }
 
@@ -140,7 +148,7 @@ mod tests {
         let frames = [1, 20 << 20, CHUNK_BYTES, 13]
             .map(|length| Vec::from_iter((0..length).map(|i| mix(i as u64) as u8)));
         let region = Region::create(1, vec![7]).unwrap();
-        let (gateway, mut worker) = (Gateway::new(&region), WorkerTransport(&region));
+        let (gateway, mut worker) = (Gateway::new(&region), WorkerTransport { region: &region, worker: 0 });
         let (send, sent) = mpsc::channel();
         let mut received = vec![Vec::new(); frames.len()];
         std::thread::scope(|scope| {
@@ -155,5 +163,21 @@ mod tests {
             gateway.stop(&region);
         });
         assert!(received == frames);
+    }
+
+    #[test]
+    fn a_worker_that_waits_for_the_network_counts_as_asleep() {
+        let region = Region::create(1, vec![7]).unwrap();
+        let gateway = Gateway::new(&region);
+        std::thread::scope(|scope| {
+            let sender =
+                scope.spawn(|| WorkerTransport { region: &region, worker: 0 }.send(7, &vec![0; 20 << 20]));
+            while !region.futex(0).is_asleep() {
+                std::thread::yield_now();
+            }
+            scope.spawn(|| gateway.serve(&region, |_, _| {}));
+            sender.join().unwrap();
+            gateway.stop(&region);
+        });
     }
 }

@@ -24,6 +24,7 @@ use crate::{Effort, Ending, Job, OUT_OF_MEMORY_STATUS, Progress, Usage, fork, me
 pub const WORKER_COMMAND: &str = "worker";
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+const LOOK_AT_LEASH_EVERY: Duration = Duration::from_millis(2);
 /// Rows go to the host once they have this many cells. So few fit in the socket, and the worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
 
@@ -88,8 +89,8 @@ impl Enlistment {
             ending.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
         }
         // What all workers have in common is counted once among them.
-        let common = (inherited + heap.peak_bytes(workers)) / workers as u64;
-        let memory = heap.peak_bytes(me) + Usage::private_bytes().saturating_sub(inherited) + common;
+        let common = (inherited + heap.resident_bytes(workers)) / workers as u64;
+        let memory = heap.resident_bytes(me) + Usage::private_bytes().saturating_sub(inherited) + common;
         (ending.effort, ending.usage) = (service.effort(), Usage::own().with_memory(memory));
         control::write(&service.host, &Dispatch::Done(ending))?;
         // Ending the process frees millions of allocations faster than dropping them would.
@@ -116,7 +117,8 @@ impl<M: Model> Service<'_, M> {
     /// Runs until the run is over, and returns the ledger if it ended well.
     fn run(&mut self) -> io::Result<FinalLedger<M>> {
         self.worker.set_clock(Instant::now);
-        let (mut transport, mut may_steal) = (WorkerTransport(self.region), false);
+        let (mut transport, mut may_steal) =
+            (WorkerTransport { region: self.region, worker: self.me }, false);
         loop {
             let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
             match step.or_else(|error| self.give_up(&error))? {
@@ -176,9 +178,7 @@ impl<M: Model> Service<'_, M> {
     fn wait_for_work(&mut self) -> io::Result<bool> {
         self.time.gvt += self.stopwatch.lap();
         let now = self.stopwatch.last();
-        if now >= self.next_effort {
-            self.send_effort()?;
-        }
+        self.send_effort_if_due()?;
         let Self { worker, waiter, .. } = self;
         let may_steal = worker.could_steal() && !waiter.wait_before_stealing(now, || worker.is_new_round());
         if !may_steal && !waiter.sit_out_if_crowded(now, || worker.is_needed()) {
@@ -204,6 +204,10 @@ impl<M: Model> Service<'_, M> {
     fn send_effort(&mut self) -> io::Result<()> {
         self.next_effort = self.stopwatch.last() + 2 * PROGRESS_EVERY;
         control::write(&self.host, &Dispatch::Effort(self.effort()))
+    }
+
+    fn send_effort_if_due(&mut self) -> io::Result<()> {
+        if self.stopwatch.last() < self.next_effort { Ok(()) } else { self.send_effort() }
     }
 
     fn send_rows(&mut self, least_cells: usize) -> io::Result<()> {
@@ -232,8 +236,12 @@ impl<M: Model> Service<'_, M> {
     /// For the worker that has just found GVT: takes the host's requests, and tells it of progress.
     fn liaise(&mut self, run: &Report) -> io::Result<()> {
         let (Orders { plan, leash, .. }, region, gvt) = (self.orders, self.region, run.gvt().time());
-        if let Some(leash) = leash {
-            leash.hold(gvt, region.cut_request(), &mut self.waiter);
+        // Holding up the worker that is to open the next round holds up every other.
+        while leash.as_ref().is_some_and(|leash| leash.holds(gvt)) && !region.cut_request().is_open() {
+            self.send_progress_if_due(run)?;
+            self.time.gvt += self.stopwatch.lap();
+            self.waiter.sleep(Sleep::Deep, LOOK_AT_LEASH_EVERY, || false);
+            self.time.idle += self.stopwatch.lap();
         }
         if region.cut_request().take() {
             self.worker.request_cut();
@@ -244,11 +252,17 @@ impl<M: Model> Service<'_, M> {
         {
             control::write(&self.host, &Dispatch::Load(load))?;
         }
-        let now = self.stopwatch.last() - self.forked;
-        if now.as_nanos() as u64 >= region.progress_due().load(Relaxed) {
-            region.progress_due().store((now + PROGRESS_EVERY).as_nanos() as u64, Relaxed);
-            control::write(&self.host, &Dispatch::Progress(Progress::of(run)))?;
+        // A worker that runs every round by itself never waits, which is when the others tell of their effort.
+        self.send_effort_if_due()?;
+        self.send_progress_if_due(run)
+    }
+
+    fn send_progress_if_due(&self, run: &Report) -> io::Result<()> {
+        let (now, due) = (self.stopwatch.last() - self.forked, self.region.progress_due());
+        if now < Duration::from_nanos(due.load(Relaxed)) {
+            return Ok(());
         }
-        Ok(())
+        due.store((now + PROGRESS_EVERY).as_nanos() as u64, Relaxed);
+        control::write(&self.host, &Dispatch::Progress(Progress::of(run)))
     }
 }

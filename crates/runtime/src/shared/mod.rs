@@ -3,8 +3,10 @@
 //! The workers keep the simulation in a [`SharedHeap`], which the host's own process never sees. It shares a
 //! [`Region`] with them: a [`Futex`] to wake each, a [`Ring`] for the frames of each peer, and a few counters.
 
+mod arena;
 mod cut_request;
 mod futex;
+mod granules;
 pub(crate) mod heap;
 mod mapping;
 mod ring;

@@ -59,12 +59,6 @@ impl<'a, W: Word> Ring<'a, W> {
         self.tail.load(Acquire) & !LOCKED == self.head.load(Relaxed)
     }
 
-    /// Whether a message of this length would fit.
-    pub fn has_room_for(&self, bytes: usize) -> bool {
-        (self.tail.load(Relaxed) & !LOCKED) + words_for(bytes)
-            <= self.head.load(Relaxed) + self.data.len() as u64
-    }
-
     /// Appends the next message, if there is one, to the buffer for its tag. Returns the tag.
     pub fn pop<'b>(&self, buffer_for: impl FnOnce(u32) -> &'b mut Vec<u8>) -> Option<u32> {
         if self.is_empty() {

@@ -1,0 +1,135 @@
+//! The mapping under the [shared heap](super::heap), which is handed out to arenas in pieces of one size.
+#![allow(unsafe_code)]
+
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::{io, ptr, slice};
+
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+use rustix::process::{Resource, getrlimit};
+
+use crate::memory::field;
+
+/// The size of a piece, which is that of a huge page.
+pub(super) const GRANULE: usize = 2 << 20;
+/// The address space that is left for a worker's stack, where there is a limit on it.
+const SPARE_ADDRESS_SPACE: usize = 32 << 20;
+/// `MADV_COLLAPSE` asks Linux 6.1 and later for a huge page at once.
+const COLLAPSE: libc::c_int = 25;
+
+#[derive(Clone, Copy)]
+pub(super) struct Granules {
+    /// The granules begin at `base`, and so many have been handed out.
+    base: *mut u8,
+    used: &'static AtomicUsize,
+    /// The arena that each granule belongs to.
+    owners: &'static [AtomicU32],
+}
+
+// SAFETY: `base` points to memory that every thread and every worker may use.
+unsafe impl Send for Granules {}
+// SAFETY: likewise.
+unsafe impl Sync for Granules {}
+
+impl Granules {
+    /// Maps as much as the machine has memory, or as the limit on address space allows. Pages cost nothing
+    /// until they are used.
+    pub fn map(arenas: usize) -> io::Result<Self> {
+        let system = rustix::system::sysinfo();
+        let memory = (system.totalram + system.totalswap) as usize * system.mem_unit as usize;
+        let mut count = (memory / GRANULE + 2 * arenas).min(free_address_space() / GRANULE).max(1);
+        let base = loop {
+            match map_aligned(count * GRANULE) {
+                Ok(base) => break base,
+                Err(_) if count > 1 => count = count * 3 / 4,
+                Err(error) => return Err(error),
+            }
+        };
+        let used = &shared_slice(1, |_| AtomicUsize::new(0))?[0];
+        Ok(Self { base, used, owners: shared_slice(count, |_| AtomicU32::new(0))? })
+    }
+
+    /// Gives an arena so many granules in a row, if there are that many left.
+    pub fn take(&self, count: usize, arena: usize, wants_huge_page: bool) -> Option<*mut u8> {
+        let after = |used: usize| used.checked_add(count).filter(|&end| end <= self.owners.len());
+        let first = self.used.fetch_update(Relaxed, Relaxed, after).ok()?;
+        self.owners[first..first + count].iter().for_each(|owner| owner.store(arena as u32, Relaxed));
+        let start = self.base.wrapping_add(first * GRANULE);
+        if wants_huge_page {
+            // SAFETY: the granule is this arena's and holds nothing yet. The advice needs one page to be there,
+            // and changes no contents. Where it fails, the pages are only small.
+            unsafe {
+                start.write(0);
+                libc::madvise(start.cast(), GRANULE, COLLAPSE);
+            }
+        }
+        Some(start)
+    }
+
+    /// The arena that an allocation came from, unless it lies outside the mapping.
+    #[inline]
+    pub fn owner_of(&self, pointer: *mut u8) -> Option<usize> {
+        let owner = self.owners.get(pointer.addr().wrapping_sub(self.base.addr()) / GRANULE)?;
+        Some(owner.load(Relaxed) as usize)
+    }
+
+    /// The bytes of an arena's granules that are in memory, whichever worker touched them.
+    pub fn resident_bytes(&self, arena: usize) -> u64 {
+        let page = rustix::param::page_size();
+        let mut pages = vec![0_u8; GRANULE.div_ceil(page)];
+        let resident = |granule: usize| {
+            let start = self.base.wrapping_add(granule * GRANULE);
+            // SAFETY: the granule is mapped, and `pages` has a byte for each of its pages.
+            match unsafe { libc::mincore(start.cast(), GRANULE, pages.as_mut_ptr()) } {
+                0 => pages.iter().filter(|&&state| state & 1 == 1).count() * page,
+                _ => GRANULE,
+            }
+        };
+        let is_own = |&granule: &usize| self.owners[granule].load(Relaxed) as usize == arena;
+        (0..self.used.load(Relaxed)).filter(is_own).map(resident).sum::<usize>() as u64
+    }
+}
+
+/// How much more this process may map.
+fn free_address_space() -> usize {
+    let Some(limit) = getrlimit(Resource::As).current else { return usize::MAX };
+    let mapped = field("/proc/self/status", "VmSize:").unwrap_or(0) << 10;
+    (limit.saturating_sub(mapped) as usize).saturating_sub(SPARE_ADDRESS_SPACE)
+}
+
+/// Maps shared memory that begins at a multiple of [`GRANULE`]. Skipping to such an address within a mapping would
+/// not do, since a huge page must be aligned in the kernel's file behind the mapping too.
+fn map_aligned(bytes: usize) -> io::Result<*mut u8> {
+    let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
+    // SAFETY: the kernel chooses a range that nothing uses, and the rest stays within that range.
+    unsafe {
+        let reserved = mmap_anonymous(ptr::null_mut(), bytes + GRANULE, ProtFlags::empty(), flags)?;
+        let start = reserved.cast::<u8>().add(reserved.cast::<u8>().align_offset(GRANULE));
+        map_shared(start, bytes).inspect_err(|_| _ = munmap(reserved, bytes + GRANULE))
+    }
+}
+
+/// Maps zeroed shared memory at `start`, or anywhere if that is null.
+///
+/// # Safety
+/// Nothing may be in use where it is asked for.
+unsafe fn map_shared(start: *mut u8, bytes: usize) -> io::Result<*mut u8> {
+    let place = if start.is_null() { MapFlags::empty() } else { MapFlags::FIXED };
+    let (protection, flags) =
+        (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE | place);
+    // SAFETY: the range is free, and the advice only keeps it out of core dumps.
+    unsafe {
+        let start = mmap_anonymous(start.cast(), bytes, protection, flags)?;
+        madvise(start, bytes, Advice::LinuxDontDump)?;
+        Ok(start.cast())
+    }
+}
+
+/// Values in shared memory of their own.
+pub(super) fn shared_slice<T>(length: usize, make: impl Fn(usize) -> T) -> io::Result<&'static [T]> {
+    // SAFETY: the mapping is new, page-aligned, long enough and never unmapped, and every value is written first.
+    unsafe {
+        let start = map_shared(ptr::null_mut(), length * size_of::<T>())?.cast::<T>();
+        (0..length).for_each(|index| start.add(index).write(make(index)));
+        Ok(slice::from_raw_parts(start, length))
+    }
+}
