@@ -17,7 +17,7 @@ use crate::fork::{self, WorkerProcess};
 use crate::gateway::Gateway;
 use crate::shared::Region;
 use crate::waiting::CorePolicy;
-use crate::{Ailment, Effort, Job, Leash, Limits, News, OUT_OF_MEMORY_STATUS, Watch, memory, starvation};
+use crate::{Ailment, Effort, Job, Leash, Limits, News, Watch, memory, starvation};
 
 /// What a crew is to do.
 pub struct Assignment {
@@ -84,7 +84,7 @@ impl Crew {
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
         let orders =
             Orders { job, plan, options, delay, leash, cores, start, host_pid, region: region.path() };
-        let (processes, sockets): (_, Vec<_>) = start_workers(&orders)?.into_iter().unzip();
+        let (processes, sockets): (_, Vec<_>) = fork::start_workers(&orders)?.into_iter().unzip();
         let crew = Self {
             workers: processes,
             watches: (0..workers).map(|_| Watch::new(orders.options.optimism != Optimism::None)).collect(),
@@ -188,26 +188,6 @@ impl Drop for Crew {
         self.shared.gateway.stop(&self.shared.region);
         // Dropping each would wait for it to die before killing the next.
         self.workers.iter().for_each(WorkerProcess::kill);
-    }
-}
-
-/// Has the workers forked, and adopts them.
-fn start_workers(orders: &Orders) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
-    let (mut template, socket) = fork::spawn_template()?;
-    let mut workers = Vec::new();
-    let received = control::write(&socket, orders).and_then(|()| {
-        (0..orders.plan.workers())
-            .try_for_each(|_| fork::receive_worker(&socket).map(|worker| workers.push(worker)))
-    });
-    drop(socket);
-    let status = template.wait()?;
-    match received {
-        Ok(()) => Ok(workers),
-        Err(_) if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) => Err(io::Error::new(
-            io::ErrorKind::OutOfMemory,
-            format!("the run ran out of memory. {}", memory::MEMORY_ADVICE),
-        )),
-        Err(error) => Err(io::Error::other(format!("the process that forks them ended ({status}): {error}"))),
     }
 }
 

@@ -11,16 +11,22 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use rustix::net::{
     self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags,
 };
-use rustix::process::{self, Pid, Signal, WaitOptions};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
-use crate::WORKER_COMMAND;
+use crate::control::{self, Orders};
+use crate::{Limits, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watch};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
+/// A template that is stopped for so long is killed, and the epoch starts again.
+const LONGEST_STOP: Duration = Duration::from_secs(2);
 
 /// A worker process, as its host sees it. It is killed when this is dropped.
 pub(crate) struct WorkerProcess {
@@ -60,8 +66,45 @@ impl Drop for WorkerProcess {
     }
 }
 
-/// For the host: starts the template, with a socket as its standard input.
-pub(crate) fn spawn_template() -> io::Result<(Child, UnixStream)> {
+/// For the host: has the template fork the workers, and adopts them. Returns each with the socket to it.
+pub(crate) fn start_workers(orders: &Orders) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
+    let (mut template, socket) = spawn_template()?;
+    let (done, is_done) = mpsc::channel::<()>();
+    let (pid, mut workers) = (Pid::from_child(&template), Vec::new());
+    let received = thread::scope(|scope| -> io::Result<()> {
+        let _done = done;
+        thread::Builder::new()
+            .stack_size(256 << 10)
+            .spawn_scoped(scope, move || kill_if_stopped(pid, &is_done))?;
+        control::write(&socket, orders)?;
+        while workers.len() < orders.plan.workers()
+            && let Some(worker) = receive_worker(&socket)?
+        {
+            workers.push(worker);
+        }
+        // Its id must stay its own for as long as the watchdog may use it.
+        let exit = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        Ok(rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), exit)).map(drop)?)
+    });
+    drop(socket);
+    // Only now are the workers this process's children.
+    let status = template.wait()?;
+    if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
+        return Err(io::Error::new(
+            io::ErrorKind::OutOfMemory,
+            format!("the run ran out of memory. {MEMORY_ADVICE}"),
+        ));
+    }
+    if workers.len() < orders.plan.workers() {
+        let why = received.err().map(|error| format!(": {error}")).unwrap_or_default();
+        return Err(io::Error::other(format!("the process that forks them ended ({status}){why}")));
+    }
+    let too_many = || io::Error::other("it has too many files open. Raise `ulimit -n`, or use fewer workers");
+    workers.into_iter().map(|(worker, socket)| Ok((worker, socket.ok_or_else(too_many)?))).collect()
+}
+
+/// Starts the template, with a socket as its standard input.
+fn spawn_template() -> io::Result<(Child, UnixStream)> {
     process::set_child_subreaper(Some(process::getpid()))?;
     let (ours, theirs) = UnixStream::pair()?;
     // Not the program's path, at which another build may have been installed since.
@@ -74,8 +117,19 @@ pub(crate) fn spawn_template() -> io::Result<(Child, UnixStream)> {
     Ok((child, ours))
 }
 
-/// For the host: the next worker that the template has forked, and the socket to it.
-pub(crate) fn receive_worker(template: &UnixStream) -> io::Result<(WorkerProcess, UnixStream)> {
+/// Nothing else watches the template, and the host would wait for a stopped one for ever.
+fn kill_if_stopped(template: Pid, is_done: &mpsc::Receiver<()>) {
+    let (mut watch, limits) = (Watch::default(), Limits { handler: Duration::MAX, pause: LONGEST_STOP });
+    while is_done.recv_timeout(LONGEST_STOP / 4) == Err(mpsc::RecvTimeoutError::Timeout) {
+        if watch.look(template.as_raw_nonzero().get() as u32, None, limits).is_some() {
+            _ = process::kill_process(template, Signal::KILL);
+        }
+    }
+}
+
+/// The next worker that the template has forked, unless it has ended. The socket to the worker is missing if this
+/// process can open no more files.
+fn receive_worker(template: &UnixStream) -> io::Result<Option<(WorkerProcess, Option<UnixStream>)>> {
     let (mut pid, mut room) = ([0; 4], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
     let mut ancillary = RecvAncillaryBuffer::new(&mut room);
     rustix::io::retry_on_intr(|| {
@@ -85,9 +139,8 @@ pub(crate) fn receive_worker(template: &UnixStream) -> io::Result<(WorkerProcess
         RecvAncillaryMessage::ScmRights(mut sockets) => sockets.next(),
         _ => None,
     });
-    let (pid, socket) =
-        Pid::from_raw(i32::from_le_bytes(pid)).zip(socket).ok_or(io::ErrorKind::UnexpectedEof)?;
-    Ok((WorkerProcess { pid, status: None }, socket.into()))
+    let worker = Pid::from_raw(i32::from_le_bytes(pid)).map(|pid| WorkerProcess { pid, status: None });
+    Ok(worker.map(|worker| (worker, socket.map(UnixStream::from))))
 }
 
 /// For the template: forks so many workers. In each of them it returns its number and its socket to the host,
@@ -103,22 +156,20 @@ pub(crate) fn fork_workers(host: UnixStream, workers: usize) -> io::Result<Optio
                 rustix::stdio::dup2_stdin(&ours)?;
                 return Ok(Some((me, ours)));
             }
-            pid => {
-                let (sockets, mut room) = ([theirs.as_fd()], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
-                let mut ancillary = SendAncillaryBuffer::new(&mut room);
-                ancillary.push(SendAncillaryMessage::ScmRights(&sockets));
-                rustix::io::retry_on_intr(|| {
-                    net::sendmsg(
-                        &host,
-                        &[IoSlice::new(&pid.to_le_bytes())],
-                        &mut ancillary,
-                        SendFlags::empty(),
-                    )
-                })?;
-            }
+            pid => send_worker(&host, pid, &theirs)?,
         }
     }
     Ok(None)
+}
+
+fn send_worker(host: &UnixStream, pid: i32, socket: &UnixStream) -> io::Result<()> {
+    let (sockets, mut room) = ([socket.as_fd()], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
+    let (mut ancillary, pid) = (SendAncillaryBuffer::new(&mut room), pid.to_le_bytes());
+    ancillary.push(SendAncillaryMessage::ScmRights(&sockets));
+    rustix::io::retry_on_intr(|| {
+        net::sendmsg(host, &[IoSlice::new(&pid)], &mut ancillary, SendFlags::empty())
+    })?;
+    Ok(())
 }
 
 /// Ties this process's life to that of its parent, which must be the process `host`.

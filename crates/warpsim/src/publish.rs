@@ -36,6 +36,8 @@ pub(crate) struct Account {
     pub gvt_rounds: u64,
     /// Rounds in which a worker's memory limit stopped it speculating.
     pub memory_stalls: u64,
+    /// How often a worker ran a block, or served a link, in place of a worker that was late.
+    pub tasks_stolen: u64,
     pub checkpoints: u64,
     pub recoveries: u64,
     /// How many times work was moved, off a slow host or to even it out.
@@ -43,7 +45,7 @@ pub(crate) struct Account {
     /// The hosts that had no work at the end, because they were slow.
     pub relieved_hosts: Vec<HostId>,
     pub peak_worker_rss_bytes: u64,
-    /// The workers' peaks added up, with shared memory counted in each.
+    /// The workers' peaks added up, with shared memory counted once.
     pub total_worker_rss_bytes: u64,
     pub worker_time_s: Spending,
     pub network_bytes: u64,
@@ -73,6 +75,7 @@ impl Account {
             events_deferred: activity.deferred,
             gvt_rounds: activity.gvt_rounds,
             memory_stalls: activity.memory_stalls,
+            tasks_stolen: activity.stolen,
             peak_worker_rss_bytes: usage.peak_rss,
             total_worker_rss_bytes: usage.total_rss,
             ..Self::default()

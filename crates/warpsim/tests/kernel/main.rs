@@ -6,5 +6,6 @@ mod memory_estimate;
 mod messages;
 mod processes;
 mod program;
+mod stealing;
 mod suspension;
 mod tables;

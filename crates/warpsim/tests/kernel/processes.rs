@@ -87,3 +87,18 @@ fn the_others_keep_to_their_memory_while_one_host_is_held_back() {
     assert!(run.count("memory_stalls") > 0);
     assert!((16 << 20..=96 << 20).contains(&peak), "{peak}");
 }
+
+#[test]
+fn workers_share_their_heap_within_a_limit_on_address_space() {
+    let phold = Program::phold("lps=1000 end=10us");
+    assert_eq!(
+        phold.run_with_limit("-v 8000000", "--workers 4").result(),
+        phold.run("--sequential").result()
+    );
+}
+
+#[test]
+fn a_host_that_cannot_open_a_socket_for_each_worker_names_the_limit() {
+    let run = Program::phold("lps=1000 end=10us").run_with_limit("-n 64", "--workers 100");
+    assert!(run.status == Some(1) && run.stderr.contains("ulimit -n"), "{}", run.stderr);
+}

@@ -49,6 +49,14 @@ impl Program {
         Running::new(self.command(flags))
     }
 
+    /// Runs under the limits that these flags of `ulimit` set.
+    pub fn run_with_limit(&self, limit: &str, flags: &str) -> Finished {
+        let ((inner, out), mut shell) = (self.command(flags), Command::new("bash"));
+        shell.args(["-c", &format!("ulimit {limit} && exec \"$@\""), "-"]);
+        shell.arg(inner.get_program()).args(inner.get_args()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        Running::new((shell, out)).finish()
+    }
+
     pub fn run(&self, flags: &str) -> Finished {
         self.start(flags).finish()
     }
