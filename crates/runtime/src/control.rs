@@ -1,4 +1,4 @@
-//! What a host and its workers say to each other, over a socket that is the worker's standard input.
+//! What a host and its workers say to each other, over a socket for each worker.
 
 use std::io::{self, BufWriter, Read, Write};
 use std::path::PathBuf;
@@ -19,7 +19,7 @@ const LARGEST_BUFFER: usize = 256 << 10;
 
 /// What all of a host's workers are told when they start. Each is then sent its part of the checkpoint, if any.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Orders {
+pub(crate) struct WorkerConfig {
     #[serde(with = "crate::job::for_workers")]
     pub job: Job,
     pub plan: HostPlan,
@@ -35,7 +35,7 @@ pub(crate) struct Orders {
 
 /// What a worker tells its host.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Dispatch {
+pub(crate) enum WorkerMessage {
     Progress(Progress),
     Load(Load),
     /// All that it has done so far. It comes now and then, and before each cut.
@@ -46,7 +46,7 @@ pub(crate) enum Dispatch {
     Halted(Diagnostic),
     /// It met input that no sound run makes, and exits.
     Failed(String),
-    /// Its last word.
+    /// Its last message.
     Done(Ending),
 }
 

@@ -11,13 +11,13 @@ use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Optimism, Options};
 use warpsim_model::Time;
 
-use crate::control::{self, Dispatch, Orders};
-use crate::desk::Desk;
+use crate::aggregator::Aggregator;
+use crate::control::{self, WorkerConfig, WorkerMessage};
 use crate::fork::{self, WorkerProcess};
 use crate::gateway::Gateway;
 use crate::shared::Region;
 use crate::waiting::CorePolicy;
-use crate::{Ailment, Effort, Job, Leash, Limits, News, Watch, memory, starvation};
+use crate::{Ailment, Effort, Job, Leash, Limits, News, Watchdog, memory, starvation};
 
 /// What a crew is to do.
 pub struct Assignment {
@@ -40,11 +40,11 @@ pub struct Assignment {
 /// The worker processes, which are killed when this is dropped.
 pub struct Crew {
     workers: Vec<WorkerProcess>,
-    watches: Vec<Watch>,
+    watchdogs: Vec<Watchdog>,
     /// The kernel's count of kills for lack of memory, before the workers started.
     memory_kills: Option<u64>,
     shared: Arc<Shared>,
-    desk: Arc<Desk>,
+    aggregator: Arc<Aggregator>,
 }
 
 /// What a crew shares with its threads.
@@ -82,22 +82,24 @@ impl Crew {
         }
         let cores = CorePolicy::new(&plan, workers_on_machine, machine_cores);
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
-        let orders =
-            Orders { job, plan, options, delay, leash, cores, start, host_pid, region: region.path() };
-        let (processes, sockets): (_, Vec<_>) = fork::start_workers(&orders)?.into_iter().unzip();
+        let config =
+            WorkerConfig { job, plan, options, delay, leash, cores, start, host_pid, region: region.path() };
+        let (processes, sockets): (_, Vec<_>) = fork::start_workers(&config)?.into_iter().unzip();
         let crew = Self {
             workers: processes,
-            watches: (0..workers).map(|_| Watch::new(orders.options.optimism != Optimism::None)).collect(),
+            watchdogs: (0..workers)
+                .map(|_| Watchdog::new(config.options.optimism != Optimism::None))
+                .collect(),
             shared: Arc::new(Shared { gateway: Gateway::new(&region), region }),
-            desk: Arc::new(Desk::new(workers, tell)),
+            aggregator: Arc::new(Aggregator::new(workers, tell)),
             memory_kills,
         };
         let checkpoint = Arc::new(checkpoint);
         for (worker, socket) in sockets.into_iter().enumerate() {
-            crew.start_listener(worker, socket, orders.plan.worker_lps(worker), checkpoint.clone())?;
+            crew.start_listener(worker, socket, config.plan.worker_lps(worker), checkpoint.clone())?;
         }
-        if orders.plan.has_peers() {
-            crew.start_gauge()?;
+        if config.plan.has_peers() {
+            crew.start_starvation_monitor()?;
             let shared = crew.shared.clone();
             let serve = move || shared.gateway.serve(&shared.region, send_frame);
             thread::Builder::new().name("gateway".into()).spawn(serve)?;
@@ -113,26 +115,29 @@ impl Crew {
         lps: Range<u32>,
         checkpoint: Arc<Option<Checkpoint>>,
     ) -> io::Result<()> {
-        let desk = self.desk.clone();
+        let aggregator = self.aggregator.clone();
         let listen = move || {
             let share = (*checkpoint).as_ref().map(|all| share_of(all, &lps));
             drop(checkpoint);
-            let briefed = control::write(&socket, &share);
+            let sent = control::write(&socket, &share);
             drop(share);
-            if briefed.and_then(|()| listen(&socket, worker, &desk)).is_err() {
-                desk.tell(News::Failed { worker: Some(worker), reason: format!("worker {worker} died") });
+            if sent.and_then(|()| listen(&socket, worker, &aggregator)).is_err() {
+                aggregator
+                    .tell(News::Failed { worker: Some(worker), reason: format!("worker {worker} died") });
             }
         };
         thread::Builder::new().stack_size(256 << 10).spawn(listen).map(drop)
     }
 
-    fn start_gauge(&self) -> io::Result<()> {
-        let (shared, desk, pids) = (self.shared.clone(), self.desk.clone(), self.pids());
-        let gauge = move || {
-            let is_over = || shared.gateway.is_stopped() || desk.is_anyone_done();
-            starvation::gauge(&shared.region, &pids, is_over, |state| desk.tell(News::Starved(state)));
+    fn start_starvation_monitor(&self) -> io::Result<()> {
+        let (shared, aggregator, pids) = (self.shared.clone(), self.aggregator.clone(), self.pids());
+        let monitor = move || {
+            let is_over = || shared.gateway.is_stopped() || aggregator.is_anyone_done();
+            starvation::monitor(&shared.region, &pids, is_over, |state| {
+                aggregator.tell(News::Starved(state))
+            });
         };
-        thread::Builder::new().name("gauge".into()).spawn(gauge).map(drop)
+        thread::Builder::new().name("monitor".into()).spawn(monitor).map(drop)
     }
 
     /// The workers' process ids.
@@ -142,7 +147,7 @@ impl Crew {
 
     /// What the workers had done when they last told of it.
     pub fn effort(&self) -> Effort {
-        self.desk.effort()
+        self.aggregator.effort()
     }
 
     /// Where to hand in frames.
@@ -153,9 +158,9 @@ impl Crew {
     /// Looks for a worker that is stopped, or stuck in a handler. Call it now and then.
     pub fn examine(&mut self, limits: Limits) -> Option<Ailment> {
         let region = &self.shared.region;
-        let mut watched = self.workers.iter().zip(&mut self.watches).enumerate();
-        watched.find_map(|(worker, (child, watch))| {
-            watch.look(child.id(), region.breadcrumb(worker).read(), limits)
+        let mut watched = self.workers.iter().zip(&mut self.watchdogs).enumerate();
+        watched.find_map(|(worker, (child, watchdog))| {
+            watchdog.check(child.id(), region.breadcrumb(worker).read(), limits)
         })
     }
 
@@ -184,7 +189,7 @@ impl Crew {
 
 impl Drop for Crew {
     fn drop(&mut self) {
-        self.desk.close();
+        self.aggregator.close();
         self.shared.gateway.stop(&self.shared.region);
         // Dropping each would wait for it to die before killing the next.
         self.workers.iter().for_each(WorkerProcess::kill);
@@ -196,11 +201,11 @@ fn share_of(checkpoint: &Checkpoint, lps: &Range<u32>) -> Checkpoint {
     Checkpoint { time: checkpoint.time, shards }
 }
 
-fn listen(socket: &UnixStream, worker: usize, desk: &Desk) -> io::Result<()> {
+fn listen(socket: &UnixStream, worker: usize, aggregator: &Aggregator) -> io::Result<()> {
     loop {
-        let dispatch = control::read(socket)?;
-        let is_last = matches!(dispatch, Dispatch::Done(_) | Dispatch::Failed(_));
-        desk.take(worker, dispatch);
+        let message = control::read(socket)?;
+        let is_last = matches!(message, WorkerMessage::Done(_) | WorkerMessage::Failed(_));
+        aggregator.take(worker, message);
         if is_last {
             return Ok(());
         }

@@ -21,8 +21,8 @@ use rustix::net::{
 };
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
-use crate::control::{self, Orders};
-use crate::{Limits, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watch};
+use crate::control::{self, WorkerConfig};
+use crate::{Limits, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
 /// A template that is stopped for so long is killed, and the epoch starts again.
@@ -67,7 +67,7 @@ impl Drop for WorkerProcess {
 }
 
 /// For the host: has the template fork the workers, and adopts them. Returns each with the socket to it.
-pub(crate) fn start_workers(orders: &Orders) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
+pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
     let (mut template, socket) = spawn_template()?;
     let (done, is_done) = mpsc::channel::<()>();
     let (pid, mut workers) = (Pid::from_child(&template), Vec::new());
@@ -76,8 +76,8 @@ pub(crate) fn start_workers(orders: &Orders) -> io::Result<Vec<(WorkerProcess, U
         thread::Builder::new()
             .stack_size(256 << 10)
             .spawn_scoped(scope, move || kill_if_stopped(pid, &is_done))?;
-        control::write(&socket, orders)?;
-        while workers.len() < orders.plan.workers()
+        control::write(&socket, config)?;
+        while workers.len() < config.plan.workers()
             && let Some(worker) = receive_worker(&socket)?
         {
             workers.push(worker);
@@ -95,7 +95,7 @@ pub(crate) fn start_workers(orders: &Orders) -> io::Result<Vec<(WorkerProcess, U
             format!("the run ran out of memory. {MEMORY_ADVICE}"),
         ));
     }
-    if workers.len() < orders.plan.workers() {
+    if workers.len() < config.plan.workers() {
         let why = received.err().map(|error| format!(": {error}")).unwrap_or_default();
         return Err(io::Error::other(format!("the process that forks them ended ({status}){why}")));
     }
@@ -119,9 +119,10 @@ fn spawn_template() -> io::Result<(Child, UnixStream)> {
 
 /// Nothing else watches the template, and the host would wait for a stopped one for ever.
 fn kill_if_stopped(template: Pid, is_done: &mpsc::Receiver<()>) {
-    let (mut watch, limits) = (Watch::default(), Limits { handler: Duration::MAX, pause: LONGEST_STOP });
+    let (mut watchdog, limits) =
+        (Watchdog::default(), Limits { handler: Duration::MAX, pause: LONGEST_STOP });
     while is_done.recv_timeout(LONGEST_STOP / 4) == Err(mpsc::RecvTimeoutError::Timeout) {
-        if watch.look(template.as_raw_nonzero().get() as u32, None, limits).is_some() {
+        if watchdog.check(template.as_raw_nonzero().get() as u32, None, limits).is_some() {
             _ = process::kill_process(template, Signal::KILL);
         }
     }

@@ -9,7 +9,7 @@ use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::{Diagnostic, Ledger, Totals, count_lps};
 use warpsim_model::{Model, Rows, Segment, Summary, Table, TableId, TableSize, Time};
 
-use crate::Enlistment;
+use crate::Template;
 
 /// What the runtime and the program need of a model.
 pub trait Simulation: Send + Sync {
@@ -32,7 +32,7 @@ pub trait Simulation: Send + Sync {
     fn describe_call(&self, call: Call) -> String;
 
     /// Does the work of a worker process.
-    fn work(&self, enlistment: Enlistment) -> io::Result<()>;
+    fn work(&self, template: Template) -> io::Result<()>;
 
     /// Draws the conclusions from the [ledgers](crate::Ending::ledgers) of all of a run's workers.
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict>;
@@ -114,8 +114,8 @@ impl<M: Model> Simulation for M {
         call.describe(self)
     }
 
-    fn work(&self, enlistment: Enlistment) -> io::Result<()> {
-        enlistment.serve(self)
+    fn work(&self, template: Template) -> io::Result<()> {
+        template.serve(self)
     }
 
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict> {

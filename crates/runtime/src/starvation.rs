@@ -70,7 +70,7 @@ impl Window {
 }
 
 /// Samples the workers until `is_over`, and tells of each change.
-pub(crate) fn gauge(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, tell: impl Fn(Starvation)) {
+pub(crate) fn monitor(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, tell: impl Fn(Starvation)) {
     let (mut window, mut state) = (Window::default(), Starvation::default());
     let Some((mut ran_before, mut waited_before)) = ran_and_waited(pids) else { return };
     let mut last = Instant::now();

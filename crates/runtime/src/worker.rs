@@ -12,52 +12,53 @@ use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Transport, Work, Worker};
 use warpsim_model::{Model, Random};
 
-use crate::control::{self, Dispatch, Orders};
+use crate::control::{self, WorkerConfig, WorkerMessage};
 use crate::gateway::WorkerTransport;
 use crate::shared::{Region, SharedHeap, Sleep};
 use crate::timesheet::{Stopwatch, Timesheet};
 use crate::waiting::Waiter;
-use crate::{Effort, Ending, Job, OUT_OF_MEMORY_STATUS, Progress, Usage, fork, meter, on_out_of_memory};
+use crate::{Effort, Ending, Job, OUT_OF_MEMORY_STATUS, Progress, Usage, fork, load, on_out_of_memory};
 
 /// The argument with which the program is started to make a host's workers. It should then call
-/// [`Enlistment::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
+/// [`Template::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
 pub const WORKER_COMMAND: &str = "worker";
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
-const LOOK_AT_LEASH_EVERY: Duration = Duration::from_millis(2);
-/// Rows go to the host once they have this many cells. So few fit in the socket, and the worker need not wait.
+const CHECK_LEASH_EVERY: Duration = Duration::from_millis(2);
+/// Rows go to the host once they have this many cells. Such a batch fits in the socket's buffer, so the
+/// worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
 
 /// A worker's part of the ledger, if the run ended well.
 type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
 
-/// The link to its host of the process that forks the workers, and what it was told.
-pub struct Enlistment {
+/// The process that builds the model and forks a host's workers.
+pub struct Template {
     host: UnixStream,
-    orders: Orders,
+    config: WorkerConfig,
 }
 
-impl Enlistment {
-    /// Reads the orders from standard input, and ties this process's life to its host's.
+impl Template {
+    /// Reads the workers' configuration from standard input, and ties this process's life to its host's.
     pub fn receive() -> io::Result<Self> {
         on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
         let host = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-        let orders: Orders = control::read(&host)?;
-        fork::die_with(orders.host_pid)?;
-        Ok(Self { host, orders })
+        let config: WorkerConfig = control::read(&host)?;
+        fork::die_with(config.host_pid)?;
+        Ok(Self { host, config })
     }
 
     /// The scenario to run.
     pub fn job(&self) -> &Job {
-        &self.orders.job
+        &self.config.job
     }
 
-    /// Forks the workers. It returns in each of them when that is done, and in this process at once.
+    /// Forks the workers. It returns at once in this process. A worker exits when it is done.
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
-        let Orders { plan, options, start, .. } = &self.orders;
+        let WorkerConfig { plan, options, start, .. } = &self.config;
         let (grid, layout, workers) = (Grid::new(plan.host_count()), model.layout(), plan.workers());
         let region: &Region =
-            Box::leak(Box::new(Region::open(&self.orders.region, workers, grid.peers(plan.rank))?));
+            Box::leak(Box::new(Region::open(&self.config.region, workers, grid.peers(plan.rank))?));
         let heap = SharedHeap::create(workers + 1)?;
         let pool: &Pool<M> = heap.leak(workers, || Pool::new(&layout, plan, grid, options, *start))?;
         drop(layout);
@@ -67,40 +68,36 @@ impl Enlistment {
         let stopwatch = Stopwatch::start();
         // The host sends this once it has adopted the worker.
         let origin: Option<Checkpoint> = control::read(&host)?;
-        fork::die_with(self.orders.host_pid)?;
+        fork::die_with(self.config.host_pid)?;
         heap.enter(me);
         region.breadcrumb(me).install();
-        let mut service = Service {
+        let mut worker_loop = WorkerLoop {
             host,
-            orders: &self.orders,
+            config: &self.config,
             region,
             me,
             worker: Worker::new(model, pool, me, origin),
-            waiter: Waiter::new(region, me, self.orders.cores),
+            waiter: Waiter::new(region, me, self.config.cores),
             random: Random::new(std::process::id().into(), me as u64),
             forked,
             next_effort: forked,
             stopwatch,
             time: Timesheet::default(),
         };
-        let mut ending = Ending::default();
-        if let Some(mut ledger) = service.run()? {
-            ending.rows = ledger.output.take_rows();
-            ending.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
-        }
+        let ledger = worker_loop.run()?;
         // What all workers have in common is counted once among them.
         let common = (inherited + heap.resident_bytes(workers)) / workers as u64;
         let memory = heap.resident_bytes(me) + Usage::private_bytes().saturating_sub(inherited) + common;
-        (ending.effort, ending.usage) = (service.effort(), Usage::own().with_memory(memory));
-        control::write(&service.host, &Dispatch::Done(ending))?;
+        worker_loop.send_result(ledger, memory)?;
         // Ending the process frees millions of allocations faster than dropping them would.
         signal_hook::low_level::exit(0)
     }
 }
 
-struct Service<'a, M: Model> {
+/// One worker process's state.
+struct WorkerLoop<'a, M: Model> {
     host: UnixStream,
-    orders: &'a Orders,
+    config: &'a WorkerConfig,
     region: &'a Region,
     me: usize,
     worker: Worker<'a, M>,
@@ -113,7 +110,7 @@ struct Service<'a, M: Model> {
     time: Timesheet,
 }
 
-impl<M: Model> Service<'_, M> {
+impl<M: Model> WorkerLoop<'_, M> {
     /// Runs until the run is over, and returns the ledger if it ended well.
     fn run(&mut self) -> io::Result<FinalLedger<M>> {
         self.worker.set_clock(Instant::now);
@@ -121,29 +118,29 @@ impl<M: Model> Service<'_, M> {
             (WorkerTransport { region: self.region, worker: self.me }, false);
         loop {
             let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
-            match step.or_else(|error| self.give_up(&error))? {
-                Step::Worked(work) => self.book(work)?,
+            match step.or_else(|error| self.fail(&error))? {
+                Step::Worked(work) => self.record_work(work)?,
                 Step::Idle => may_steal = self.wait_for_work()?,
                 Step::Closed(run) => {
                     self.delay_messages();
-                    run.map_or(Ok(()), |run| self.liaise(&run))?;
+                    run.map_or(Ok(()), |run| self.after_gvt(&run))?;
                 }
                 Step::AwaitsFrames => {
                     self.time.gvt += self.stopwatch.lap();
                     self.region.receiver().store(self.me as u64, Relaxed);
                     self.waiter.wait(self.stopwatch.last(), || transport.has_input());
-                    self.book_wait();
+                    self.record_wait();
                 }
                 Step::Opened(demand) => {
                     may_steal = false;
                     match demand {
                         Demand::Solo => {}
-                        Demand::Many => self.region.wake_workers(Sleep::Light, self.orders.cores.most_awake),
+                        Demand::Many => self.region.wake_workers(Sleep::Light, self.config.cores.most_awake),
                         Demand::Everyone => self.region.wake_workers(Sleep::Deep, usize::MAX),
                     }
                 }
                 Step::Outcome(outcome) => {
-                    let flow = self.hand_over(outcome)?;
+                    let flow = self.send_outcome(outcome)?;
                     self.time.checkpoints += self.stopwatch.lap();
                     if let Break(ledger) = flow {
                         return Ok(ledger);
@@ -153,13 +150,23 @@ impl<M: Model> Service<'_, M> {
         }
     }
 
-    fn give_up<T>(&self, error: &dyn std::error::Error) -> io::Result<T> {
-        control::write(&self.host, &Dispatch::Failed(error.to_string()))?;
+    fn send_result(&self, ledger: FinalLedger<M>, memory: u64) -> io::Result<()> {
+        let mut ending = Ending::default();
+        if let Some(mut ledger) = ledger {
+            ending.rows = ledger.output.take_rows();
+            ending.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
+        }
+        (ending.effort, ending.usage) = (self.effort(), Usage::own().with_memory(memory));
+        control::write(&self.host, &WorkerMessage::Done(ending))
+    }
+
+    fn fail<T>(&self, error: &dyn std::error::Error) -> io::Result<T> {
+        control::write(&self.host, &WorkerMessage::Failed(error.to_string()))?;
         signal_hook::low_level::exit(1)
     }
 
-    /// Books the time of a step, and passes on the rows that it committed.
-    fn book(&mut self, work: Work) -> io::Result<()> {
+    /// Records the time of a step, and passes on the rows that it committed.
+    fn record_work(&mut self, work: Work) -> io::Result<()> {
         self.send_rows(CELLS_IN_A_BATCH)?;
         let saving = self.worker.take_saving_time();
         self.time.state_saving += saving;
@@ -168,7 +175,7 @@ impl<M: Model> Service<'_, M> {
         Ok(())
     }
 
-    fn book_wait(&mut self) {
+    fn record_wait(&mut self) {
         let waited = self.stopwatch.lap();
         self.time.idle += waited;
         self.worker.note_wait(waited);
@@ -184,16 +191,16 @@ impl<M: Model> Service<'_, M> {
         if !may_steal && !waiter.sit_out_if_crowded(now, || worker.is_needed()) {
             waiter.wait(now, || worker.is_new_round());
         }
-        self.book_wait();
+        self.record_wait();
         Ok(may_steal)
     }
 
     /// For testing: mail is read in the next round, so holding that up delays all of it.
     fn delay_messages(&mut self) {
-        if !self.orders.delay.is_zero() && self.worker.has_mail_in_flight() {
+        if !self.config.delay.is_zero() && self.worker.has_mail_in_flight() {
             self.time.gvt += self.stopwatch.lap();
-            self.waiter.sleep(Sleep::Deep, self.orders.delay.mul_f64(self.random.fraction()), || false);
-            self.book_wait();
+            self.waiter.sleep(Sleep::Deep, self.config.delay.mul_f64(self.random.fraction()), || false);
+            self.record_wait();
         }
     }
 
@@ -203,7 +210,7 @@ impl<M: Model> Service<'_, M> {
 
     fn send_effort(&mut self) -> io::Result<()> {
         self.next_effort = self.stopwatch.last() + 2 * PROGRESS_EVERY;
-        control::write(&self.host, &Dispatch::Effort(self.effort()))
+        control::write(&self.host, &WorkerMessage::Effort(self.effort()))
     }
 
     fn send_effort_if_due(&mut self) -> io::Result<()> {
@@ -212,35 +219,36 @@ impl<M: Model> Service<'_, M> {
 
     fn send_rows(&mut self, least_cells: usize) -> io::Result<()> {
         let rows = self.worker.take_rows(least_cells);
-        rows.map_or(Ok(()), |rows| control::write(&self.host, &Dispatch::Rows(rows)))
+        rows.map_or(Ok(()), |rows| control::write(&self.host, &WorkerMessage::Rows(rows)))
     }
 
-    fn hand_over(&mut self, outcome: Outcome<M::Statistics>) -> io::Result<ControlFlow<FinalLedger<M>>> {
+    fn send_outcome(&mut self, outcome: Outcome<M::Statistics>) -> io::Result<ControlFlow<FinalLedger<M>>> {
         match outcome {
             Outcome::Cut(checkpoint) => {
-                let is_last = self.orders.options.until.is_some_and(|until| checkpoint.time >= until);
+                let is_last = self.config.options.until.is_some_and(|until| checkpoint.time >= until);
                 self.region.cut_request().settle();
                 self.send_effort()?;
                 self.send_rows(1)?;
-                control::write(&self.host, &Dispatch::Cut(checkpoint))?;
+                control::write(&self.host, &WorkerMessage::Cut(checkpoint))?;
                 Ok(if is_last { Break(None) } else { Continue(()) })
             }
             Outcome::Ended(ledger) => Ok(Break(Some(ledger))),
             Outcome::Halted(diagnostic) => {
-                diagnostic.map_or(Ok(()), |found| control::write(&self.host, &Dispatch::Halted(found)))?;
+                diagnostic
+                    .map_or(Ok(()), |found| control::write(&self.host, &WorkerMessage::Halted(found)))?;
                 Ok(Break(None))
             }
         }
     }
 
     /// For the worker that has just found GVT: takes the host's requests, and tells it of progress.
-    fn liaise(&mut self, run: &Report) -> io::Result<()> {
-        let (Orders { plan, leash, .. }, region, gvt) = (self.orders, self.region, run.gvt().time());
+    fn after_gvt(&mut self, run: &Report) -> io::Result<()> {
+        let (WorkerConfig { plan, leash, .. }, region, gvt) = (self.config, self.region, run.gvt().time());
         // Holding up the worker that is to open the next round holds up every other.
         while leash.as_ref().is_some_and(|leash| leash.holds(gvt)) && !region.cut_request().is_open() {
             self.send_progress_if_due(run)?;
             self.time.gvt += self.stopwatch.lap();
-            self.waiter.sleep(Sleep::Deep, LOOK_AT_LEASH_EVERY, || false);
+            self.waiter.sleep(Sleep::Deep, CHECK_LEASH_EVERY, || false);
             self.time.idle += self.stopwatch.lap();
         }
         if region.cut_request().take() {
@@ -248,9 +256,9 @@ impl<M: Model> Service<'_, M> {
         }
         if plan.has_peers()
             && let Some(load) =
-                meter::read_load(region, plan, gvt, |scale, grain| self.worker.take_profile(scale, grain))
+                load::read_load(region, plan, gvt, |scale, grain| self.worker.take_profile(scale, grain))
         {
-            control::write(&self.host, &Dispatch::Load(load))?;
+            control::write(&self.host, &WorkerMessage::Load(load))?;
         }
         // A worker that runs every round by itself never waits, which is when the others tell of their effort.
         self.send_effort_if_due()?;
@@ -263,6 +271,6 @@ impl<M: Model> Service<'_, M> {
             return Ok(());
         }
         due.store((now + PROGRESS_EVERY).as_nanos() as u64, Relaxed);
-        control::write(&self.host, &Dispatch::Progress(Progress::of(run)))
+        control::write(&self.host, &WorkerMessage::Progress(Progress::of(run)))
     }
 }

@@ -32,7 +32,7 @@ use failure::{Failure, While};
 pub use scenario::ModelKind;
 use scenario::Scenario;
 use warpsim_model::Bytes;
-use warpsim_runtime::{Enlistment, Simulation};
+use warpsim_runtime::{Simulation, Template};
 
 #[cfg(feature = "allocator")]
 #[global_allocator]
@@ -84,6 +84,6 @@ fn work(models: &[ModelKind]) -> Result<(), Failure> {
     // Its host needs it for the last checkpoint.
     preemption::StopSignals::for_part_of_run()?;
     preemption::ignore_interrupt()?;
-    let enlistment = Enlistment::receive().while_("waiting for a host's orders")?;
-    scenario::rebuild(enlistment.job(), models)?.work(enlistment).while_("working for a host")
+    let template = Template::receive().while_("waiting for a host's orders")?;
+    scenario::rebuild(template.job(), models)?.work(template).while_("working for a host")
 }

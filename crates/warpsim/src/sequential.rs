@@ -69,7 +69,7 @@ pub(crate) fn run(
 pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -> Result<(), Failure> {
     let report =
         move |ailment: Ailment| Failure::Other(miette!("{}", ailment.explain(&*simulation))).report();
-    warpsim_runtime::guard(limit, report).while_("starting to watch handlers")
+    warpsim_runtime::watch_this_thread(limit, report).while_("starting to watch handlers")
 }
 
 fn account(processed: u64) -> Account {

@@ -11,7 +11,7 @@ use crate::procfs::{Stat, ran_and_waited};
 /// A speculative call that is seen to take so much memory is stopped, before it takes all of the machine's.
 const GROWTH_LIMIT: u64 = 1 << 30;
 
-/// How much a [`Watch`] puts up with.
+/// The limits that a [`Watchdog`] enforces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// The processor time of one call of a handler.
@@ -20,33 +20,33 @@ pub struct Limits {
     pub pause: Duration,
 }
 
-/// Looks at one process now and then.
+/// Watches one process, by sampling its state now and then.
 #[derive(Default)]
-pub struct Watch {
+pub struct Watchdog {
     /// Whether the process may run handlers on speculation.
     speculates: bool,
     /// The call that was last seen, and the process when it was first seen.
-    call: Option<(Call, Vitals)>,
+    call: Option<(Call, Sample)>,
     /// When it was first seen stopped, and for how long it had run by then.
     stop: Option<(Instant, Option<Duration>)>,
 }
 
 #[derive(Clone, Copy)]
-struct Vitals {
+struct Sample {
     is_stopped: bool,
-    /// Not wall time, so that a busy or paused machine accuses nobody.
+    /// Not wall time, so that a handler is not blamed for a busy or paused machine.
     cpu: Duration,
     resident: u64,
 }
 
-impl Watch {
+impl Watchdog {
     pub(crate) fn new(speculates: bool) -> Self {
         Self { speculates, ..Self::default() }
     }
 
-    /// Looks at the process, which is in `call`.
-    pub fn look(&mut self, pid: u32, call: Option<Call>, limits: Limits) -> Option<Ailment> {
-        let now = Vitals::of(pid)?;
+    /// Samples the process, which is in `call`, and says what is wrong with it, if anything.
+    pub fn check(&mut self, pid: u32, call: Option<Call>, limits: Limits) -> Option<Ailment> {
+        let now = Sample::of(pid)?;
         self.stop = now.is_stopped.then(|| {
             // One that has run between two looks was not stopped throughout.
             let ran = ran_and_waited(&[pid]).map(|(ran, _)| ran);
@@ -64,7 +64,7 @@ impl Watch {
     }
 }
 
-impl Vitals {
+impl Sample {
     fn of(pid: u32) -> Option<Self> {
         let stat = Stat::of(pid)?;
         Some(Self { is_stopped: stat.is_stopped(), cpu: stat.cpu()?, resident: stat.resident()? })
@@ -80,16 +80,16 @@ mod tests {
     #[test]
     fn a_process_that_runs_between_two_stops_has_not_been_stopped_throughout() {
         let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
-        let (pid, mut watch) = (child.id(), Watch::default());
+        let (pid, mut watchdog) = (child.id(), Watchdog::default());
         let turn = |signal, is_stopped| {
             kill_process(Pid::from_child(&child), signal).unwrap();
-            while Vitals::of(pid).unwrap().is_stopped != is_stopped {
+            while Sample::of(pid).unwrap().is_stopped != is_stopped {
                 std::thread::yield_now();
             }
         };
         let mut stopped_since = || {
-            watch.look(pid, None, Limits { handler: Duration::MAX, pause: Duration::MAX });
-            watch.stop.unwrap().0
+            watchdog.check(pid, None, Limits { handler: Duration::MAX, pause: Duration::MAX });
+            watchdog.stop.unwrap().0
         };
         turn(Signal::STOP, true);
         let (first, ran) = (stopped_since(), ran_and_waited(&[pid]));

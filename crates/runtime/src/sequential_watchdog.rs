@@ -10,9 +10,9 @@ use rustix::process::Signal;
 use warpsim_engine::breadcrumb::Breadcrumb;
 
 use crate::procfs::Stat;
-use crate::{Ailment, Limits, Watch, memory};
+use crate::{Ailment, Limits, Watchdog, memory};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// The kernel kills without a word, so the run stops itself once it can grow by less than one part in this many.
 const LEAST_HEADROOM: u64 = 32;
 
@@ -21,7 +21,10 @@ static ABORTING: AtomicBool = AtomicBool::new(false);
 
 /// Watches the handlers that this thread calls. If one loops or aborts, or memory runs out, `report` is
 /// called, perhaps on another thread, and the process ends with the status that it returns.
-pub fn guard(limit: Duration, report: impl Fn(Ailment) -> u8 + Send + Sync + 'static) -> io::Result<()> {
+pub fn watch_this_thread(
+    limit: Duration,
+    report: impl Fn(Ailment) -> u8 + Send + Sync + 'static,
+) -> io::Result<()> {
     let (breadcrumb, report) = (Breadcrumb(&WORDS), Arc::new(report));
     breadcrumb.install();
     let report_memory = report.clone();
@@ -29,26 +32,26 @@ pub fn guard(limit: Duration, report: impl Fn(Ailment) -> u8 + Send + Sync + 'st
     let hold_the_abort = move || {
         while breadcrumb.read().is_some() {
             ABORTING.store(true, Relaxed);
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(CHECK_EVERY);
         }
     };
     // SAFETY: the signal handler only touches atomics and sleeps, which are async-signal-safe.
     unsafe { signal_hook::low_level::register(Signal::ABORT.as_raw(), hold_the_abort) }?;
-    let (mut watch, limits) = (Watch::default(), Limits { handler: limit, pause: Duration::MAX });
+    let (mut watchdog, limits) = (Watchdog::default(), Limits { handler: limit, pause: Duration::MAX });
     let mut look = move || match breadcrumb.read() {
         Some(call) if ABORTING.load(Relaxed) => Some(Ailment::Aborted(call)),
         call if is_nearly_out_of_memory() => Some(Ailment::OutOfMemory(call)),
-        call => watch.look(process::id(), call, limits),
+        call => watchdog.check(process::id(), call, limits),
     };
     let watch = move || {
         loop {
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(CHECK_EVERY);
             if let Some(ailment) = look() {
                 process::exit(report(ailment).into());
             }
         }
     };
-    thread::Builder::new().name("guard".into()).spawn(watch).map(drop)
+    thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)
 }
 
 fn is_nearly_out_of_memory() -> bool {

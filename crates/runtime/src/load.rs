@@ -33,6 +33,6 @@ pub(crate) fn read_load(
     let busy = Duration::from_nanos((busy - busy_then.swap(busy, Relaxed)) / plan.workers() as u64);
     let stride = Time(((gvt.0 - gvt_then.swap(gvt.0, Relaxed)) as f64 * per_second) as u64);
     let profile = profile(per_second, (STRETCHES / plan.host_count()).clamp(4, 256));
-    // The first reading only sets the meter.
+    // The first reading only sets the counters to measure from.
     (!before.is_zero()).then(|| Load { busy: busy.mul_f64(per_second), stride, profile })
 }
