@@ -1,8 +1,8 @@
 # The seeded simulation test
 
 Time Warp's bugs hide in interleavings that real processes reach rarely and never twice. The engine is a set of
-state machines, so `crates/engine/tests/simulation` runs the shipped `Worker`, `Gateway`, `Grid`, `Partition` and
-`Round::close` in one thread, where a seed decides everything.
+state machines, so `crates/engine/tests/simulation` runs the shipped `Worker`, `Pool`, `Grid` and `Partition`
+in one thread, where a seed decides everything.
 
 ```sh
 cargo test -p warpsim-engine --test simulation -- --nocapture   # 30,000 seeds
@@ -21,13 +21,13 @@ A seed takes about 3.5 ms of CPU, and the default run about 4 s on a shared, noi
 - **A model that forgets nothing.** Each LP hashes every event into its state, and draws its choices from that hash.
   Clients set a deadline for each acknowledgement that a correct run always meets and speculation often misses, which
   gives suspensions that are sure to be woken.
-- **A runtime that keeps the three rules of `gvt/mod.rs` and nothing more.** Batches and frames keep their order only
-  between one pair; workers, gateways and links stall at random; a worker that says it is idle sleeps until input comes.
+- **A runtime that does the least that it may.** Frames keep their order only between one pair of hosts, and come in pieces. Workers and
+  links stall at random, also in the middle of a block. A worker with nothing to claim sleeps, and only a full round is sure to wake it.
 - **What is compared.** Each committed event and each LP's final state, row by row; the totals and digest; the
   diagnostic, which exactly one worker must give. A cut must have the totals of the sequential run at its time, and a
   planned cut must be taken exactly if the run gets that far. Runs are abandoned at cuts, and resumed from any earlier
   cut with other hosts and options, which checks the states and pending events in it.
-- **Progress.** The run's GVT must move within 8 rounds, and it or a host's within 50,000 turns of each actor. Moving past the reference's end does
+- **Progress.** The run's GVT must move within 8 rounds, and within 50,000 turns of each actor unless safe events are being run. Moving past the reference's end does
   not count, so a run that keep-alives carry on for ever fails too.
 - **Coverage is asserted.** What the kernel's counters can't show is noted by the handlers, in a side record that they never read.
 
@@ -133,6 +133,47 @@ To see that the new paths are reached, these were planted one at a time, and see
 | what a cancelled event sent stays in doubt | 1 | 22% |
 | a packed event of even length loses its last field | 0 | 44% |
 | the press drops a word of a long entry | 3 | 16% |
+
+## With blocks that any worker may run
+
+The sections above are of the engine in which each worker owned its LPs. When blocks moved into a shared pool, the test's hosts and network were
+written anew, and its model, comparisons and limits were kept. The first 30,000 seeds passed at once. They reach these too:
+
+| reached by | of 30,000 seeds |
+| --- | --- |
+| a stolen task / a worker that stalls with one in hand | 25,871 / 11,942 |
+| a worker that works again after missing 32 rounds or more | 6,087 |
+| a solo round / a full round straight after one | 27,632 / 25,912 |
+| a host that stands still until a frame comes | 25,207 |
+| a link left with a part of a frame | 15,293 |
+
+These were planted one at a time, and seeds 0 to 1,999 were run.
+
+| planted bug | first seed | caught by |
+| --- | --- | --- |
+| the old output of a worker that missed the round is read again | 0 | 80% |
+| a worker that comes back to steal wipes the mail that it has sent in the round | 0 | 76% |
+| a late worker claims tasks of a later round | 0 | 99.9% |
+| tasks are stolen in a full round | 5 | 14% |
+| a full round does not wait for workers that have no tasks | 5 | 6.2% |
+| a cut is taken in an ordinary round | 0 | 45% |
+| a worker is not told of the last real event that others have seen | 0 | 40% |
+| a block with a history is passed over as idle | 19 | 8.3% |
+| an idle block does not report | 3 | 29% |
+| an anti-message overtakes the events in its mailbox | 0 | 25% |
+| mail from another host does not hold GVT back | 11 | 2.4% |
+| what earlier rounds sent to other hosts is forgotten | 0 | 16% |
+| a host stands still with a report due | 0 | 76% |
+| a part of a frame is dropped at the end of the link's turn | 0 | 51% |
+| a worker's ledger is saved beside the wrong LP | 5 | 27% |
+| a host stands still with mail unread | | none |
+
+The last only delays that mail until the report that follows it comes. Stealing in a full round was missed at first. It does harm only in the round that
+loads a checkpoint, and no simulated worker was willing to steal from its very first step, as real ones on shared cores are. Now half of the setups are.
+
+The steps of this test are too coarse for the scheduler's atomics, which have a `loom` test. That fails for each of six planted bugs: either end of
+opening a round made relaxed, the count of finished tasks made only acquiring or only releasing, that count reset after the round opens, and one
+output for each worker in place of two.
 
 ## What it does not reach
 

@@ -65,6 +65,10 @@
 //!
 //! `warpsim run --check-handlers` tests all three on every event, and names the handler at fault.
 //!
+//! One more rule is not checked: an LP's state must own all its data. It may hold no `Rc`, `Arc` or other pointer
+//! into the model, and only `#[serde(skip)]` would let one in. An LP moves between worker processes, which share
+//! LPs' states but each have their own copy of the model, with its own reference counts and caches.
+//!
 //! Other mistakes can't change a result. No two events can have one [key](Key), and [`Statistics`] can't
 //! depend on order. An event that crosses a seam of the [layout](Model::layout) faster than the seam's
 //! lookahead halts every run with the same diagnostic, and so does a panic in `start`, `handle`, `tally`,

@@ -34,7 +34,7 @@ pub(crate) struct Account {
     /// Events that a suspended LP was spared.
     pub events_deferred: u64,
     pub gvt_rounds: u64,
-    /// Rounds in which a worker's memory limit stopped it speculating.
+    /// How often the memory limit stopped a block of LPs speculating in a round.
     pub memory_stalls: u64,
     /// How often a worker ran a block, or served a link, in place of a worker that was late.
     pub tasks_stolen: u64,

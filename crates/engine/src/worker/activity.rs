@@ -43,7 +43,7 @@ counts! {
     woken_by_anti_message,
     /// Suspensions ended by a straggler.
     woken_by_straggler,
-    /// Rounds in which the memory limit stopped speculation.
+    /// Blocks' turns in which the memory limit stopped speculation.
     memory_stalls,
     /// Tasks that a worker took from another's queue, in rounds that all could work in.
     stolen,

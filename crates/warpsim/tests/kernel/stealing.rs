@@ -68,7 +68,7 @@ fn uneven_load_on_one_machine_is_evened_out_with_no_new_epoch() {
     let traffic = "[{kind='uniform',endpoints={first=0,count=16},messages=40000,size='4KiB',load=0.3}]";
     let changes = format!("--set traffic={traffic} --set links.latency.local=1us --set output.records=[]");
     let uneven = Program::warpsim("../../faults/loads/uneven.toml".as_ref());
-    let run = uneven.run(&format!("{changes} --workers 4 --pause-limit 1h"));
+    let run = uneven.run(&format!("{changes} --workers 4 --optimism none --pause-limit 1h"));
     assert_eq!(run.result(), uneven.run(&format!("{changes} --sequential")).result());
     assert_eq!(run.lines.iter().filter(|line| line["type"] == "started").count(), 1);
     assert_eq!((run.count("moves"), run.count("recoveries")), (0, 0));
