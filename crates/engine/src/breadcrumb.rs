@@ -44,18 +44,39 @@ impl Breadcrumb<'static> {
         TRAIL.set(Some(self));
     }
 
+    /// That of this thread. One that has installed none gets one that nobody reads.
+    #[inline]
+    pub(crate) fn installed() -> Self {
+        TRAIL.get().unwrap_or_else(|| {
+            let unread = Self(Box::leak(Box::default()));
+            unread.install();
+            unread
+        })
+    }
+
     #[inline(always)]
     pub(crate) fn around<T>(key: Key, lp: LpId, call: impl FnOnce() -> T) -> T {
-        let mark = TRAIL.get().map(|Breadcrumb([high, low, mark])| {
-            let count = mark.load(Relaxed).wrapping_add(1 << 32);
-            high.store((key.to_bits() >> 64) as u64, Relaxed);
-            low.store(key.to_bits() as u64, Relaxed);
-            mark.store(count | u64::from(lp.0 + 1), Relaxed);
-            (mark, count)
-        });
+        let breadcrumb = Self::installed();
+        breadcrumb.mark(key, lp);
         let value = call();
-        mark.inspect(|(mark, count)| mark.store(*count, Relaxed));
+        breadcrumb.clear();
         value
+    }
+
+    /// Notes that a call begins.
+    #[inline(always)]
+    pub(crate) fn mark(self, key: Key, lp: LpId) {
+        let [high, low, mark] = self.0;
+        high.store((key.to_bits() >> 64) as u64, Relaxed);
+        low.store(key.to_bits() as u64, Relaxed);
+        mark.store((mark.load(Relaxed) | u64::from(u32::MAX)).wrapping_add(2 + u64::from(lp.0)), Relaxed);
+    }
+
+    /// Notes that the last call is over.
+    #[inline(always)]
+    pub(crate) fn clear(self) {
+        let [.., mark] = self.0;
+        mark.store(mark.load(Relaxed) & !u64::from(u32::MAX), Relaxed);
     }
 }
 

@@ -6,8 +6,6 @@ use warpsim_model::{Envelope, Model, prefetch_one};
 
 use crate::execution::Process;
 
-/// LPs that take no more bytes than this stay in the cache, with what they point to.
-const ROOM: usize = 256 << 10;
 /// How many events ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
 const AHEAD: usize = 4;
 
@@ -20,9 +18,6 @@ pub(crate) fn fetch_ahead<M: Model>(
     lps: &[impl Borrow<Process<M>>],
     first: u32,
 ) {
-    if size_of_val(lps) <= ROOM {
-        return;
-    }
     let ahead = |places: usize| {
         let envelope = later.get(later.len().wrapping_sub(places))?;
         Some((lps.get(envelope.to.0.wrapping_sub(first) as usize)?, &envelope.event))

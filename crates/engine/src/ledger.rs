@@ -89,13 +89,39 @@ impl Totals {
 
     #[inline(always)]
     pub(crate) fn count<E: Event>(&mut self, envelope: &Envelope<E>) {
+        self.count_without_end(envelope);
+        self.note_end([envelope].into_iter());
+    }
+
+    /// For a caller that [notes the end](Self::note_end) once for many events.
+    #[inline(always)]
+    pub(crate) fn count_without_end<E: Event>(&mut self, envelope: &Envelope<E>) {
         if envelope.event.is_maintenance() {
             self.maintenance += 1;
         } else {
-            self.real += 1;
-            self.end = self.end.max(envelope.key.time());
+            self.real = self.real.wrapping_add(1);
         }
         self.digest.0 = self.digest.0.wrapping_add(hash(envelope));
+    }
+
+    /// Takes the time of the first real event among `latest_first`.
+    #[inline(always)]
+    pub(crate) fn note_end<'a, E: Event>(&mut self, mut latest_first: impl Iterator<Item = &'a Envelope<E>>) {
+        if let Some(last) = latest_first.find(|envelope| !envelope.event.is_maintenance()) {
+            self.end = self.end.max(last.key.time());
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn count_passive<E: Event>(&mut self, envelope: &Envelope<u32>) {
+        self.real = self.real.wrapping_add(1);
+        self.end = self.end.max(envelope.key.time());
+        self.digest.0 = self.digest.0.wrapping_add(hash(&envelope.map(E::from_passive)));
+    }
+
+    pub(crate) fn uncount_passive<E: Event>(&mut self, envelope: &Envelope<u32>) {
+        self.real = self.real.wrapping_sub(1);
+        self.digest.0 = self.digest.0.wrapping_sub(hash(&envelope.map(E::from_passive)));
     }
 }
 

@@ -3,29 +3,18 @@
 //! Safe events rest on that promise. The check uses the layout alone, and not the partition, so a model
 //! that overstates its lookahead fails at the same event in every run, the sequential one included.
 
-use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
-use warpsim_model::{Envelope, Impossible, LpId, Model, Segment, Time, impossible};
+use warpsim_model::{Envelope, Impossible, LpId, Model, Neighbours, Segment, Time, impossible};
 
 /// The lookahead from each of some consecutive LPs, the *senders*, to every LP of the model.
 pub(crate) struct Lookaheads {
     first_sender: u32,
     /// By sender. They clear nearly all events without a search of `seams`.
     neighbours: Vec<Neighbours>,
-    /// The longest lookahead of any seam, and the second longest.
-    longest: Time,
-    shorter: Time,
+    /// The longest lookahead of any seam, the second longest, and none: enough for each closeness.
+    pub by_closeness: [Time; 3],
     seams: Seams,
-}
-
-/// The LPs around one sender, for which less than the longest lookahead is promised.
-#[derive(Clone)]
-struct Neighbours {
-    /// No seam with any lookahead lies between the sender and these.
-    immediate: Range<u32>,
-    /// No seam with the longest lookahead does.
-    near: Range<u32>,
 }
 
 impl Lookaheads {
@@ -35,9 +24,16 @@ impl Lookaheads {
         let longest = lookaheads().max().unwrap_or_default();
         let shorter = lookaheads().filter(|&lookahead| lookahead < longest).max().unwrap_or_default();
         let [immediate, near] = [Time::ZERO, shorter].map(|limit| seams.stretches(limit, senders.clone()));
-        let neighbours =
-            immediate.zip(near).map(|(immediate, near)| Neighbours { immediate, near }).collect();
-        Self { first_sender: senders.start, neighbours, longest, shorter, seams }
+        let neighbours = immediate
+            .zip(near)
+            .map(|(immediate, near)| Neighbours { immediate: immediate.into(), near: near.into() })
+            .collect();
+        Self { first_sender: senders.start, neighbours, by_closeness: [longest, shorter, Time::ZERO], seams }
+    }
+
+    #[inline(always)]
+    pub fn neighbours_of(&self, sender: LpId) -> &Neighbours {
+        &self.neighbours[(sender.0 - self.first_sender) as usize]
     }
 
     /// Checks what the handler of `cause` has sent, and returns when the first of that is due.
@@ -48,11 +44,9 @@ impl Lookaheads {
         cause: &Envelope<M::Event>,
         sends: &[Envelope<M::Event>],
     ) -> Result<Time, Impossible> {
-        let Neighbours { immediate, near } = &self.neighbours[(cause.to.0 - self.first_sender) as usize];
         let mut soonest = Time::MAX;
         for sent in sends {
-            let beyond = select(holds(near, sent.to), self.shorter, self.longest);
-            let enough = select(holds(immediate, sent.to), Time::ZERO, beyond);
+            let enough = self.by_closeness[self.neighbours_of(cause.to).closeness(sent.to)];
             let delay = sent.key.time() - cause.key.time();
             if delay < enough {
                 self.check_exactly(model, sent, delay)?;
@@ -80,12 +74,6 @@ impl Lookaheads {
              lower the lookahead in `Model::layout`"
         ))
     }
-}
-
-/// Whether `lp` is among `lps`, by one comparison and so with no branch.
-#[inline(always)]
-pub(crate) fn holds(lps: &Range<u32>, lp: LpId) -> bool {
-    lp.0.wrapping_sub(lps.start) < lps.end.wrapping_sub(lps.start)
 }
 
 /// The seams between a layout's segments.
@@ -163,8 +151,8 @@ mod tests {
                     let crossed = &layout[homes[from.min(to) as usize]..homes[from.max(to) as usize]];
                     let promised = crossed.iter().map(|segment| segment.lookahead).max().unwrap_or_default();
                     assert_eq!(table.seams.longest_between(LpId(from), LpId(to)), promised, "seed {seed}");
-                    assert_eq!(immediate.contains(&to), promised == Time::ZERO, "seed {seed}");
-                    assert_eq!(near.contains(&to), promised <= table.shorter, "seed {seed}");
+                    assert_eq!(immediate.holds(LpId(to)), promised == Time::ZERO, "seed {seed}");
+                    assert_eq!(near.holds(LpId(to)), promised <= table.by_closeness[1], "seed {seed}");
                 }
             }
         }

@@ -15,9 +15,9 @@ thread_local! {
 /// Runs code of the model's, which is called `name` in the reason if it panics.
 #[inline(always)]
 pub(crate) fn catch<T>(name: &'static str, call: impl FnOnce() -> T) -> Result<T, Impossible> {
-    IN_MODEL.set(true);
+    let was_in_model = IN_MODEL.replace(true);
     let result = panic::catch_unwind(AssertUnwindSafe(call));
-    IN_MODEL.set(false);
+    IN_MODEL.set(was_in_model);
     result.map_err(|_| reason_for_panic(name))
 }
 

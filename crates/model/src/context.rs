@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Key, LpId, Model, Random, Time};
+use crate::{Deferred, Envelope, Event, FastPath, Hints, Key, LpId, Model, Random, Time};
 
 /// A handler's view of the simulation: the time, its own identity, and the means to act.
 pub struct Context<'a, M: Model> {
     me: LpId,
     key: Key,
     counters: &'a mut Counters,
+    hints: &'a Hints,
     effects: &'a mut Effects<M>,
 }
 
@@ -16,7 +17,19 @@ impl<'a, M: Model> Context<'a, M> {
     /// For engines: the context of the event at `key`, or of the LP's start at [`Key::ZERO`].
     #[inline]
     pub fn new(me: LpId, key: Key, counters: &'a mut Counters, effects: &'a mut Effects<M>) -> Self {
-        Self { me, key, counters, effects }
+        Self::with_hints(me, key, counters, &Hints::NONE, effects)
+    }
+
+    /// For engines: the same, while the [`FastPath`] is on.
+    #[inline(always)]
+    pub fn with_hints(
+        me: LpId,
+        key: Key,
+        counters: &'a mut Counters,
+        hints: &'a Hints,
+        effects: &'a mut Effects<M>,
+    ) -> Self {
+        Self { me, key, counters, hints, effects }
     }
 
     /// The LP at which the event happens.
@@ -49,16 +62,48 @@ impl<'a, M: Model> Context<'a, M> {
     /// time from an earlier one.
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
+        let fast_path = &self.effects.fast_path;
+        if to.0 < self.effects.lps && delay >= fast_path.lookaheads[self.hints.neighbours.closeness(to)] {
+            self.send_lawfully(to, fast_path.block.holds(to), delay, event);
+        } else {
+            self.send_with_care(to, delay, event);
+        }
+    }
+
+    /// Sends an event that keeps to the lookahead, to an LP that exists.
+    #[inline(always)]
+    fn send_lawfully(&mut self, to: LpId, is_in_block: bool, delay: Time, event: M::Event) {
+        let (fast_path, count) = (&mut self.effects.fast_path, self.counters.issued);
+        let Some(key) = Key::routine(self.key.time(), delay, fast_path.after, self.me, count) else {
+            return self.send_with_care(to, delay, event);
+        };
+        self.counters.issued = count + 1;
+        match event.to_passive().filter(|_| fast_path.defers) {
+            Some(event) => fast_path.passive[usize::from(is_in_block)].push(Envelope { key, to, event }),
+            None => fast_path.events[usize::from(is_in_block)].push(Envelope { key, to, event }),
+        }
+    }
+
+    #[inline(always)]
+    fn send_with_care(&mut self, to: LpId, delay: Time, event: M::Event) {
+        std::hint::cold_path();
+        let key = self.next_key(to, delay);
+        self.effects.sends.push(Envelope { key, to, event });
+    }
+
+    #[inline(never)]
+    fn next_key(&mut self, to: LpId, delay: Time) -> Key {
         assert!(to.0 < self.effects.lps, "an event was sent to LP {}, which does not exist", to.0);
         let key = self.key.successor(delay, self.me, self.counters.issued % ONE_PLAN);
         self.counters.issued += 1;
-        self.effects.sends.push(Envelope { key, to, event });
+        self.effects.needs_attention = true;
+        key
     }
 
     /// Makes `event` happen at this LP, `delay` from now.
     #[inline(always)]
     pub fn schedule(&mut self, delay: Time, event: M::Event) {
-        self.send(self.me, delay, event);
+        self.send_lawfully(self.me, true, delay, event);
     }
 
     /// As [`Self::schedule`], for an event that may be due after the run has ended, such as a fault.
@@ -68,13 +113,31 @@ impl<'a, M: Model> Context<'a, M> {
         let key = self.key.planned_successor(delay, self.me, self.counters.issued / ONE_PLAN);
         let issued = self.counters.issued.checked_add(ONE_PLAN);
         self.counters.issued = issued.expect("an LP may plan 16 million events at most: schedule the rest");
+        self.effects.needs_attention = true;
         self.effects.sends.push(Envelope { key, to: self.me, event });
     }
 
     /// Notes a measurement. It reaches [`Model::tally`] only if this event is committed.
     #[inline]
     pub fn observe(&mut self, observation: M::Observation) {
+        self.effects.needs_attention = true;
         self.effects.observations.push(observation);
+    }
+
+    /// Has `absorb` make every [passive](Event::to_passive) event happen that is earlier than this one, and that the
+    /// engine has deferred. It must do what [`Model::absorb`] does. In a sequential run there are none.
+    #[inline]
+    pub fn catch_up(&mut self, mut absorb: impl FnMut(u32)) {
+        if self.hints.deferred == Deferred::END {
+            return;
+        }
+        (self.effects.needs_attention, self.effects.fast_path.has_caught_up) = (true, true);
+        Deferred::for_each(&mut self.effects.fast_path.deferred, self.hints.deferred, |deferred| {
+            if deferred.envelope.key < self.key {
+                deferred.is_pending = false;
+                absorb(deferred.envelope.event);
+            }
+        });
     }
 }
 
@@ -107,13 +170,23 @@ pub struct Effects<M: Model> {
     pub sends: Vec<Envelope<M::Event>>,
     /// What it observed, in order.
     pub observations: Vec<M::Observation>,
+    /// It is off unless the engine turns it on.
+    pub fast_path: FastPath<M::Event>,
+    /// Set by all that a handler does outside the fast path.
+    pub needs_attention: bool,
     lps: u32,
 }
 
 impl<M: Model> Effects<M> {
     /// No effects yet, in a model of `lps` LPs.
     pub fn new(lps: u32) -> Self {
-        Self { sends: Vec::new(), observations: Vec::new(), lps }
+        Self {
+            sends: Vec::new(),
+            observations: Vec::new(),
+            fast_path: FastPath::default(),
+            needs_attention: false,
+            lps,
+        }
     }
 
     /// Forgets them all.

@@ -33,6 +33,18 @@ pub trait Event: Copy + Debug + Hash + Serialize + DeserializeOwned + Send + 'st
         false
     }
 
+    /// For speed only: the event as one word, if it is *passive*. A passive event is a real one that nearly always
+    /// does nothing but change a counter, as a credit does. See [`Model::can_defer`](crate::Model::can_defer).
+    #[inline]
+    fn to_passive(&self) -> Option<u32> {
+        None
+    }
+
+    /// The inverse of [`Self::to_passive`].
+    fn from_passive(_word: u32) -> Self {
+        unimplemented!("an event that has `to_passive` needs `from_passive`")
+    }
+
     /// For speed only: the event as a few numbers, for sending to another worker. Events that have
     /// none go through serde.
     #[inline]
@@ -85,6 +97,15 @@ impl Key {
     #[inline(always)]
     pub(crate) fn successor(self, delay: Time, sender: LpId, count: u64) -> Key {
         self.follower(delay, sender, count >> SEND_BITS, count % (1 << SEND_BITS))
+    }
+
+    /// The same in a few instructions, if the event is due `after` a time that is not before `now`, and has no depth.
+    #[inline(always)]
+    pub(crate) fn routine(now: Time, delay: Time, after: Time, sender: LpId, count: u64) -> Option<Key> {
+        let time = now.0.wrapping_add(delay.0);
+        // A sum that has wrapped round is before `now`.
+        (time > after.0 && time < u64::MAX && count < 1 << SEND_BITS)
+            .then(|| Key { time, order: u64::from(sender.0 ^ shuffle(time)) << COUNT_BITS | count })
     }
 
     /// The same for the `count`-th event that it plans, where `count` is below 2²⁷.
@@ -191,6 +212,14 @@ pub struct Envelope<E> {
     pub to: LpId,
     /// What happens.
     pub event: E,
+}
+
+impl<E> Envelope<E> {
+    /// The same envelope, round another form of the event.
+    #[inline]
+    pub fn map<F>(self, convert: impl FnOnce(E) -> F) -> Envelope<F> {
+        Envelope { key: self.key, to: self.to, event: convert(self.event) }
+    }
 }
 
 #[cfg(test)]

@@ -80,6 +80,7 @@
 
 mod context;
 mod event;
+mod fast_path;
 mod impossible;
 mod model;
 mod output;
@@ -94,6 +95,7 @@ mod units;
 
 pub use context::{Context, Counters, Effects};
 pub use event::{Envelope, Event, Key, LpId};
+pub use fast_path::{Deferred, FastPath, Hints, LpSpan, Neighbours};
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
 pub use output::{Cell, Column, ColumnKind, Output, Summary, Table, TableId};

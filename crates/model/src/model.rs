@@ -37,6 +37,29 @@ pub trait Model: Sized + Send + Sync + 'static {
     #[inline]
     fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}
 
+    /// For speed only: whether the engine should try to defer [passive](Event::to_passive) events in this run.
+    /// It must not if one of them could be impossible, or is to be observed.
+    fn defers_passive_events(&self) -> bool {
+        false
+    }
+
+    /// Whether a passive event may happen a little late, and out of order with the LP's other events. Then:
+    ///
+    /// - its handler would do just what [`Self::absorb`] does;
+    /// - a handler whose course could depend on whether it has happened calls [`Context::catch_up`] first;
+    /// - only a handler that has called that may change the answer to false.
+    ///
+    /// So a router may put off a credit for a port at which nothing waits, if it catches up before it decides that a
+    /// packet must wait. `--check-handlers` tests all three.
+    #[inline]
+    fn can_defer(&self, _lp: &Self::Lp, _passive: u32) -> bool {
+        false
+    }
+
+    /// Makes a passive event happen that [could be deferred](Self::can_defer).
+    #[inline]
+    fn absorb(&self, _lp: &mut Self::Lp, _passive: u32) {}
+
     /// Adds a committed observation to the output. Observations come in no particular order. It may also
     /// be called on speculation, with an output that is thrown away.
     #[inline]

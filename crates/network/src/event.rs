@@ -7,6 +7,7 @@ use warpsim_model::{Bytes, Impossible, Packed, Time, impossible};
 
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::{Leg, Packet};
+use crate::port::PassiveCredit;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[repr(u8)]
@@ -97,6 +98,22 @@ impl warpsim_model::Event for Event {
     #[inline]
     fn is_maintenance(&self) -> bool {
         matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_))
+    }
+
+    #[inline(always)]
+    fn to_passive(&self) -> Option<u32> {
+        match *self {
+            Self::Credit { port, channel, bytes } => {
+                PassiveCredit::new(port, channel, bytes).map(|credit| credit.0)
+            }
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    fn from_passive(word: u32) -> Self {
+        let credit = PassiveCredit(word);
+        Self::Credit { port: credit.port(), channel: credit.channel(), bytes: credit.bytes() }
     }
 
     #[inline]

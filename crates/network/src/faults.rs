@@ -59,6 +59,11 @@ impl Faults {
         }
     }
 
+    /// Whether a credit can be impossible.
+    pub fn duplicates_credits(&self) -> bool {
+        self.events.iter().any(|&(.., fault)| fault == Fault::DuplicateCredit)
+    }
+
     pub fn ever_down(&self, lp: LpId, port: PortId) -> bool {
         self.outages.contains_key(&(lp, port))
     }

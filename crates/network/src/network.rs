@@ -11,9 +11,11 @@ use crate::event::Event;
 use crate::faults::Faults;
 use crate::link::Links;
 use crate::placement::{Node, Placement};
+use crate::port::{PassiveCredit, Port};
 use crate::report::{self, Observation, Recording, Tally, Totals};
 use crate::router::{Hello, Router, RouterDesign};
 use crate::routing::{Detours, Routing};
+use crate::scenario::Queueing;
 use crate::topology::Topology;
 use crate::traffic::Pattern;
 
@@ -40,6 +42,24 @@ pub struct Network {
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
+}
+
+impl Device {
+    #[inline(always)]
+    fn ports(&self) -> &[Port] {
+        match self {
+            Self::Router(router) => &router.ports.all,
+            Self::Endpoint(endpoint) => std::slice::from_ref(&endpoint.interface.port),
+        }
+    }
+
+    #[inline(always)]
+    fn ports_mut(&mut self) -> &mut [Port] {
+        match self {
+            Self::Router(router) => &mut router.ports.all,
+            Self::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.interface.port),
+        }
+    }
 }
 
 impl fmt::Debug for Device {
@@ -104,6 +124,22 @@ impl Model for Network {
             Device::Router(router) => router.handle(event, self, cx),
             Device::Endpoint(endpoint) => endpoint.handle(event, self, cx),
         }
+    }
+
+    fn defers_passive_events(&self) -> bool {
+        let is_observed = self.recording.events || self.faults.duplicates_credits();
+        self.router.queueing == Queueing::Voq && !is_observed
+    }
+
+    #[inline(always)]
+    fn can_defer(&self, device: &Device, credit: u32) -> bool {
+        device.ports()[PassiveCredit(credit).port().index()].can_defer_credit()
+    }
+
+    #[inline(always)]
+    fn absorb(&self, device: &mut Device, credit: u32) {
+        let credit = PassiveCredit(credit);
+        device.ports_mut()[credit.port().index()].absorb(credit);
     }
 
     #[inline]

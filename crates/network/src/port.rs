@@ -39,6 +39,8 @@ pub struct Port {
     pub fragile: bool,
     /// Whether the hello protocol has given up on it.
     pub dead: bool,
+    /// At an endpoint: whether anything may be waiting for a credit.
+    pub awaits_credit: bool,
     /// When the last packet that was booked will have left.
     pub free_at: Time,
     /// The bytes of each far buffer that are spoken for.
@@ -109,6 +111,19 @@ impl Port {
         self.fragile && network.faults.is_down(self.peer, self.peer_port, time)
     }
 
+    /// Whether a credit would only be counted, since nothing waits for it.
+    #[inline(always)]
+    pub fn can_defer_credit(&self) -> bool {
+        (self.waiting == 0) & !self.awaits_credit
+    }
+
+    /// Counts such a credit.
+    #[inline(always)]
+    pub fn absorb(&mut self, credit: PassiveCredit) {
+        self.used[credit.channel().index()] -= credit.bytes();
+        self.reserved = self.reserved.wrapping_sub(credit.bytes());
+    }
+
     /// Keeps [`Self::peak_queue`] up to date.
     #[inline(always)]
     pub fn note_queue(&mut self, now: Time, network: &Network) {
@@ -126,6 +141,47 @@ impl Port {
     pub fn tier(&self, network: &Network) -> Tier {
         network.links[self.link].tier
     }
+}
+
+/// A credit in one word, which the engine may [defer](warpsim_model::Model::can_defer). Until it is absorbed, its
+/// port seems to have less credit and more load than it has.
+#[derive(Clone, Copy)]
+pub struct PassiveCredit(pub u32);
+
+impl PassiveCredit {
+    const PORT_BITS: u32 = 10;
+    const BYTES_SHIFT: u32 = Self::PORT_BITS + INLINE_CHANNELS.ilog2();
+
+    /// There is none if a number is unusually large.
+    #[inline(always)]
+    pub fn new(PortId(port): PortId, Channel(channel): Channel, bytes: u32) -> Option<Self> {
+        let (port, channel) = (u32::from(port), u32::from(channel));
+        let excess = (port >> Self::PORT_BITS)
+            | (channel / INLINE_CHANNELS as u32)
+            | (bytes >> (32 - Self::BYTES_SHIFT));
+        (excess == 0).then_some(Self(bytes << Self::BYTES_SHIFT | channel << Self::PORT_BITS | port))
+    }
+
+    #[inline(always)]
+    pub fn port(self) -> PortId {
+        PortId((self.0 % (1 << Self::PORT_BITS)) as u16)
+    }
+
+    #[inline(always)]
+    pub fn channel(self) -> Channel {
+        Channel(((self.0 >> Self::PORT_BITS) % INLINE_CHANNELS as u32) as u8)
+    }
+
+    #[inline(always)]
+    pub fn bytes(self) -> u32 {
+        self.0 >> Self::BYTES_SHIFT
+    }
+}
+
+/// Counts the credits for `ports` that the engine has deferred, so that their credit and load are exact.
+#[inline(never)]
+pub fn catch_up(ports: &mut [Port], cx: &mut Context) {
+    cx.catch_up(|word| ports[PassiveCredit(word).port().index()].absorb(PassiveCredit(word)));
 }
 
 /// Takes a credit of `bytes` off what is `used` of a far buffer.

@@ -10,7 +10,6 @@ use warpsim_model::{Envelope, Event, Key, LpId, Model};
 
 use super::Turn;
 use super::rollback::Cause;
-use crate::lookahead::holds;
 use crate::worker::AntiMessage;
 use crate::{Malformed, wire};
 
@@ -125,7 +124,7 @@ impl<M: Model> Turn<'_, M> {
     fn cancel_refuted(&mut self) {
         while let Some(Envelope { key, to, .. }) = self.block.unconfirmed.refuted.pop() {
             self.worker.activity.anti_messages += 1;
-            if holds(&self.block.ids, to) {
+            if self.block.ids.contains(&to.0) {
                 assert!(self.annihilate(to, key), "the anti-message for {key:?} found no event");
             } else {
                 self.send_anti_message(to, key);

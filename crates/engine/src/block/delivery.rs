@@ -1,54 +1,98 @@
-//! Getting events to their LPs: into the block's own calendar, or by mail to another task.
+//! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
-use warpsim_model::{Key, LpId, Model};
+use warpsim_model::{Envelope, Event, Key, LpId, LpSpan, Model, Time};
 
-use super::Turn;
+use super::{Block, Turn};
 use crate::Malformed;
-use crate::lookahead::holds;
 use crate::worker::{AntiMessage, Mailbox};
+
+impl<M: Model> Block<M> {
+    fn add_passive(&mut self, events: &[Envelope<u32>]) {
+        self.passive.extend(events, |envelope| self.calendar.push(envelope.map(M::Event::from_passive)));
+    }
+}
 
 impl<M: Model> Turn<'_, M> {
     /// Takes the events and anti-messages that were sent to the block in the round before.
+    #[inline(never)]
     pub fn read_mail<'m>(
         &mut self,
         mail: impl Iterator<Item = &'m Mailbox<M::Event>>,
     ) -> Result<(), Malformed> {
-        for (events, anti_message) in mail.flat_map(Mailbox::runs) {
-            self.block.calendar.extend(events.iter());
-            self.worker.work += events.len() / 4;
-            anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
+        for mailbox in mail {
+            self.block.add_passive(mailbox.passive_events());
+            for (events, anti_message) in mailbox.runs() {
+                self.block.calendar.extend(events);
+                self.worker.work += events.len() / 4;
+                anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
+            }
         }
         Ok(())
     }
 
-    /// Puts what handlers have sent on its way.
+    /// Puts what safe events have sent by the fast path on its way.
     #[inline(never)]
-    pub(super) fn dispatch(&mut self) {
-        let (ids, sends) = (self.block.ids.clone(), &self.worker.effects.sends);
-        let (staying, leaving) = self.worker.sieve.split(sends, |sent| holds(&ids, sent.to));
-        self.block.calendar.extend(staying.iter().map(|&place| &sends[place as usize]));
-        if !leaving.is_empty() {
-            let (routes, mail) = (&self.pool.routes, &mut self.output.mail[..]);
-            // The earliest keys for this host, and for the others.
-            let mut earliest = [Key::MAX; 2];
-            for sent in leaving.iter().map(|&place| &sends[place as usize]) {
-                mail[routes.task_of(sent.to)].push_event(sent);
-                let earliest = &mut earliest[usize::from(!holds(&routes.host, sent.to))];
-                *earliest = sent.key.min(*earliest);
-            }
-            self.note_mail(earliest[0].min(earliest[1]), earliest[1]);
+    pub(super) fn dispatch_fast_path(&mut self) {
+        let (fast_path, last_real) = (&mut self.worker.effects.fast_path, &mut self.worker.last_real);
+        let ([leaving, staying], [passive_leaving, passive_staying]) =
+            (&mut fast_path.events, &mut fast_path.passive);
+        let is_real = |event: &M::Event| !event.is_maintenance();
+        raise_to_latest(last_real, staying, is_real);
+        raise_to_latest(last_real, leaving, is_real);
+        raise_to_latest(last_real, passive_staying, |_| true);
+        raise_to_latest(last_real, passive_leaving, |_| true);
+        self.block.calendar.extend(staying);
+        self.block.add_passive(passive_staying);
+
+        let (routes, mail) = (&self.pool.routes, &mut self.output.mail[..]);
+        let mut earliest = Earliest { host: routes.host, sent: Time::MAX, exported: Time::MAX };
+        for sent in leaving.iter() {
+            mail[routes.task_of(sent.to)].push_event(sent);
+            earliest.note(sent);
         }
-        self.worker.effects.sends.clear();
+        for sent in passive_leaving.iter() {
+            mail[routes.task_of(sent.to)].push_passive(sent);
+            earliest.note(sent);
+        }
+        [leaving, staying].into_iter().for_each(Vec::clear);
+        [passive_leaving, passive_staying].into_iter().for_each(Vec::clear);
+        if earliest.sent < Time::MAX {
+            // All were sent with some delay, so these keys are above those of their causes.
+            let exported = if earliest.exported < Time::MAX { Key::at(earliest.exported) } else { Key::MAX };
+            self.note_mail(Key::at(earliest.sent), exported);
+        }
+    }
+
+    /// Puts the other sends on their way.
+    #[inline]
+    pub(super) fn dispatch(&mut self) {
+        let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.pool.routes);
+        let mut sends = std::mem::take(&mut self.worker.effects.sends);
+        for sent in &sends {
+            if block.holds(sent.to) {
+                self.block.calendar.push(*sent);
+            } else {
+                self.output.mail[routes.task_of(sent.to)].push_event(sent);
+                self.note_mail_for(sent.to, sent.key);
+            }
+        }
+        sends.clear();
+        self.worker.effects.sends = sends;
     }
 
     /// Cancels an event that was sent to another block.
     pub(super) fn send_anti_message(&mut self, to: LpId, key: Key) {
-        let routes = &self.pool.routes;
-        self.output.mail[routes.task_of(to)].push_anti_message(AntiMessage { to, key });
-        self.note_mail(key, if holds(&routes.host, to) { Key::MAX } else { key });
+        self.output.mail[self.pool.routes.task_of(to)].push_anti_message(AntiMessage { to, key });
+        self.note_mail_for(to, key);
+    }
+
+    #[inline]
+    fn note_mail_for(&mut self, to: LpId, key: Key) {
+        self.note_mail(key, if self.pool.routes.host.holds(to) { Key::MAX } else { key });
     }
 
     /// GVT must not pass what is in the mail.
+    #[inline]
     fn note_mail(&mut self, earliest: Key, earliest_exported: Key) {
         self.output.has_mail = true;
         self.output.report.floor = self.output.report.floor.min(earliest);
@@ -56,25 +100,34 @@ impl<M: Model> Turn<'_, M> {
     }
 }
 
-/// Splits a list in two without a branch, since a mispredicted one costs as much as filing an event.
-#[derive(Default)]
-pub(super) struct Sieve {
-    places: Vec<u32>,
+/// Raises `last_real` to the latest of the real events among `sends`.
+#[inline(always)]
+fn raise_to_latest<E>(last_real: &mut Key, sends: &[Envelope<E>], is_real: impl Fn(&E) -> bool) {
+    let mut latest = *last_real;
+    for sent in sends {
+        if sent.key.time() >= latest.time() {
+            std::hint::cold_path();
+            if is_real(&sent.event) {
+                latest = latest.max(sent.key);
+            }
+        }
+    }
+    *last_real = latest;
 }
 
-impl Sieve {
-    /// The places of the items that pass, and of the rest. Both are in order.
-    #[inline]
-    fn split<T>(&mut self, items: &[T], passes: impl Fn(&T) -> bool) -> (&[u32], &[u32]) {
-        if self.places.len() < 2 * items.len() {
-            self.places.resize(2 * items.len(), 0);
-        }
-        let (passed, rest) = self.places.split_at_mut(items.len());
-        let mut count = 0;
-        for (place, item) in items.iter().enumerate() {
-            (passed[count], rest[place - count]) = (place as u32, place as u32);
-            count += usize::from(passes(item));
-        }
-        (&passed[..count], &rest[..items.len() - count])
+/// When the first of some events is due, and the first of those that leave the host.
+struct Earliest {
+    host: LpSpan,
+    sent: Time,
+    exported: Time,
+}
+
+impl Earliest {
+    #[inline(always)]
+    fn note<E>(&mut self, sent: &Envelope<E>) {
+        let time = sent.key.time();
+        self.sent = self.sent.min(time);
+        self.exported =
+            self.exported.min(std::hint::select_unpredictable(self.host.holds(sent.to), Time::MAX, time));
     }
 }

@@ -13,7 +13,7 @@
 //!
 //! | for | read |
 //! | --- | --- |
-//! | pending events | `calendar`, which `delivery` fills |
+//! | pending events | `calendar` and `passive`, which `delivery` fills |
 //! | running them | `safe` and `speculation` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | committing and saving | `fossil` and `shard` |
@@ -24,6 +24,7 @@ mod delivery;
 mod fossil;
 mod history;
 mod page;
+mod passive;
 mod rollback;
 mod safe;
 mod saving_time;
@@ -37,13 +38,13 @@ use std::ops::Range;
 
 use calendar::Calendar;
 use cancellation::LazyCancellation;
-use delivery::Sieve;
 use history::History;
 use page::Mark;
+use passive::PassiveQueue;
 pub(crate) use saving_time::SavingTime;
 pub use shard::{Checkpoint, Damaged, Shard};
 use suspension::Suspension;
-use warpsim_model::{Effects, Key, LpId, Model, Output, Time};
+use warpsim_model::{Deferred, Effects, Envelope, Hints, Key, LpId, Model, Output, Time};
 
 use crate::execution::Process;
 use crate::worker::{Activity, Optimism, Options, Pool, RoundOutput, RoundPlan};
@@ -56,6 +57,7 @@ pub(crate) struct Block<M: Model> {
     pub ids: Range<u32>,
     lps: Vec<Lp<M>>,
     calendar: Calendar<M::Event>,
+    passive: PassiveQueue,
     /// Its earliest pending event, as of the end of its last turn.
     floor: Key,
     /// The events of its last turn, and of all since the load was last measured.
@@ -101,15 +103,19 @@ impl Quota {
     }
 }
 
+/// What every event looks at comes first.
+#[repr(C)]
 struct Lp<M: Model> {
-    process: Process<M>,
     /// Its last step in the history.
     mark: Mark,
+    hints: Hints,
+    process: Process<M>,
 }
 
 impl<M: Model> Lp<M> {
-    fn new(process: Process<M>) -> Self {
-        Self { process, mark: Mark::NOWHERE }
+    fn new(id: LpId, process: Process<M>, pool: &Pool<M>) -> Self {
+        let hints = Hints { neighbours: *pool.lookaheads.neighbours_of(id), deferred: Deferred::END };
+        Self { mark: Mark::NOWHERE, hints, process }
     }
 
     /// Whether its next safe event must look at its history, or at sends that are unconfirmed.
@@ -133,6 +139,7 @@ impl<M: Model> Block<M> {
             ids,
             lps: Vec::new(),
             calendar: Calendar::new(start),
+            passive: PassiveQueue::new(),
             floor: Key::ZERO,
             last_cost: 0,
             load: 0,
@@ -191,21 +198,25 @@ pub(crate) struct Workspace<M: Model> {
     /// All that it has done, in events.
     pub work: usize,
     effects: Effects<M>,
-    sieve: Sieve,
+    /// Room for the passive events of a bucket that are not yet due.
+    spare_passive: Vec<Envelope<u32>>,
     /// Takes the observations of speculative events, only to find out whether tallying them fails.
     discarded: Output<M::Statistics>,
 }
 
 impl<M: Model> Workspace<M> {
-    pub fn new(all_lps: u32) -> Self {
+    pub fn new(model: &M, pool: &Pool<M>) -> Self {
+        let mut effects = Effects::new(pool.routes.all_lps);
+        effects.fast_path.lookaheads = pool.lookaheads.by_closeness;
+        effects.fast_path.defers = model.defers_passive_events();
         Self {
             ledger: Ledger::default(),
             activity: Activity::default(),
             saving_time: SavingTime::default(),
             last_real: Key::ZERO,
             work: 0,
-            effects: Effects::new(all_lps),
-            sieve: Sieve::default(),
+            effects,
+            spare_passive: Vec::new(),
             discarded: Output::default(),
         }
     }
@@ -228,7 +239,7 @@ impl<M: Model> Turn<'_, M> {
         for id in self.block.ids.clone().map(LpId) {
             let Workspace { effects, ledger, .. } = self.worker;
             match Process::start(self.model, id, effects, &mut ledger.output) {
-                Ok(process) => self.block.lps.push(Lp::new(process)),
+                Ok(process) => self.block.lps.push(Lp::new(id, process, self.pool)),
                 Err(diagnostic) => return self.fail_to_start(id, diagnostic),
             }
             self.commit_sends();
@@ -238,7 +249,7 @@ impl<M: Model> Turn<'_, M> {
     /// Notes what the block has left to do.
     pub fn end(&mut self) {
         let (block, feedback) = (&mut *self.block, &mut self.output.feedback);
-        block.floor = block.calendar.earliest();
+        block.floor = block.calendar.earliest().min(block.passive.earliest());
         if !block.history.is_empty() {
             feedback.uncommitted += block.history.open_steps() as u64;
             feedback.is_short_of_memory |= block.is_short_of_memory();

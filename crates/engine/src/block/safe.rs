@@ -1,13 +1,22 @@
 //! Running the events that lookahead proves safe. Nearly all of most runs' time is spent here.
 //!
-//! Events run in *streaks*: a tight loop over a sorted list, whose effects pile up and are put on their
-//! way together afterwards. That keeps each loop small, and spares the processor reading back whole what
-//! a handler has just written piece by piece. A streak ends where an event needs more care.
+//! A *batch* is the safe events of one bucket of the calendar. Its [passive](super::passive) events are held
+//! back, and the others run in *streaks*: a tight loop over a sorted list, whose sends pile up and are put on their
+//! way together afterwards. That keeps each loop small, and spares the processor reading back whole what a handler
+//! has just written piece by piece. A streak ends where an event needs more care.
 
-use warpsim_model::{Envelope, Event, Impossible, Model, Time};
+use warpsim_model::{Context, Effects, Envelope, Event, Impossible, Key, Model, Output, Time};
 
-use super::{Turn, Workspace};
-use crate::fetch::fetch_ahead;
+use super::passive::reconsider_deferred;
+use super::{Lp, Turn, Workspace};
+use crate::Totals;
+use crate::breadcrumb::Breadcrumb;
+use crate::execution::check_and_tally;
+use crate::lookahead::Lookaheads;
+use crate::panics::catch;
+
+/// The most events in a streak, so that what they send stays in the cache.
+const LONGEST_STREAK: usize = 512;
 
 /// Whether an event may have to be undone.
 #[derive(Clone, Copy)]
@@ -22,8 +31,6 @@ enum Break {
     Exhausted,
     /// The next event is for an LP that has speculated.
     History,
-    /// The next is a maintenance event. No straggler can undo it, but the end of the run still can.
-    PastTheEnd,
     /// The next event's handler failed.
     Failed(Impossible),
 }
@@ -31,73 +38,106 @@ enum Break {
 impl<M: Model> Turn<'_, M> {
     /// Runs and commits a stretch of the block's safe events. Returns true if there are no more.
     pub fn run_safe_events(&mut self) -> bool {
-        let (horizon, mut budget) = (self.plan.horizon, self.pool.tuning.safe_stretch);
-        while budget > 0 {
-            if !self.block.calendar.has_before(horizon) {
+        let enough = self.worker.work + self.pool.tuning.safe_stretch;
+        while self.worker.work < enough {
+            let Some(limit) = self.end_of_next_batch() else { return true };
+            self.defer_passive_events(limit);
+            let is_finished = self.run_batch(limit);
+            self.absorb_deferred_events();
+            if !is_finished {
                 return true;
-            }
-            let (events, end) = self.run_streak(budget);
-            self.worker.activity.processed += events as u64;
-            self.worker.work += events;
-            self.block.saving_debt = self.block.saving_debt.saturating_sub(events);
-            self.commit_sends();
-            budget = budget.saturating_sub(events.max(1));
-            match end {
-                Break::PastTheEnd if events == 0 => return true,
-                Break::Exhausted | Break::PastTheEnd => {}
-                Break::History => self.run_after_history(),
-                Break::Failed(reason) => {
-                    let envelope = self.block.calendar.pop_before(horizon);
-                    self.worker.activity.processed += 1;
-                    self.suspend(envelope.expect("the event that failed is still the first"), None, reason);
-                }
             }
         }
         false
     }
 
-    /// Runs and counts `budget` events at most, and says how many. Their sends are left in the pile.
-    #[inline(never)]
-    fn run_streak(&mut self, budget: usize) -> (usize, Break) {
-        let Workspace { effects, ledger, last_real, .. } = self.worker;
-        let (model, lookaheads, first) = (self.model, &self.pool.lookaheads, self.block.ids.start);
-        let (lps, due) = (&mut self.block.lps[..], self.block.calendar.due(self.plan.horizon));
-        let mut left = &due[due.len().saturating_sub(budget)..];
-        let (all, mut totals, mut soonest_sent) = (left.len(), ledger.totals, Time::MAX);
-        let end = loop {
-            let Some((envelope, later)) = left.split_last() else { break Break::Exhausted };
-            if envelope.key.time() >= soonest_sent {
-                break Break::Exhausted;
-            }
-            if envelope.key > *last_real {
-                if envelope.event.is_maintenance() {
-                    break Break::PastTheEnd;
+    fn end_of_next_batch(&mut self) -> Option<Key> {
+        let (block, horizon) = (&mut *self.block, self.plan.horizon);
+        block.calendar.tune_if_due();
+        let first =
+            block.calendar.first_bucket(horizon).into_iter().chain(block.passive.first_bucket(horizon));
+        first.min().map(|end| end.min(horizon))
+    }
+
+    /// Runs the ordinary events before `limit`. Returns false if it stops at a maintenance event that is later
+    /// than every real one: no straggler can undo that, but the end of the run still can.
+    fn run_batch(&mut self, limit: Key) -> bool {
+        while self.block.calendar.has_before(limit) {
+            let next = self.block.calendar.due(limit).last().expect("one is due");
+            if next.key > self.worker.last_real {
+                if next.event.is_maintenance() {
+                    return false;
                 }
-                *last_real = envelope.key;
+                self.worker.last_real = next.key;
             }
-            fetch_ahead(model, later, lps, first);
-            let lp = &mut lps[(envelope.to.0 - first) as usize];
-            if lp.has_history() {
-                break Break::History;
+            let (events, end) = self.run_streak(limit);
+            self.note_safe(events);
+            self.dispatch_fast_path();
+            if !self.worker.effects.sends.is_empty() {
+                self.commit_sends();
             }
-            let ran = lp.process.execute(model, lookaheads, envelope, effects, &mut ledger.output);
-            effects.observations.clear();
-            match ran {
-                Ok(soonest) => soonest_sent = soonest_sent.min(soonest),
-                Err(reason) => break Break::Failed(reason),
+            match end {
+                Break::Exhausted => {}
+                Break::History => self.run_after_history(limit),
+                Break::Failed(reason) => self.suspend_at_next_event(limit, reason),
             }
-            totals.count(envelope);
-            left = later;
+        }
+        true
+    }
+
+    pub(super) fn note_safe(&mut self, events: usize) {
+        self.worker.activity.processed += events as u64;
+        self.worker.work += events;
+        self.block.saving_debt = self.block.saving_debt.saturating_sub(events);
+    }
+
+    /// Runs and counts some events before `limit`, and says how many. Their sends are left in the piles.
+    fn run_streak(&mut self, limit: Key) -> (usize, Break) {
+        let Workspace { effects, ledger, last_real, .. } = self.worker;
+        let block = &mut *self.block;
+        let due = block.calendar.due(limit.min(last_real.next()));
+        let due = &due[due.len().saturating_sub(LONGEST_STREAK)..];
+        (effects.fast_path.after, effects.fast_path.block) = (limit.time(), block.ids.clone().into());
+        effects.needs_attention = false;
+        let mut streak = Streak {
+            lookaheads: &self.pool.lookaheads,
+            output: &mut ledger.output,
+            totals: &mut ledger.totals,
+            first_lp: block.ids.start,
+            left: due.len(),
+            kept_sends: 0,
         };
-        let events = all - left.len();
-        self.block.calendar.consume(events);
-        ledger.totals = totals;
+        let (model, lps) = (self.model, &mut block.lps[..]);
+        let end = match self.pool.outgrows_cache {
+            true => catch("the handler", || streak.run::<true>(model, due, lps, effects)),
+            false => catch("the handler", || streak.run::<false>(model, due, lps, effects)),
+        };
+        let end = end.unwrap_or_else(Break::Failed);
+        Breadcrumb::installed().clear();
+        effects.fast_path.after = Time::MAX;
+        if matches!(end, Break::Failed(_)) {
+            // What the failed event sent by the fast path stands. All of it is later than a bug that is real.
+            effects.sends.truncate(streak.kept_sends);
+            effects.observations.clear();
+        }
+        let (events, left) = (due.len() - streak.left, streak.left);
+        ledger.totals.note_end(due[left..].iter());
+        block.calendar.consume(events);
         (events, end)
     }
 
+    #[cold]
+    fn suspend_at_next_event(&mut self, limit: Key, reason: Impossible) {
+        let envelope =
+            self.block.calendar.pop_before(limit).expect("the event that failed is still the first");
+        self.worker.activity.processed += 1;
+        self.stop_deferring(envelope.to, envelope.key);
+        self.suspend(envelope, None, reason);
+    }
+
     /// Runs the next event, once its LP is rid of its history.
-    fn run_after_history(&mut self) {
-        let Some(envelope) = self.block.calendar.pop_before(self.plan.horizon) else { return };
+    fn run_after_history(&mut self, limit: Key) {
+        let Some(envelope) = self.block.calendar.pop_before(limit) else { return };
         self.worker.work += 1;
         if !self.settle(envelope) {
             return;
@@ -134,7 +174,7 @@ impl<M: Model> Turn<'_, M> {
             .map(drop)
     }
 
-    /// Puts what committed events sent on its way.
+    /// Puts what committed events sent, other than by the fast path, on its way.
     #[inline]
     pub(super) fn commit_sends(&mut self) {
         self.note_real_sends();
@@ -144,10 +184,85 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     fn note_real_sends(&mut self) {
         let Workspace { effects, last_real, .. } = self.worker;
-        for sent in &effects.sends {
-            if sent.key.time() >= last_real.time() && !sent.event.is_maintenance() {
-                *last_real = sent.key.max(*last_real);
-            }
+        for sent in effects.sends.iter().filter(|sent| !sent.event.is_maintenance()) {
+            *last_real = sent.key.max(*last_real);
         }
+    }
+}
+
+/// The state of a streak, which outlives a handler's panic.
+struct Streak<'a, M: Model> {
+    lookaheads: &'a Lookaheads,
+    output: &'a mut Output<M::Statistics>,
+    totals: &'a mut Totals,
+    first_lp: u32,
+    /// How many of its events have yet to run.
+    left: usize,
+    /// How many of the sends outside the fast path are those of events that succeeded.
+    kept_sends: usize,
+}
+
+impl<M: Model> Streak<'_, M> {
+    /// Runs `events`, of which the earliest is last.
+    #[inline(never)]
+    fn run<const FETCHES_AHEAD: bool>(
+        &mut self,
+        model: &M,
+        events: &[Envelope<M::Event>],
+        lps: &mut [Lp<M>],
+        effects: &mut Effects<M>,
+    ) -> Break {
+        let (breadcrumb, first_lp, mut left) = (Breadcrumb::installed(), self.first_lp, events);
+        let mut last = 0;
+        while left.len() > last
+            && let Some((envelope, later)) = left.split_last()
+        {
+            if FETCHES_AHEAD {
+                crate::fetch::fetch_ahead(model, later, lps, first_lp);
+            }
+            let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize];
+            if lp.has_history() {
+                return Break::History;
+            }
+            breadcrumb.mark(envelope.key, envelope.to);
+            let mut cx =
+                Context::with_hints(envelope.to, envelope.key, &mut lp.process.counters, &lp.hints, effects);
+            if let Err(reason) = model.handle(&mut lp.process.state, envelope.event, &mut cx) {
+                return Break::Failed(reason);
+            }
+            if effects.needs_attention {
+                match self.attend(model, envelope, lp, effects) {
+                    // Events that are not before what it has sent must wait until that is in the calendar.
+                    Ok(soonest) if soonest <= events[0].key.time() => {
+                        last = last.max(later.partition_point(|other| other.key.time() >= soonest));
+                    }
+                    Ok(_) => {}
+                    Err(reason) => return Break::Failed(reason),
+                }
+            }
+            self.totals.count_without_end(envelope);
+            (left, self.left) = (later, later.len());
+        }
+        Break::Exhausted
+    }
+
+    /// Deals with all that a handler did outside the fast path. Returns when the first of its sends is due.
+    #[inline(never)]
+    fn attend(
+        &mut self,
+        model: &M,
+        envelope: &Envelope<M::Event>,
+        lp: &Lp<M>,
+        effects: &mut Effects<M>,
+    ) -> Result<Time, Impossible> {
+        let sends = &effects.sends[self.kept_sends..];
+        let mut soonest =
+            check_and_tally(model, self.lookaheads, envelope, sends, &effects.observations, self.output)?;
+        if std::mem::take(&mut effects.fast_path.has_caught_up) {
+            soonest = soonest.min(reconsider_deferred(model, lp, effects, self.totals));
+        }
+        effects.observations.clear();
+        (effects.needs_attention, self.kept_sends) = (false, effects.sends.len());
+        Ok(soonest)
     }
 }

@@ -16,8 +16,8 @@ const REPAYMENT: usize = 8;
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.
     pub fn speculate(&mut self) {
-        if self.plan.limit <= self.plan.horizon && !self.block.calendar.has_before(self.plan.limit) {
-            return;
+        if self.plan.limit > self.plan.horizon && self.block.saving_debt == 0 {
+            self.promote_passive_events(self.plan.limit);
         }
         let end = self.worker.work + self.block.quota.work;
         while self.worker.work < end && self.block.saving_debt == 0 {

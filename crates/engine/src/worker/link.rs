@@ -8,7 +8,6 @@ use super::mail::{AntiMessage, Mailbox};
 use super::pool::Routes;
 use super::round::{RoundOutput, RoundPlan};
 use crate::gvt::{Grid, Report};
-use crate::lookahead::holds;
 use crate::wire::{self, Codec, Entry, Malformed, Word};
 
 /// A batch does not wait for its report once it is this long, so that the network works while the workers do.
@@ -76,22 +75,31 @@ impl Link {
         buffers: &mut Buffers,
         transport: &mut impl Transport,
     ) {
-        for (events, anti_message) in mail.flat_map(Mailbox::runs) {
-            for envelope in events {
-                wire::push_event(&mut self.outgoing, envelope);
-                if self.outgoing.len() >= FRAME_BYTES {
-                    self.send_frame(None, buffers, transport);
+        for mailbox in mail {
+            for passive in mailbox.passive_events() {
+                wire::push_event(&mut self.outgoing, &passive.map(E::from_passive));
+                self.send_if_full(buffers, transport);
+            }
+            for (events, anti_message) in mailbox.runs() {
+                for envelope in events {
+                    wire::push_event(&mut self.outgoing, envelope);
+                    self.send_if_full(buffers, transport);
                 }
-            }
-            if let Some(AntiMessage { to, key }) = anti_message {
-                wire::push_anti_message(&mut self.outgoing, to, key);
-            }
-            if self.outgoing.len() >= FRAME_BYTES {
-                self.send_frame(None, buffers, transport);
+                if let Some(AntiMessage { to, key }) = anti_message {
+                    wire::push_anti_message(&mut self.outgoing, to, key);
+                    self.send_if_full(buffers, transport);
+                }
             }
         }
         if let Some((_, report)) = plan.reports.iter().find(|&&(step, _)| Some(step) == self.step) {
             self.send_frame(Some(report), buffers, transport);
+        }
+    }
+
+    #[inline]
+    fn send_if_full(&mut self, buffers: &mut Buffers, transport: &mut impl Transport) {
+        if self.outgoing.len() >= FRAME_BYTES {
+            self.send_frame(None, buffers, transport);
         }
     }
 
@@ -145,8 +153,8 @@ fn import_batch<M: Model>(
 ) -> Result<(), Malformed> {
     while !batch.is_empty() {
         let entry @ Entry { key, to, .. } = wire::take_entry(&mut batch)?;
-        let is_relayed = !holds(&routes.host, to);
-        if to.0 >= routes.all_lps || holds(&routes.host, key.sender()) || routes.task_of(to) == own_task {
+        let is_relayed = !routes.host.holds(to);
+        if to.0 >= routes.all_lps || routes.host.holds(key.sender()) || routes.task_of(to) == own_task {
             return Err(Malformed::Route(key));
         }
         if (key < horizon && !is_relayed) || key.time() == Time::MAX {

@@ -13,6 +13,8 @@ pub(crate) struct Mailbox<E> {
     events: Vec<Envelope<E>>,
     /// Each with the number of events that were sent before it.
     anti_messages: Vec<(usize, AntiMessage)>,
+    /// These are never cancelled, so their order does not matter.
+    passive: Vec<Envelope<u32>>,
 }
 
 /// Cancels the event with this key.
@@ -24,23 +26,24 @@ pub(crate) struct AntiMessage {
 
 impl<E> Default for Mailbox<E> {
     fn default() -> Self {
-        Self { events: Vec::new(), anti_messages: Vec::new() }
+        Self { events: Vec::new(), anti_messages: Vec::new(), passive: Vec::new() }
     }
 }
 
 impl<E: Copy> Mailbox<E> {
     #[inline(always)]
     pub fn push_event(&mut self, envelope: &Envelope<E>) {
-        if self.events.len() == self.events.capacity() {
-            self.grow();
-        }
-        self.events.push(*envelope);
+        push(&mut self.events, envelope);
     }
 
-    /// There are workers × tasks mailboxes, so doubling would waste much.
-    #[cold]
-    fn grow(&mut self) {
-        self.events.reserve_exact(self.events.len() / 4 + 8);
+    #[inline(always)]
+    pub fn push_passive(&mut self, envelope: &Envelope<u32>) {
+        push(&mut self.passive, envelope);
+    }
+
+    #[inline]
+    pub fn passive_events(&self) -> &[Envelope<u32>] {
+        &self.passive
     }
 
     pub fn push_anti_message(&mut self, anti_message: AntiMessage) {
@@ -49,10 +52,10 @@ impl<E: Copy> Mailbox<E> {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.anti_messages.is_empty()
+        self.events.is_empty() && self.passive.is_empty() && self.anti_messages.is_empty()
     }
 
-    /// The contents in order: runs of events, each with the anti-message that follows it, if any.
+    /// The other contents in order: runs of events, each with the anti-message that follows it, if any.
     #[inline]
     pub fn runs(&self) -> impl Iterator<Item = (&[Envelope<E>], Option<AntiMessage>)> {
         let ends = self.anti_messages.iter().map(|&(end, anti_message)| (end, Some(anti_message)));
@@ -72,7 +75,18 @@ impl<E: Copy> Mailbox<E> {
         // A write would take the cache line from the workers that only look whether there is mail.
         if !self.is_empty() || self.events.capacity() > SPARE_ROOM {
             clear(&mut self.events);
+            clear(&mut self.passive);
             clear(&mut self.anti_messages);
         }
     }
+}
+
+/// There are workers × tasks mailboxes, so doubling their room would waste much.
+#[inline(always)]
+fn push<T: Copy>(list: &mut Vec<T>, item: &T) {
+    if list.len() == list.capacity() {
+        std::hint::cold_path();
+        list.reserve_exact(list.len() / 4 + 8);
+    }
+    list.push(*item);
 }

@@ -140,7 +140,7 @@ impl<'p, M: Model> Worker<'p, M> {
             pool,
             participant: pool.scheduler.join(me),
             phase: Phase::Claiming,
-            workspace: Workspace::new(pool.routes.all_lps),
+            workspace: Workspace::new(model, pool),
             buffers: Buffers::default(),
             origin,
             shards: Vec::new(),
@@ -265,7 +265,7 @@ impl<'p, M: Model> Worker<'p, M> {
             None => return self.origin.take().and(None),
             Some(Decision::Continue | Decision::Prepare(_)) => return None,
             Some(Decision::Cut(time)) => {
-                self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.routes.host.start));
+                self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.routes.first_lp));
                 self.wants_cut = false;
                 Outcome::Cut(Checkpoint { time, shards: std::mem::take(&mut self.shards) })
             }

@@ -1,8 +1,6 @@
 //! All that a host's workers share: its blocks of LPs, its links to other hosts, and the state of the rounds.
 
-use std::ops::Range;
-
-use warpsim_model::{LpId, Model, Segment, Time};
+use warpsim_model::{LpId, LpSpan, Model, Segment, Time};
 
 use super::coordinator::Coordinator;
 use super::link::Link;
@@ -15,6 +13,9 @@ use crate::gvt::Grid;
 use crate::lookahead::Lookaheads;
 use crate::partition::HostPlan;
 
+/// A worker's LPs stay in its cache, with what they point to, if they take no more than this.
+const CACHE_BYTES: usize = 256 << 10;
+
 /// One host's share of a run.
 ///
 /// Workers that are separate processes must all see it, and everything that they allocate, at the same address.
@@ -23,6 +24,8 @@ pub struct Pool<M: Model> {
     pub(crate) routes: Routes,
     pub(crate) lookaheads: Lookaheads,
     pub(crate) tuning: Tuning,
+    /// Whether a block's LPs are likely to have left the cache when its turn comes.
+    pub(crate) outgrows_cache: bool,
     pub(super) tasks: usize,
 }
 
@@ -36,8 +39,9 @@ pub(super) enum Task<M: Model> {
 /// Which task takes the mail for each LP of the model.
 pub(crate) struct Routes {
     directory: Directory<u32>,
-    /// The LPs of this host, and how many the model has.
-    pub host: Range<u32>,
+    /// The LPs of this host, the first of them, and how many the model has.
+    pub host: LpSpan,
+    pub first_lp: u32,
     pub all_lps: u32,
 }
 
@@ -81,9 +85,15 @@ impl<M: Model> Pool<M> {
         Self {
             tasks: tasks.len(),
             scheduler: Scheduler::new(Coordinator::new(plan, &grid, options, start), plan.workers(), tasks),
-            routes: Routes { directory: Directory::new(ranges), host: plan.lps(), all_lps: plan.all_lps() },
+            routes: Routes {
+                directory: Directory::new(ranges),
+                host: plan.lps().into(),
+                first_lp: plan.lps().start,
+                all_lps: plan.all_lps(),
+            },
             lookaheads: Lookaheads::new(layout, plan.lps()),
             tuning: options.tuning,
+            outgrows_cache: plan.lps().len() * (size_of::<M::Lp>() + 64) / plan.workers() > CACHE_BYTES,
         }
     }
 }

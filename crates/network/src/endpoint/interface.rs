@@ -12,7 +12,7 @@ use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::meter::Meter;
 use crate::packet::Packet;
-use crate::port::{Far, Port, refund};
+use crate::port::{Far, Port, catch_up, refund};
 use crate::report::{Observation, WindowStall};
 use crate::{Context, Network};
 
@@ -103,7 +103,7 @@ impl Interface {
 
     #[inline(always)]
     pub fn send_ack(&mut self, ack: Packet, network: &Network, cx: &mut Context) {
-        if self.acks.is_empty() && self.has_credit(0, network) {
+        if self.acks.is_empty() && self.has_credit(0, network, cx) {
             self.transmit(ack, network, cx);
         } else {
             self.acks.push_back(ack);
@@ -113,7 +113,12 @@ impl Interface {
     #[inline]
     pub fn on_credit(&mut self, bytes: u32, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         refund(&mut self.port.used[0], bytes, PORT, CHANNEL)?;
-        while self.has_credit(0, network)
+        self.port.reserved = self.port.reserved.wrapping_sub(bytes);
+        if !std::mem::take(&mut self.port.awaits_credit) {
+            return Ok(());
+        }
+        while !self.acks.is_empty()
+            && self.has_credit(0, network, cx)
             && let Some(ack) = self.acks.pop_front()
         {
             self.acks.release_spare();
@@ -179,7 +184,7 @@ impl Interface {
             if cx.now() < self.data_gone_at {
                 self.status = Status::Sending;
                 cx.schedule(self.data_gone_at - cx.now(), Event::Wake(PORT));
-            } else if self.acks.is_empty() && self.has_credit(piece.payload, network) {
+            } else if self.acks.is_empty() && self.has_credit(piece.payload, network, cx) {
                 self.send_piece(piece, retry.is_some(), network, cx);
             } else {
                 self.port.stalls = self.port.stalls.saturating_add((self.status != Status::Stalled).into());
@@ -223,15 +228,24 @@ impl Interface {
         cx.send(placement.endpoint_lp(to), delay, word);
     }
 
-    #[inline]
-    fn has_credit(&self, payload: u32, network: &Network) -> bool {
-        self.port.used[0] + network.transport.wire_bytes(payload) <= network.router.buffer
+    /// Whether the router has room for a packet. If not, the next credit is awaited.
+    #[inline(always)]
+    fn has_credit(&mut self, payload: u32, network: &Network, cx: &mut Context) -> bool {
+        let fits =
+            |port: &Port| port.used[0] + network.transport.wire_bytes(payload) <= network.router.buffer;
+        if fits(&self.port) {
+            return true;
+        }
+        catch_up(std::slice::from_mut(&mut self.port), cx);
+        self.port.awaits_credit |= !fits(&self.port);
+        fits(&self.port)
     }
 
     #[inline(always)]
     fn transmit(&mut self, packet: Packet, network: &Network, cx: &mut Context) -> Time {
         let (bytes, was_free_at) = (network.transport.wire_bytes(packet.payload()), self.port.free_at);
         self.port.used[0] += bytes;
+        self.port.reserved = self.port.reserved.wrapping_add(bytes);
         let gone_at = self.port.transmit(PORT, CHANNEL, packet, network, cx);
         if Meter::is_due(&self.port, was_free_at, network) {
             self.meter.read(&self.port, was_free_at, bytes, network);

@@ -29,7 +29,7 @@ use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::port::{Far, Port};
 use crate::report::Observation;
-use crate::routing::Junction;
+use crate::routing::route;
 use crate::scenario::{self, Queueing};
 use crate::topology::Trip;
 use crate::{Context, Network};
@@ -65,7 +65,7 @@ impl RouterDesign {
 pub struct Router {
     pub id: RouterId,
     first_endpoint_port: u16,
-    ports: Ports,
+    pub ports: Ports,
     queues: Queues,
     greeter: Greeter,
 }
@@ -144,8 +144,9 @@ impl Router {
         let (output, channel) = if goal == self.id {
             (PortId(self.first_endpoint_port + place as u16), Channel(0))
         } else {
-            let junction = Junction { network, at: self.id, ports: &self.ports.all };
-            let Some(output) = junction.route(&mut packet, from_router, goal, cx) else {
+            let Some(output) =
+                route(self.id, &mut self.ports.all, &mut packet, from_router, goal, network, cx)
+            else {
                 self.discard(packet, input_channel, bytes, network, cx);
                 return Ok(());
             };
@@ -165,7 +166,7 @@ impl Router {
                 self.ports.forward(&buffered(), network, cx);
                 Ok(())
             }
-            Queues::Voq(queues) => queues.enqueue(buffered(), &mut self.ports, network, cx.now()),
+            Queues::Voq(queues) => queues.admit(buffered(), &mut self.ports, network, cx),
             Queues::Fifo(fifos) => fifos.admit(buffered(), &mut self.ports, network, cx),
         }
     }

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Time};
+use warpsim_model::Impossible;
 
 use super::ports::{Buffered, Ports};
 use crate::capacity::ReleaseSpare;
 use crate::ids::{Channel, PortId};
+use crate::port::catch_up;
 use crate::small_map::SmallMap;
 use crate::{Context, Network};
 
@@ -27,15 +28,21 @@ impl OutputQueues {
         is_first && ports.has_credit(buffered, network)
     }
 
+    /// Takes a packet that was not let through. It may only have lacked a credit that is deferred.
     #[inline(never)]
-    pub fn enqueue(
+    pub fn admit(
         &mut self,
         buffered: Buffered,
         ports: &mut Ports,
         network: &Network,
-        now: Time,
+        cx: &mut Context,
     ) -> Result<(), Impossible> {
-        ports.hold(&buffered, network, now)?;
+        catch_up(&mut ports.all, cx);
+        if self.let_through(&buffered, ports, network) {
+            ports.forward(&buffered, network, cx);
+            return Ok(());
+        }
+        ports.hold(&buffered, network, cx.now())?;
         self.0.entry((buffered.channel, buffered.output), VecDeque::new).push_back(buffered);
         Ok(())
     }

@@ -15,7 +15,7 @@ pub use self::rules::RoutingKind;
 use self::rules::Rule;
 use crate::ids::{PortId, RouterId};
 use crate::packet::{Leg, Packet};
-use crate::port::Port;
+use crate::port::{Port, catch_up};
 use crate::scenario;
 use crate::topology::{Previous, Topology, Trip, class_after_valleys};
 use crate::{Context, Network};
@@ -29,6 +29,7 @@ pub struct Routing {
     /// The load of its first link from which a packet may go by a waypoint.
     waypoints_from: u64,
     keeps_flows_together: bool,
+    reads_load: bool,
     salt: u64,
 }
 
@@ -59,6 +60,7 @@ impl Routing {
             classes_per_leg: shape.classes as u8,
             waypoints_from: rule.waypoints_from().unwrap_or(u64::MAX),
             keeps_flows_together: rule.keeps_flows_together(),
+            reads_load: rule.reads_load(),
             salt: mix(given.seed),
             rule,
         })
@@ -77,35 +79,44 @@ pub struct Junction<'a> {
     pub ports: &'a [Port],
 }
 
-impl Junction<'_> {
-    /// The port by which a packet goes on towards another router, if there is any path to it. The
-    /// packet's leg and class become those of that link.
-    #[inline(always)]
-    pub fn route(
-        &self,
-        packet: &mut Packet,
-        from_router: bool,
-        goal: RouterId,
-        cx: &mut Context,
-    ) -> Option<PortId> {
-        let Network { topology, routing, .. } = self.network;
-        let previous = from_router.then_some(Previous { input: packet.input, class: packet.class });
-        if packet.leg == Leg::Direct
-            && let Some((output, class)) = topology.sole_hop(self.at, goal, previous)
-            && let port = &self.ports[output.index()]
-            && !port.dead & (from_router | (port.load(self.network) < routing.waypoints_from))
-        {
+/// The port by which a packet goes on from the router `at` towards another, if there is any path to it. The
+/// packet's leg and class become those of that link.
+#[inline(always)]
+pub fn route(
+    at: RouterId,
+    ports: &mut [Port],
+    packet: &mut Packet,
+    from_router: bool,
+    goal: RouterId,
+    network: &Network,
+    cx: &mut Context,
+) -> Option<PortId> {
+    let previous = from_router.then_some(Previous { input: packet.input, class: packet.class });
+    let sole_hop =
+        if packet.leg == Leg::Direct { network.topology.sole_hop(at, goal, previous) } else { None };
+    // Deferred credits can only make the load seem higher.
+    let is_clear =
+        |port: &Port| !port.dead & (from_router | (port.load(network) < network.routing.waypoints_from));
+    if let Some((output, class)) = sole_hop.filter(|(output, _)| is_clear(&ports[output.index()])) {
+        packet.class = class;
+        return Some(output);
+    }
+    if network.routing.reads_load {
+        catch_up(ports, cx);
+        if let Some((output, class)) = sole_hop.filter(|(output, _)| is_clear(&ports[output.index()])) {
             packet.class = class;
             return Some(output);
         }
-        // With a copy for the slow way, the quick way can keep the packet in registers.
-        let mut copy = *packet;
-        let output = self.deliberate(&mut copy, previous, goal, cx);
-        packet.begin(copy.leg, copy.waypoint());
-        packet.class = copy.class;
-        output
     }
+    // With a copy for the slow way, the quick way can keep the packet in registers.
+    let mut copy = *packet;
+    let output = Junction { network, at, ports }.deliberate(&mut copy, previous, goal, cx);
+    packet.begin(copy.leg, copy.waypoint());
+    packet.class = copy.class;
+    output
+}
 
+impl Junction<'_> {
     #[inline(never)]
     fn deliberate(
         &self,

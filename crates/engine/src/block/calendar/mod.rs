@@ -1,7 +1,7 @@
 //! A block's pending events: a calendar queue that tunes itself.
 //!
-//! The coming stretch of time is cut into [`DAYS`] equal days. An event is dropped unsorted into its
-//! day, and a day is sorted, in about linear time, when it becomes *today*. Whatever falls outside the
+//! The coming stretch of time is cut into [`RING`] equal buckets. An event is dropped unsorted into its
+//! bucket, and a bucket is sorted, in about linear time, when it becomes the *current* one. Whatever falls outside the
 //! calendar, far ahead or in the past after a rollback, goes to a B-tree, so no pattern of times costs
 //! more than a logarithm.
 
@@ -11,8 +11,7 @@ mod sorting;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use buckets::{DAYS, Days};
-use sorting::Sorter;
+pub(super) use buckets::{Buckets, RING};
 use warpsim_model::{Envelope, Key, Time};
 
 /// The most events that one insertion may move, and that one removal may move or look through.
@@ -20,29 +19,27 @@ const MOST_MOVED: usize = 64;
 const MOST_SEARCHED: usize = 1024;
 
 pub(super) struct Calendar<E> {
-    /// Events before `tomorrow`, sorted, with the earliest last.
-    today: Vec<Envelope<E>>,
-    /// The first day that `days` holds.
-    tomorrow: u64,
-    /// A day is `1 << shift` picoseconds long.
+    /// Events before `next_bucket`, sorted, with the earliest last.
+    current: Vec<Envelope<E>>,
+    /// The first bucket that `buckets` holds.
+    next_bucket: u64,
+    /// A bucket is `1 << shift` picoseconds long.
     shift: u32,
-    days: Days<E>,
+    buckets: Buckets<E>,
     outliers: BTreeMap<Key, Envelope<E>>,
     first_outlier: Key,
     /// The time of the last event taken.
     now: u64,
     census: Census,
-    /// Room for sorting a day.
-    sorter: Sorter,
 }
 
 /// How far ahead events have lately been scheduled.
 struct Census {
     /// By the number of bits in the delay.
     delays: [u32; 65],
-    /// How many fell before tomorrow.
+    /// How many fell before the next bucket.
     early: u32,
-    /// How many more to count before the length of a day is reconsidered.
+    /// How many more to count before the length of a bucket is reconsidered.
     remaining: usize,
 }
 
@@ -57,52 +54,60 @@ impl<E: Copy + 'static> Calendar<E> {
     pub fn new(now: Time) -> Self {
         let shift = 10;
         Self {
-            today: Vec::new(),
-            tomorrow: now.0 >> shift,
+            current: Vec::new(),
+            next_bucket: now.0 >> shift,
             shift,
-            days: Days::new(),
+            buckets: Buckets::new(),
             outliers: BTreeMap::new(),
             first_outlier: Key::MAX,
             now: now.0,
             census: Census::new(0),
-            sorter: Sorter::default(),
         }
     }
 
     #[inline]
     pub fn push(&mut self, envelope: Envelope<E>) {
-        self.extend([&envelope].into_iter());
+        self.count_delay(&envelope, 1);
+        self.census.remaining = self.census.remaining.saturating_sub(1);
+        self.file(&[envelope]);
     }
 
-    #[inline(always)]
-    pub fn extend<'e>(&mut self, envelopes: impl ExactSizeIterator<Item = &'e Envelope<E>> + Clone) {
+    #[inline]
+    pub fn extend(&mut self, envelopes: &[Envelope<E>]) {
         // Of many, a sample will do. A prime step does not fall in with what handlers send by turns.
-        let step = if envelopes.len() < 32 { 1 } else { 7 };
-        for envelope in envelopes.clone().step_by(step) {
-            let delay = envelope.key.time().0.saturating_sub(self.now);
-            self.census.delays[(u64::BITS - delay.leading_zeros()) as usize] += step as u32;
-        }
+        let step = if envelopes.len() < 32 { 1 } else { 13 };
+        envelopes.iter().step_by(step).for_each(|envelope| self.count_delay(envelope, step as u32));
         self.census.remaining = self.census.remaining.saturating_sub(envelopes.len());
         self.file(envelopes);
     }
 
     #[inline(always)]
-    fn file<'e>(&mut self, envelopes: impl Iterator<Item = &'e Envelope<E>>) {
-        let (shift, held) = (self.shift, self.held());
+    fn count_delay(&mut self, envelope: &Envelope<E>, weight: u32) {
+        let delay = envelope.key.time().0.saturating_sub(self.now);
+        self.census.delays[(u64::BITS - delay.leading_zeros()) as usize] += weight;
+    }
+
+    #[inline(always)]
+    fn file(&mut self, envelopes: &[Envelope<E>]) {
+        let (shift, first) = (self.shift, self.next_bucket);
         for envelope in envelopes {
-            let day = envelope.key.time().0 >> shift;
-            if held.contains(&day) { self.days.push(day, envelope) } else { self.file_outside(*envelope) }
+            let bucket = envelope.key.time().0 >> shift;
+            if bucket >= first && bucket - first < RING {
+                self.buckets.push(bucket, envelope);
+            } else {
+                self.file_outside(*envelope);
+            }
         }
     }
 
     #[inline(never)]
     fn file_outside(&mut self, envelope: Envelope<E>) {
-        if self.day_of(envelope.key) < self.tomorrow {
+        if self.bucket_of(envelope.key) < self.next_bucket {
             self.census.early += 1;
-            let start = self.today.len().saturating_sub(MOST_MOVED);
-            let place = start + self.today[start..].partition_point(|other| other.key > envelope.key);
-            if place > start || self.today.len() < MOST_MOVED {
-                return self.today.insert(place, envelope);
+            let start = self.current.len().saturating_sub(MOST_MOVED);
+            let place = start + self.current[start..].partition_point(|other| other.key > envelope.key);
+            if place > start || self.current.len() < MOST_MOVED {
+                return self.current.insert(place, envelope);
             }
         }
         self.first_outlier = self.first_outlier.min(envelope.key);
@@ -115,7 +120,7 @@ impl<E: Copy + 'static> Calendar<E> {
         if !self.has_before(limit) {
             return None;
         }
-        self.today.pop().inspect(|envelope| self.now = envelope.key.time().0)
+        self.current.pop().inspect(|envelope| self.now = envelope.key.time().0)
     }
 
     /// Whether there is an event before `limit`.
@@ -129,80 +134,105 @@ impl<E: Copy + 'static> Calendar<E> {
     #[inline]
     pub fn due(&self, limit: Key) -> &[Envelope<E>] {
         let limit = limit.min(self.first_outlier);
-        match self.today.first() {
-            Some(last) if last.key < limit => &self.today,
-            _ => &self.today[self.today.partition_point(|envelope| envelope.key >= limit)..],
+        match self.current.first() {
+            Some(last) if last.key < limit => &self.current,
+            _ => &self.current[self.current.partition_point(|envelope| envelope.key >= limit)..],
         }
     }
 
     /// Takes so many of the events that are [due](Self::due).
     #[inline]
     pub fn consume(&mut self, events: usize) {
-        let left = self.today.len() - events;
+        let left = self.current.len() - events;
         // What they sent is yet to be pushed, and the census measures its delays from here.
-        self.now = self.today.get(left + events / 2).map_or(self.now, |middle| middle.key.time().0);
-        self.today.truncate(left);
+        self.now = self.current.get(left + events / 2).map_or(self.now, |middle| middle.key.time().0);
+        self.current.truncate(left);
     }
 
-    /// Whether today's first event is the earliest of all, and before `limit`.
+    /// Whether the current list's first event is the earliest of all, and before `limit`.
     #[inline]
     fn is_ready(&self, limit: Key) -> bool {
-        self.today.last().is_some_and(|first| first.key < limit.min(self.first_outlier))
+        self.current.last().is_some_and(|first| first.key < limit.min(self.first_outlier))
     }
 
-    /// Puts the earliest event first in today, if it is before `limit`.
+    /// Puts the earliest event first in the current list, if it is before `limit`.
     #[inline(never)]
     fn make_ready(&mut self, limit: Key) -> bool {
-        if self.census.remaining == 0 {
-            self.tune();
-        }
-        // A day is opened only when it is needed, since what arrives for it later is slower to file.
-        if self.today.is_empty()
-            && let Some(day) = self.days.first_from(self.tomorrow)
-            && Key::at(Time(day << self.shift)) < limit.min(self.first_outlier.next())
+        self.tune_if_due();
+        // A bucket is opened only when it is needed, since what arrives for it later is slower to file.
+        if self.current.is_empty()
+            && let Some(bucket) = self.buckets.first_from(self.next_bucket)
+            && Key::at(Time(bucket << self.shift)) < limit.min(self.first_outlier.next())
         {
-            self.open(day);
+            self.open(bucket);
         }
         let key = self.first_outlier;
         if key < limit && !self.is_ready(limit) {
-            self.tomorrow = self.tomorrow.max(self.day_of(key) + 1);
+            self.next_bucket = self.next_bucket.max(self.bucket_of(key) + 1);
             let outlier = self.remove_outlier(key);
-            self.today.extend(outlier);
+            self.current.extend(outlier);
         }
         self.is_ready(limit)
     }
 
-    /// Makes `day` today.
-    fn open(&mut self, day: u64) {
-        self.tomorrow = day + 1;
-        self.sorter.sort(&mut self.days, day, self.shift, &mut self.today);
+    /// Makes `bucket` the current one.
+    fn open(&mut self, bucket: u64) {
+        self.next_bucket = bucket + 1;
+        sorting::sort(&mut self.buckets, bucket, self.shift, &mut self.current);
+    }
+
+    /// Where the first bucket ends that has an event, if it has one before `limit`. It opens no bucket.
+    #[inline]
+    pub fn first_bucket(&self, limit: Key) -> Option<Key> {
+        let filed = match self.current.last() {
+            Some(first) => (first.key < limit).then(|| self.bucket_of(first.key)),
+            None => self.buckets.first_from(self.next_bucket).filter(|&bucket| {
+                let is_due = || self.buckets.events(bucket).any(|envelope| envelope.key < limit);
+                end_of(bucket, self.shift) <= limit
+                    || (Key::at(Time(bucket << self.shift)) < limit && is_due())
+            }),
+        };
+        let outlier = (self.first_outlier < limit).then(|| self.bucket_of(self.first_outlier));
+        filed.into_iter().chain(outlier).min().map(|bucket| end_of(bucket, self.shift))
+    }
+
+    /// A bucket is `1 << shift` picoseconds long.
+    pub fn shift(&self) -> u32 {
+        self.shift
+    }
+
+    #[inline]
+    pub fn tune_if_due(&mut self) {
+        if self.census.remaining == 0 {
+            self.tune();
+        }
     }
 
     /// The key of the earliest event.
     pub fn earliest(&self) -> Key {
-        let filed = self.today.last().map(|envelope| envelope.key).or_else(|| {
-            let day = self.days.first_from(self.tomorrow)?;
-            self.days.events(day).map(|envelope| envelope.key).min()
+        let filed = self.current.last().map(|envelope| envelope.key).or_else(|| {
+            let bucket = self.buckets.first_from(self.next_bucket)?;
+            self.buckets.events(bucket).map(|envelope| envelope.key).min()
         });
         filed.unwrap_or(Key::MAX).min(self.first_outlier)
     }
 
     /// Removes the event at `key`, and says whether there was one.
     pub fn remove(&mut self, key: Key) -> bool {
-        let day = self.day_of(key);
+        let bucket = self.bucket_of(key);
         let mut crowd = Vec::new();
-        if self.held().contains(&day) {
-            if self.days.size(day) > MOST_SEARCHED {
-                self.days.take(day, |_, page| crowd.extend_from_slice(page));
-            } else if self.days.remove(day, key) {
+        if self.held().contains(&bucket) {
+            if self.buckets.size(bucket) > MOST_SEARCHED {
+                self.buckets.take(bucket, |_, page| crowd.extend_from_slice(page));
+            } else if self.buckets.remove(bucket, key) {
                 return true;
             }
-        } else if let Ok(place) = self.today.binary_search_by(|other| key.cmp(&other.key)) {
-            if self.today.len() - place <= MOST_SEARCHED {
-                self.today.remove(place);
+        } else if let Ok(place) = self.current.binary_search_by(|other| key.cmp(&other.key)) {
+            if self.current.len() - place <= MOST_SEARCHED {
+                self.current.remove(place);
                 return true;
             }
-            crowd.append(&mut self.today);
+            crowd.append(&mut self.current);
         }
         // Searching a crowd once for each of its events would take quadratic time.
         self.outliers.extend(crowd.into_iter().map(|envelope| (envelope.key, envelope)));
@@ -217,23 +247,27 @@ impl<E: Copy + 'static> Calendar<E> {
 
     /// All the events, in no order.
     pub fn events(&self) -> impl Iterator<Item = &Envelope<E>> {
-        self.today.iter().chain((0..DAYS).flat_map(|day| self.days.events(day))).chain(self.outliers.values())
+        self.current
+            .iter()
+            .chain((0..RING).flat_map(|bucket| self.buckets.events(bucket)))
+            .chain(self.outliers.values())
     }
 
-    /// Chooses the longest day with which nearly as many delays as possible land in the calendar.
+    /// Chooses the longest bucket with which nearly as many delays as possible land in the calendar.
     #[cold]
     fn tune(&mut self) {
-        let events =
-            self.today.len() + (0..DAYS).map(|day| self.days.size(day)).sum::<usize>() + self.outliers.len();
+        let events = self.current.len()
+            + (0..RING).map(|bucket| self.buckets.size(bucket)).sum::<usize>()
+            + self.outliers.len();
         let Census { delays, early, .. } = std::mem::replace(&mut self.census, Census::new(events));
-        let hits = |shift: u32| delays[shift as usize + 1..][..DAYS.ilog2() as usize].iter().sum::<u32>();
-        let shifts = 0..=u64::BITS - DAYS.ilog2();
+        let hits = |shift: u32| delays[shift as usize + 1..][..RING.ilog2() as usize].iter().sum::<u32>();
+        let shifts = 0..=u64::BITS - RING.ilog2();
         let (all, most) = (delays.iter().sum::<u32>(), shifts.clone().map(hits).max().unwrap_or(0));
         let best =
             shifts.rev().find(|&shift| most > 0 && hits(shift) + all / 32 >= most).unwrap_or(self.shift);
 
         let good_enough = self.shift.abs_diff(best) <= 1 && hits(self.shift) + all / 16 >= most;
-        let left_behind = early > all / 4 && self.tomorrow > (self.now >> self.shift) + 1;
+        let left_behind = early > all / 4 && self.next_bucket > (self.now >> self.shift) + 1;
         if good_enough && !left_behind {
             return;
         }
@@ -241,22 +275,28 @@ impl<E: Copy + 'static> Calendar<E> {
         let now = Time(self.now).min(self.earliest().time());
         *self = Self {
             shift: best,
-            tomorrow: now.0 >> best,
+            next_bucket: now.0 >> best,
             census: Census::new(events.len()),
             ..Self::new(now)
         };
-        self.file(events.iter());
+        self.file(&events);
     }
 
     #[inline]
-    fn day_of(&self, key: Key) -> u64 {
+    fn bucket_of(&self, key: Key) -> u64 {
         key.time().0 >> self.shift
     }
 
     #[inline]
     fn held(&self) -> Range<u64> {
-        self.tomorrow..self.tomorrow.saturating_add(DAYS)
+        self.next_bucket..self.next_bucket.saturating_add(RING)
     }
+}
+
+/// The first key after a bucket.
+#[inline]
+pub(super) fn end_of(bucket: u64, shift: u32) -> Key {
+    Key::at(Time((bucket << shift).saturating_add(1 << shift)))
 }
 
 #[cfg(test)]

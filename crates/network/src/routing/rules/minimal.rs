@@ -12,6 +12,10 @@ impl Rule for Minimal {
         Ok(Self)
     }
 
+    fn reads_load(&self) -> bool {
+        false
+    }
+
     fn keeps_flows_together(&self) -> bool {
         true
     }

@@ -29,6 +29,11 @@ pub trait Rule: Send + Sync {
         false
     }
 
+    /// For speed only: whether it ever looks at a port's load. Credits must then be counted before it chooses.
+    fn reads_load(&self) -> bool {
+        true
+    }
+
     /// One of the live ports that begin a shortest path, if there are any. Where the topology has
     /// only one way on, the rule may not be asked.
     fn choose(&self, junction: &Junction, trip: Trip) -> Option<PortId> {

@@ -13,6 +13,10 @@ impl Rule for Spray {
         Ok(Self)
     }
 
+    fn reads_load(&self) -> bool {
+        false
+    }
+
     fn paths(&self) -> Paths {
         Paths::Any
     }

@@ -16,6 +16,10 @@ impl Rule for Valiant {
         Ok(Self)
     }
 
+    fn reads_load(&self) -> bool {
+        false
+    }
+
     fn waypoints_from(&self) -> Option<u64> {
         Some(0)
     }
