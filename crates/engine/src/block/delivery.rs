@@ -20,12 +20,12 @@ impl<M: Model> Turn<'_, M> {
         mail: impl Iterator<Item = &'m Mailbox<M::Event>>,
     ) -> Result<(), Malformed> {
         for mailbox in mail {
-            self.block.add_passive(mailbox.passive_events());
             for (events, anti_message) in mailbox.runs() {
                 self.block.calendar.extend(events);
                 self.worker.work += events.len() / 4;
                 anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
             }
+            self.block.add_passive(mailbox.passive_events());
         }
         Ok(())
     }

@@ -76,10 +76,6 @@ impl Link {
         transport: &mut impl Transport,
     ) {
         for mailbox in mail {
-            for passive in mailbox.passive_events() {
-                wire::push_event(&mut self.outgoing, &passive.map(E::from_passive));
-                self.send_if_full(buffers, transport);
-            }
             for (events, anti_message) in mailbox.runs() {
                 for envelope in events {
                     wire::push_event(&mut self.outgoing, envelope);
@@ -89,6 +85,10 @@ impl Link {
                     wire::push_anti_message(&mut self.outgoing, to, key);
                     self.send_if_full(buffers, transport);
                 }
+            }
+            for passive in mailbox.passive_events() {
+                wire::push_event(&mut self.outgoing, &passive.map(E::from_passive));
+                self.send_if_full(buffers, transport);
             }
         }
         if let Some((_, report)) = plan.reports.iter().find(|&&(step, _)| Some(step) == self.step) {

@@ -13,7 +13,7 @@ pub(crate) struct Mailbox<E> {
     events: Vec<Envelope<E>>,
     /// Each with the number of events that were sent before it.
     anti_messages: Vec<(usize, AntiMessage)>,
-    /// These are never cancelled, so their order does not matter.
+    /// These are never cancelled. They must be read last, since one may have the key of an event that is.
     passive: Vec<Envelope<u32>>,
 }
 
