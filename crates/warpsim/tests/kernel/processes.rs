@@ -79,7 +79,8 @@ fn the_others_keep_to_their_memory_while_one_host_is_held_back() {
     std::fs::write(&leash, "10us").unwrap();
     let flags = format!("{FAR_AHEAD} --hosts 2 --checkpoint-every 1h --leash {}", leash.path().display());
     let mut run = Program::phold(LOOSELY_COUPLED).start(&flags);
-    workers(&mut run);
+    // It may be held back before it has printed any progress.
+    run.wait_for("started");
     sleep(Duration::from_secs(10));
     drop(leash);
     let run = run.finish();
