@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection};
 use warpsim_fuzz::sow;
-use warpsim_recovery::{HostId, Letter};
+use warpsim_recovery::{HostId, Message};
 use warpsim_transport::{Channel, Credentials, Hosts, Link, Network, Secret};
 
 /// A loopback address of its own, so that it takes no ports from anything else.
@@ -42,7 +42,7 @@ static DOOR: LazyLock<Door> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| drop(DOOR.runtime.block_on(run(input))));
 
 async fn listen(mut link: Link) {
-    while link.receive_value::<Letter>().await.is_ok() {}
+    while link.receive_value::<Message>().await.is_ok() {}
 }
 
 /// Returns once the host has hung up.
@@ -76,6 +76,6 @@ fn seeds() -> [Vec<u8>; 2] {
         postcard::to_stdvec(&(vec![("job", "a")], HostId(0), HostId(1), Channel::Control)).unwrap();
     let (incarnation, number, age, message) = (1u64, 1u64, Duration::ZERO, [0u8, 1]);
     let hail = postcard::to_stdvec(&(incarnation, number, age, message)).unwrap();
-    postcard::from_bytes::<Letter>(&hail).expect("the seed has kept up with the format");
+    postcard::from_bytes::<Message>(&hail).expect("the seed has kept up with the format");
     [hello, [vec![1], frame(&greeting), frame(&hail)].concat()]
 }

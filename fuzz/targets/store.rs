@@ -1,4 +1,4 @@
-//! A store's files, by name and by contents: parcels and commit records.
+//! A store's files, by name and by contents: checkpoint files and commit records.
 //!
 //! Each is tried as it is, and with a sound checksum, which a fuzzer would never get past.
 
@@ -8,15 +8,16 @@ use std::fs;
 use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Runtime};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Retention};
 use warpsim_engine::worker::Shard;
 use warpsim_fuzz::specimen::recording;
 use warpsim_fuzz::{scratch, sow};
 use warpsim_model::Time;
-use warpsim_recovery::{CheckpointId, Commit, Label, Retention, Round};
-use warpsim_store::{Parcel, Store};
+use warpsim_store::{DataFile, FileId, Store};
 
-const CHECKPOINT: CheckpointId = CheckpointId { time: Time(5), round: Round(7) };
-const LABEL: Label = Label { checkpoint: CHECKPOINT, rank: 0, of: 1, first_lp: 0, end_lp: 8 };
+const CHECKPOINT: CheckpointId = CheckpointId { time: Time(5), epoch: EpochId(7) };
+const FILE: CheckpointFileId =
+    CheckpointFileId { checkpoint: CHECKPOINT, rank: 0, of: 1, first_lp: 0, end_lp: 8 };
 const STEM: &str = "00000000000000000005-7";
 /// The format's tag, and then the checksum.
 const TAG: usize = 8;
@@ -39,22 +40,21 @@ async fn run(input: &[u8]) {
         _ = fs::write(part.join(name.replace('/', "")), &file);
     }
     let store = Store::folder(folder.path()).unwrap();
-    for label in store.stock(drop).await.unwrap_or_default().parcels {
-        let Ok(parcel) = store.get(label).await else { continue };
-        _ = parcel.unpack::<Shard>(&(0..u32::MAX));
-        if let Ok(excerpt) = parcel.excerpt(&(2..5)) {
-            Parcel::check(label, excerpt).expect("an excerpt is sound");
+    for id in store.inventory(drop).await.unwrap_or_default().files.into_iter().map(FileId::Checkpoint) {
+        let Ok(file) = store.get(id).await else { continue };
+        _ = file.shards::<Shard>(&(0..u32::MAX));
+        if let Ok(excerpt) = file.excerpt(&(2..5)) {
+            DataFile::check(id, excerpt.bytes().clone()).expect("an excerpt is sound");
         }
     }
-    _ = store.prune(&Retention { from: CHECKPOINT.time, spare: Vec::new() }).await;
+    _ = store.prune(&Retention { from: CHECKPOINT.time, last_two: [None; 2] }).await;
 }
 
 fn seeds() -> Vec<Vec<u8>> {
     let shards = recording(2).cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
-    let parcel = Parcel::pack(LABEL, shards).file().to_vec();
-    let commit =
-        Commit { checkpoint: CHECKPOINT, totals: Default::default(), run: Round(7), rows: Vec::new() };
-    let record = [&parcel[..HEADER], &postcard::to_stdvec(&commit).unwrap()].concat();
-    let files = [(format!("{STEM}-0-1-0-8"), true, parcel), (STEM.into(), true, record)];
+    let state = DataFile::of_shards(FILE, &Vec::from_iter(shards)).bytes().to_vec();
+    let commit = Commit { checkpoint: CHECKPOINT, totals: Default::default(), rows: Vec::new() };
+    let record = [&state[..HEADER], &postcard::to_stdvec(&commit).unwrap()].concat();
+    let files = [(format!("{STEM}-0-1-0-8"), true, state), (STEM.into(), true, record)];
     files.iter().map(|file| postcard::to_stdvec(file).unwrap()).collect()
 }

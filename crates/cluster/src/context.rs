@@ -1,43 +1,73 @@
 //! What a host's tasks share, and how they report back.
 
 use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
-use warpsim_model::Segment;
-use warpsim_recovery::{Announcement, HostId, Input, Round};
-use warpsim_rows::Sorter;
-use warpsim_runtime::Simulation;
+use warpsim_catalog::EpochId;
+use warpsim_recovery::{Announcement, Config, Failure, HostId, Input};
+use warpsim_runtime::{Effort, Progress, Simulation};
 use warpsim_store::Store;
-use warpsim_transport::{DialError, Network, PendingLinks};
+use warpsim_transport::{Network, PendingLinks};
 
-use crate::career::Career;
-use crate::harvest::Harvest;
-use crate::{Error, Item, Settings};
+use crate::results::{HostResult, Outcome};
+use crate::{Error, Publication, Settings};
+
+/// Something for the user to see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusEvent {
+    /// Who says it, so that whoever hears many hosts can pick one.
+    pub source: Source,
+    /// What it says.
+    pub status: Status,
+}
+
+/// A host's role when it speaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// It leads most of the hosts.
+    Leader,
+    /// It leads half of them or fewer.
+    MinorityLeader,
+    /// It repeats its leader.
+    Follower,
+}
+
+/// The contents of a [`StatusEvent`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Status {
+    /// From the recovery protocol.
+    Announcement(Announcement),
+    /// From the workers.
+    Progress(Progress),
+    /// The files of a run that is over, for a launcher that can't see this host's disk.
+    Files(Publication),
+}
 
 /// What wakes the protocol's thread.
 pub(crate) enum Event {
     Input(Input),
-    Undeliverable(HostId, DialError),
-    Harvest(Round, HostId, Box<Harvest>),
-    /// All the rows of the run that this epoch has ended.
-    Gathered(Round, Sorter),
-    Show(Item),
+    HostResult(EpochId, HostId, Box<HostResult>),
+    /// All that is needed to publish has been collected.
+    Collected(EpochId, Outcome),
+    Show(Status),
     Fatal(Error),
 }
 
 pub(crate) struct Context {
     pub me: HostId,
+    pub config: Config,
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
-    pub layout: Arc<[Segment]>,
     pub disk: Store,
     pub shared: Option<Store>,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,
-    pub career: Career,
+    /// What this host's workers did in the epochs that are over.
+    pub earlier_effort: Mutex<Effort>,
     pub events: mpsc::Sender<Event>,
 }
 
@@ -47,37 +77,37 @@ impl Context {
         _ = self.events.send(event);
     }
 
-    /// Starts a task that the protocol waits for. If it panics the host stops, rather than wait on.
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
-        let events = self.events.clone();
-        tokio::spawn(AssertUnwindSafe(task).catch_unwind().map(move |finished| {
-            if finished.is_err() {
-                _ = events.send(Event::Fatal(Error::other("a host's task has panicked")));
-            }
-        }))
-    }
-
     pub fn tell(&self, input: Input) {
         self.raise(Event::Input(input));
     }
 
     pub fn notice(&self, text: impl ToString) {
-        self.raise(Event::Show(Item::Announcement(Announcement::Notice(text.to_string()))));
+        self.raise(Event::Show(Status::Announcement(Announcement::Notice(text.to_string()))));
+    }
+
+    /// Stops this host, so that the others go on without it. Returns the failure to end its epoch with.
+    pub fn fail(&self, why: impl ToString) -> Failure {
+        self.raise(Event::Fatal(Error::other(why.to_string())));
+        Failure::Transient(why.to_string())
+    }
+
+    /// A write that fails stops this host, unless its folder was merely wiped under it.
+    pub fn check_write(&self, written: Result<(), warpsim_store::Error>) -> Result<(), Failure> {
+        written.map_err(|error| match error {
+            warpsim_store::Error::Missing(_) => Failure::Transient(error.to_string()),
+            _ => self.fail(error),
+        })
+    }
+
+    /// Starts a task that the protocol waits for. If it panics the host stops, rather than wait on.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        let context = self.clone();
+        let on_panic = move |_| drop(context.fail("a host's task has panicked"));
+        tokio::spawn(AssertUnwindSafe(task).catch_unwind().map(|finished| finished.unwrap_or_else(on_panic)))
     }
 
     pub fn network(&self) -> &Arc<Network> {
         self.network.as_ref().expect("a plan names other hosts only in a cluster")
-    }
-
-    /// Returns whether a write went well. If not, the host stops, so that the others go on without
-    /// it, unless its folder was merely wiped under it.
-    pub fn check_write(&self, written: Result<(), warpsim_store::Error>) -> Result<(), String> {
-        written.map_err(|error| {
-            if !matches!(error, warpsim_store::Error::Missing(_)) {
-                self.raise(Event::Fatal(Error::other(&error)));
-            }
-            error.to_string()
-        })
     }
 }
 

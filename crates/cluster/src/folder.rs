@@ -3,8 +3,9 @@
 //! ```text
 //! machine          the name of the machine that last used it
 //! <fingerprint>/   checkpoints; the job's fingerprint keeps another scenario's from being loaded
-//! hearsay          how the run ended, if this host was not given its files
-//! etcd/, etcd.log  its etcd member, if it has one
+//! log              what the host has done, and why
+//! completion       how the run ended, if this host was not given its files
+//! etcd*            which etcd the run has, and the data and log of this host's member
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -13,15 +14,15 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_recovery::HostId;
 use warpsim_store::Store;
 use warpsim_transport::Hosts;
 
-use crate::{Error, Tidings, write_atomically};
+use crate::{Completion, Error, etcd, write_atomically};
 
 const MACHINE: &str = "machine";
-const HEARSAY: &str = "hearsay";
-pub(crate) const ETCD: &str = "etcd";
+const COMPLETION: &str = "completion";
 
 /// How long a lock's holder gets to die, since a run may be started right after one was killed.
 const DYING_TIME: Duration = Duration::from_secs(3);
@@ -75,14 +76,21 @@ impl Folder {
         &self.path
     }
 
+    /// Sends this process's log to the folder until the guard is dropped. A disk that hangs only loses lines.
+    pub(crate) fn start_log(&self) -> Option<impl Drop + use<>> {
+        let file = File::options().create(true).append(true).open(self.path.join("log")).ok()?;
+        let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(1024).finish(file);
+        tracing_subscriber::fmt().with_writer(writer).with_target(false).try_init().ok().map(|()| guard)
+    }
+
     /// Notes how the run ended, so that this host need not work on it when it is started again.
-    pub fn keep_hearsay(&self, tidings: &Tidings) -> io::Result<()> {
-        write_atomically(&self.path, HEARSAY, &tidings.to_bytes())
+    pub fn keep_completion(&self, completion: &Completion) -> io::Result<()> {
+        write_atomically(&self.path, COMPLETION, &completion.to_bytes())
     }
 
     /// What was noted.
-    pub fn hearsay(&self) -> Option<Tidings> {
-        Tidings::from_bytes(&fs::read(self.path.join(HEARSAY)).ok()?).ok()
+    pub fn completion(&self) -> Option<Completion> {
+        Completion::from_bytes(&fs::read(self.path.join(COMPLETION)).ok()?).ok()
     }
 
     /// Makes an empty subfolder that only its owner can enter.
@@ -111,13 +119,12 @@ impl Folder {
                 && let Ok(idle) = File::open(&folder)
                 && idle.try_lock().is_ok()
             {
-                _ = Store::absorb(&folder.join(job), &mine);
-                _ = fs::remove_dir_all(folder.join(ETCD));
+                _ = Store::move_files(&folder.join(job), &mine);
+                _ = fs::remove_dir_all(folder.join(etcd::DATA));
             }
         }
         _ = fs::write(self.path.join(MACHINE), name_of(me).unwrap_or(""));
-        _ = fs::remove_dir_all(self.path.join(ETCD));
-        Store::sweep(&mine);
+        Store::remove_partial_files(&mine);
         Store::folder(&mine).map_err(Error::other)
     }
 }

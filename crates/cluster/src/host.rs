@@ -4,27 +4,23 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use warpsim_recovery::{Action, Announcement, Config, Ending, HostId, Input, Node, Plan, Registry, Timing};
+use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
 use warpsim_store::Store;
 
-use crate::clerk::{self, Chore};
 use crate::context::{Context, Event};
-use crate::harvest::{self, Barn};
-use crate::peers::{Doorway, Peers};
-use crate::shift::Shift;
+use crate::epoch_task::EpochTask;
+use crate::peers::{Listener, Peers};
+use crate::results::Collector;
 use crate::{
-    Bulletin, Error, Folder, Item, Outcome, Place, Publication, Publisher, Settings, Tidings, Voice,
+    Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
 };
+use crate::{completion, disk_queue};
 
 /// The longest time between two inputs.
-const TICK: Duration = Duration::from_millis(50);
-/// How often to look whether a host that shares the folder has published.
+const TICK: Duration = Duration::from_millis(20);
+/// How often an idle host looks whether another that shares its folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// How long the last letters may take to leave.
-const LAST_POST: Duration = Duration::from_millis(200);
-/// How long the last records and dying workers may take.
-const CLOSING_TIME: Duration = Duration::from_secs(10);
 
 /// One machine's part of a run.
 pub struct Host {
@@ -37,68 +33,59 @@ pub struct Host {
     /// Called if this host leads when the run ends.
     pub publisher: Arc<Publisher>,
     /// Gets what the user should see.
-    pub bulletins: mpsc::Sender<Bulletin>,
+    pub status_events: mpsc::Sender<StatusEvent>,
 }
 
 /// Stops a host, from another thread.
 #[derive(Clone)]
-pub struct Dismissal(mpsc::Sender<Event>);
+pub struct StopHandle(mpsc::Sender<Event>);
 
-impl Dismissal {
-    /// Makes [`Host::run`] return [`Error::Dismissed`].
-    pub fn serve(&self) {
-        _ = self.0.send(Event::Fatal(Error::Dismissed));
+impl StopHandle {
+    /// Makes [`Host::run`] return [`Error::Stopped`].
+    pub fn stop(&self) {
+        _ = self.0.send(Event::Fatal(Error::Stopped));
     }
 
-    /// Warns of it: from now on, if this host leads, one checkpoint follows another.
-    pub fn foretell(&self) {
+    /// Warns of a stop: from now on, if this host leads, one checkpoint follows another.
+    pub fn hurry(&self) {
         _ = self.0.send(Event::Input(Input::Hurry));
     }
 }
 
 struct Supervisor {
+    host: Host,
     context: Arc<Context>,
     node: Node,
     peers: Option<Peers>,
-    chores: UnboundedSender<Chore>,
-    shift: Option<Shift>,
-    voice: Voice,
-    /// The harvests of the last epoch that this host led.
-    barn: Option<Barn>,
-    /// How many checkpoints this host has seen settled.
-    checkpoints: u64,
-    /// When the run began, as far as the node knows.
-    launch: Option<Instant>,
-    publisher: Arc<Publisher>,
+    /// Actions on the disk, each with whether it is for the shared store too.
+    disk_queue: UnboundedSender<(Action, bool)>,
+    epoch: Option<EpochTask>,
+    collector: Collector,
     is_publishing: bool,
-    hearsay: Option<Tidings>,
-    bulletins: mpsc::Sender<Bulletin>,
     ending: Option<Ending>,
 }
 
 impl Host {
     /// Takes part in the run until it is over. `on_start` is given the means to stop it sooner.
-    pub fn run(self, folder: &Folder, on_start: impl FnOnce(Dismissal)) -> Result<Ending, Error> {
+    pub fn run(self, folder: &Folder, on_start: impl FnOnce(StopHandle)) -> Result<Ending, Error> {
+        let _log = folder.start_log();
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(Error::other)?;
-        let (events, inbox) = mpsc::channel();
-        on_start(Dismissal(events.clone()));
-        let (chores, queue) = unbounded_channel();
+        let ((events, inbox), (disk_queue, disk_actions)) = (mpsc::channel(), unbounded_channel());
+        on_start(StopHandle(events.clone()));
         let inside = runtime.enter();
-        let mut supervisor = self.prepare(folder, events, &inbox, chores)?;
-        let clerk = supervisor.context.spawn(clerk::serve(supervisor.context.clone(), queue));
-        let ending = supervisor.supervise(&inbox);
+        let mut supervisor = self.prepare(folder, events, &inbox, disk_queue)?;
+        let context = &supervisor.context;
+        let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
+        let ending = supervisor.supervise(&inbox).inspect_err(|error| tracing::error!("{error}"));
 
-        let Supervisor { shift, chores, peers, .. } = supervisor;
-        drop((shift, chores));
-        if let Some(peers) = peers {
-            peers.messenger.drain(LAST_POST);
-            runtime.block_on(peers.etcd.close(matches!(ending, Ok(Ending::Published(_)))));
-        }
-        _ = runtime.block_on(tokio::time::timeout(CLOSING_TIME, clerk));
+        let Supervisor { epoch, disk_queue, peers, .. } = supervisor;
+        drop((epoch, disk_queue));
+        peers.into_iter().for_each(|peers| peers.close(matches!(ending, Ok(Ending::Published(_)))));
+        _ = runtime.block_on(tokio::time::timeout(timeouts::TRANSFER, disk));
         drop(inside);
-        runtime.shutdown_timeout(CLOSING_TIME);
+        runtime.shutdown_timeout(timeouts::TRANSFER);
         ending
     }
 
@@ -107,138 +94,99 @@ impl Host {
         folder: &Folder,
         events: mpsc::Sender<Event>,
         inbox: &mpsc::Receiver<Event>,
-        chores: UnboundedSender<Chore>,
+        disk_queue: UnboundedSender<(Action, bool)>,
     ) -> Result<Supervisor, Error> {
-        let Self { settings, place, simulation, publisher, bulletins } = self;
-        let (me, machines, job) = (place.me, place.machines(), settings.job.fingerprint());
+        let Self { settings, place, simulation, .. } = &self;
+        let (me, job) = (place.me, settings.job.fingerprint());
         let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
         let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
-        let shared = shared.map_err(|error| Error::BadInput(error.to_string()))?;
-        let cluster = place.cluster.filter(|_| machines.len() > 1);
-        let notify = |text| {
-            let item = Item::Announcement(Announcement::Notice(text));
-            _ = bulletins.send(Bulletin { voice: Voice::Follower, item });
-        };
-        let doorway = cluster.map(|(hosts, secret)| {
-            Doorway::open(&settings, me, hosts, &secret, folder.path(), inbox, notify)
-        });
-        let doorway = doorway.transpose()?;
-        let network = doorway.as_ref().map(|doorway| doorway.network.clone());
+        let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
+        let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
+        let etcd = listener.as_ref().map_or(EtcdMode::None, |listener| listener.etcd.mode);
         let context = Arc::new(Context {
             me,
-            settings,
-            layout: simulation.layout().into(),
-            simulation,
+            config: settings.config(place, simulation.layout().into(), etcd),
+            settings: settings.clone(),
+            simulation: simulation.clone(),
             disk,
-            shared,
-            network,
+            shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
+            network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
-            career: Default::default(),
+            earlier_effort: Default::default(),
             events,
         });
-        let timing = Timing::for_hosts(machines.len());
-        let peers = doorway.map(|doorway| doorway.serve(&context, &timing));
-        let registry = peers.as_ref().map_or(Registry::None, |peers| peers.etcd.registry());
-        let config = configure(&context, machines, registry, timing);
-        let tidings = recall_ending(&context)?;
+        let published =
+            Publication::is_in(&settings.out).then(|| completion::show_published(&context)).transpose()?;
+        let remembered = listener.as_ref().map_or(Vec::new(), |listener| listener.etcd.recall());
         Ok(Supervisor {
-            node: match tidings.clone() {
-                Some(tidings) => Node::finished(config, tidings),
-                None => Node::new(config),
+            node: match published.clone() {
+                Some(completion) => Node::finished(context.config.clone(), completion.to_bytes()),
+                None => Node::new(context.config.clone(), remembered),
             },
-            is_publishing: tidings.is_some(),
-            ending: tidings.map(Ending::Published),
-            hearsay: place.hearsay,
+            is_publishing: published.is_some(),
+            ending: published.map(|completion| Ending::Published(completion.to_bytes())),
+            peers: listener.map(|listener| listener.serve(&context)),
+            host: self,
             context,
-            peers,
-            chores,
-            shift: None,
-            voice: Voice::Follower,
-            barn: None,
-            checkpoints: 0,
-            launch: None,
-            publisher,
-            bulletins,
+            disk_queue,
+            epoch: None,
+            collector: Collector::default(),
         })
     }
-}
 
-fn configure(context: &Context, machines: Vec<HostId>, registry: Registry, timing: Timing) -> Config {
-    let Context { me, settings, layout, .. } = context;
-    Config {
-        me: *me,
-        incarnation: warpsim_transport::random(),
-        workers: settings.workers_of(*me, &machines),
-        machines,
-        layout: layout.clone(),
-        registry,
-        shared_store: settings.store.is_some(),
-        checkpoint_every: settings.checkpoint_every,
-        until: settings.options.until,
-        timing,
+    fn show(&self, source: Source, status: Status) {
+        if let Status::Announcement(announcement) = &status {
+            tracing::info!("{announcement:?}");
+        }
+        // If nobody listens, the run goes on all the same.
+        _ = self.status_events.send(StatusEvent { source, status });
     }
-}
-
-/// If the run in this host's folder is over already, shows its files and returns its [`Tidings`].
-fn recall_ending(context: &Context) -> Result<Option<Vec<u8>>, Error> {
-    if !Publication::is_in(&context.settings.out) {
-        return Ok(None);
-    }
-    let files = Publication::read(&context.settings.out).map_err(Error::other)?;
-    let tidings = Tidings::new(context.me, &files);
-    context.raise(Event::Show(Item::Files(files)));
-    Ok(Some(tidings.to_bytes()))
 }
 
 impl Supervisor {
     fn supervise(&mut self, inbox: &mpsc::Receiver<Event>) -> Result<Ending, Error> {
-        let (born, mut looked) = (Instant::now(), Instant::now());
-        let tick = TICK.min(self.context.settings.checkpoint_every / 4).max(Duration::from_millis(1));
-        let mut input = Input::Tick;
+        let (born, mut looked, mut input) = (Instant::now(), Instant::now(), Input::Tick);
+        let tick =
+            self.host.settings.checkpoint_every.map_or(TICK, |every| (every / 4).clamp(TICK / 20, TICK));
         loop {
             let now = Instant::now();
             self.node.handle(now - born, input);
-            self.launch = now.checked_sub(self.node.age());
+            self.collector.launch = now.checked_sub(self.node.age());
             while let Some(action) = self.node.poll_action() {
                 if let Action::Exit = action {
-                    inbox.try_iter().for_each(|event| drop(self.take(event)));
+                    inbox.try_iter().for_each(|event| drop(self.receive(event)));
                     return Ok(self.ending.take().expect("a run ends before its hosts exit"));
                 }
                 self.perform(action)?;
             }
-            if self.shift.is_none() && looked.elapsed() > LOOK_EVERY {
+            if self.epoch.is_none()
+                && !self.is_publishing
+                && self.ending.is_none()
+                && looked.elapsed() > LOOK_EVERY
+            {
                 looked = Instant::now();
-                self.look_for_result();
+                completion::look_for_result(self.context.clone(), self.host.place.completion.clone());
             }
-            input = inbox.recv_timeout(tick).map_or(Ok(Input::Tick), |event| self.take(event))?;
+            input = inbox.recv_timeout(tick).map_or(Ok(Input::Tick), |event| self.receive(event))?;
         }
     }
 
-    fn take(&mut self, event: Event) -> Result<Input, Error> {
+    fn receive(&mut self, event: Event) -> Result<Input, Error> {
         match event {
             Event::Input(input) => {
-                self.is_publishing &= !matches!(input, Input::EmptyHanded);
+                self.is_publishing &= !matches!(input, Input::FetchFailed);
                 return Ok(input);
             }
             Event::Fatal(error) => return Err(error),
-            Event::Show(item) => self.show(item),
-            Event::Undeliverable(peer, error) => {
-                self.peers.iter_mut().for_each(|peers| peers.undeliverable(&self.context, peer, &error));
-            }
-            Event::Harvest(round, host, harvest) => {
-                if let Some(barn) = self.barn.as_mut().filter(|barn| barn.plan.round == round) {
-                    barn.bring_in(host, *harvest);
-                    if barn.holds_an_ending() {
-                        match barn.diagnostic() {
-                            Some(bug) => self.publish(Outcome::Halted(bug)),
-                            None => barn.gather_rows(self.context.clone()),
-                        }
-                    }
-                }
-            }
-            Event::Gathered(round, rows) => {
-                if self.barn.as_ref().is_some_and(|barn| barn.plan.round == round) {
-                    self.publish(Outcome::Ended(rows));
+            Event::Show(status) => self.show(status),
+            Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
+            // Whatever fails from here on, the outcome is right.
+            Event::Collected(epoch, outcome) => {
+                if let Some(statistics) = self.collector.take(epoch).filter(|_| !self.is_publishing) {
+                    let (plan, publisher) = (statistics.plan.clone(), self.host.publisher.clone());
+                    let write = move || publisher(outcome, statistics);
+                    self.context.spawn(completion::publish(self.context.clone(), plan, write));
+                    self.is_publishing = true;
                 }
             }
         }
@@ -246,88 +194,54 @@ impl Supervisor {
     }
 
     fn perform(&mut self, action: Action) -> Result<(), Error> {
-        let shared = self.voice != Voice::Follower;
-        let chore = |chore| drop(self.chores.send(chore));
-        match (action, &mut self.peers) {
-            (Action::Send(to, letter), Some(peers)) => peers.messenger.send(to, letter),
-            (Action::Sit(seat), Some(peers)) => peers.etcd.sit(seat, &self.context),
-            (Action::Register(council, entry), Some(peers)) => {
-                peers.etcd.register(council, entry, &self.context)
+        match action {
+            Action::ListDisk(_)
+            | Action::ListStore(_)
+            | Action::Record(_)
+            | Action::Prune(_)
+            | Action::RememberEtcd(_) => {
+                self.collector.checkpoints += u64::from(matches!(action, Action::Prune(_)));
+                _ = self.disk_queue.send((action, self.leads_epoch()));
             }
-            (Action::Send(..) | Action::Sit(_) | Action::Register(..), None) => unreachable!("it is alone"),
-            (Action::TakeStock(round), _) => chore(Chore::TakeStock(round)),
-            (Action::Survey(round), _) => chore(Chore::Survey(round)),
-            (Action::Record(commit), _) => chore(Chore::Record { commit, shared }),
-            (Action::Prune(retention), _) => {
-                self.checkpoints += 1;
-                chore(Chore::Prune { retention, shared });
+            Action::Start(plan, timeout) => {
+                self.collector.begin_epoch(&plan);
+                self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }
-            (Action::Start(plan, silence), _) => self.start(plan, silence),
-            (Action::Stop, _) => self.shift = None,
-            // Hosts that announce nothing would creep to the end, from one checkpoint to the next.
-            (Action::Cut { is_awaited: false, after: Some(last) }, _)
-                if self.context.settings.is_leashed_at(last) => {}
-            (Action::Cut { .. }, _) => self.shift.iter().for_each(Shift::cut),
-            (Action::Collect(informant, bytes), _) => {
+            Action::Stop => self.epoch = None,
+            Action::Checkpoint => self.epoch.iter().for_each(EpochTask::request_checkpoint),
+            Action::Fetch(source, bytes) => {
+                let completion = Completion::from_bytes(&bytes).map_err(Error::other)?;
+                self.context.spawn(completion.fetch_files(self.context.clone(), source));
                 self.is_publishing = true;
-                let tidings = Tidings::from_bytes(&bytes).map_err(Error::other)?;
-                self.context.spawn(tidings.collect(self.context.clone(), informant));
             }
-            (Action::Announce(announcement), _) => self.show(Item::Announcement(announcement)),
-            (Action::End(ending), _) => {
-                // A leader that has been replaced, and has not worked since, still has its old barn.
-                if let (Ending::Reached(commit), Some(barn)) = (&ending, &mut self.barn)
-                    && barn.plan.round == commit.checkpoint.round
+            Action::Announce(announcement) => self.show(Status::Announcement(announcement)),
+            Action::End(ending) => {
+                if let Ending::Reached(commit) = &ending
+                    && self.leads_epoch()
+                    && let Some(statistics) = self.collector.take(commit.checkpoint.epoch)
                 {
-                    (self.publisher)(Outcome::Reached, barn.tally(self.checkpoints, self.launch))
-                        .map_err(Error::Other)?;
+                    (self.host.publisher)(Outcome::Reached, statistics).map_err(Error::Other)?;
                 }
                 self.ending = Some(ending);
             }
-            (Action::Exit, _) => unreachable!("the caller exits"),
+            action => {
+                self.peers.as_mut().expect("a lone host has no peers or etcd").perform(action, &self.context)
+            }
         }
         Ok(())
     }
 
-    fn show(&self, item: Item) {
-        // If nobody listens, the run goes on all the same.
-        _ = self.bulletins.send(Bulletin { voice: self.voice, item });
+    fn leads_epoch(&self) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| epoch.plan.leader == self.context.me)
     }
 
-    fn start(&mut self, plan: Arc<Plan>, silence: Duration) {
-        let leads = plan.leader == self.context.me;
-        self.voice = match (leads, plan.quorate) {
-            (true, true) => Voice::Leader,
-            (true, false) => Voice::Minority,
-            (false, _) => Voice::Follower,
+    fn show(&self, status: Status) {
+        let all = self.context.config.locations.len();
+        let source = match self.collector.plan.as_ref() {
+            _ if !self.node.is_leading() && !self.leads_epoch() => Source::Follower,
+            Some(plan) if plan.members.len() * 2 <= all => Source::MinorityLeader,
+            _ => Source::Leader,
         };
-        self.context.career.begin_epoch(&plan);
-        let kept_events = self.context.career.record().kept_events;
-        self.barn = leads.then(|| Barn::new(plan.clone(), kept_events));
-        self.shift = Some(Shift::start(self.context.clone(), plan, silence));
-    }
-
-    /// Publishes this outcome, with what the barn holds. Whatever fails from here on, it is right.
-    fn publish(&mut self, outcome: Outcome) {
-        let Some(barn) = self.barn.as_mut().filter(|_| !self.is_publishing) else { return };
-        self.is_publishing = true;
-        let (tally, publisher) = (barn.tally(self.checkpoints, self.launch), self.publisher.clone());
-        let write = move || publisher(outcome, tally);
-        self.context.spawn(harvest::publish(self.context.clone(), barn.plan.clone(), write));
-    }
-
-    /// A host that has missed the ending may still find it, in a folder that it shares. One that has
-    /// only heard of it has by now given the keepers a chance to offer the files.
-    fn look_for_result(&self) {
-        let (context, hearsay) = (self.context.clone(), self.hearsay.clone());
-        if !self.is_publishing && self.ending.is_none() {
-            tokio::task::spawn_blocking(move || {
-                let found =
-                    Publication::read(&context.settings.out).map(|files| Tidings::new(context.me, &files));
-                if let Some(tidings) = found.ok().or(hearsay) {
-                    context.tell(Input::Published(tidings.to_bytes()));
-                }
-            });
-        }
+        self.host.show(source, status);
     }
 }

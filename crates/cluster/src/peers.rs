@@ -2,79 +2,78 @@
 
 use std::collections::HashSet;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpListener;
-use warpsim_recovery::{HostId, Input, Letter, Timing};
-use warpsim_transport::{
-    BindError, Channel, Credentials, Delivery, DialError, Hosts, Messenger, Network, Secret,
-};
+use warpsim_recovery::{Action, Input, Message, timeouts};
+use warpsim_transport::{BindError, Channel, Credentials, Delivery, DialError, Messenger, Network};
 
 use crate::context::{Context, Event};
 use crate::etcd::Etcd;
-use crate::folder::ETCD;
-use crate::{Error, Settings, bulk};
-
-/// How long a host waits for a port that is in use, and how often it tries.
-const PORT_TIMEOUT: Duration = Duration::from_secs(120);
-const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+use crate::{Error, Place, Settings, bulk};
 
 pub(crate) struct Peers {
-    pub messenger: Arc<Messenger<Letter>>,
-    pub etcd: Etcd,
-    warned_of: HashSet<HostId>,
-}
-
-/// [`Peers`], before there is a [`Context`] to serve.
-pub(crate) struct Doorway {
-    pub network: Arc<Network>,
-    port: TcpListener,
+    messenger: Arc<Messenger<Message>>,
     etcd: Etcd,
 }
 
-impl Doorway {
+/// [`Peers`], before there is a [`Context`] to serve.
+pub(crate) struct Listener {
+    pub network: Arc<Network>,
+    pub etcd: Etcd,
+    port: TcpListener,
+}
+
+impl Listener {
     pub fn open(
         settings: &Settings,
-        me: HostId,
-        hosts: Hosts,
-        secret: &Secret,
+        Place { me, cluster, .. }: &Place,
         folder: &Path,
         inbox: &mpsc::Receiver<Event>,
         notify: impl Fn(String),
-    ) -> Result<Self, Error> {
-        let name = &hosts[me].name;
-        let credentials = Credentials::derive(secret);
-        let identity = settings.identity(&hosts).map_err(Error::other)?;
-        let network = Network::new(me, hosts.clone(), &credentials, identity)
-            .map_err(|error| Error::BadInput(format!("{me} can't use the address {name}: {error}")))?;
+    ) -> Result<Option<Self>, Error> {
+        let Some((hosts, secret)) = cluster.as_ref().filter(|(hosts, _)| hosts.0.len() > 1) else {
+            return Ok(None);
+        };
+        let (credentials, identity) =
+            (Credentials::derive(secret), settings.identity(hosts).map_err(Error::other)?);
+        let network = Network::new(*me, hosts.clone(), &credentials, identity).map_err(|error| {
+            Error::BadInput(format!("{me} can't use the address {}: {error}", hosts[*me].name))
+        })?;
         network.interface().warning.iter().cloned().for_each(&notify);
         let port = wait_for_port(&network, inbox, notify)?;
-        let etcd =
-            Etcd::new(&settings.etcd, &hosts, network.interface().address, credentials, folder.join(ETCD))?;
-        Ok(Self { network, port, etcd })
+        let etcd = Etcd::new(&settings.etcd, hosts, network.interface().address, credentials, folder)?;
+        Ok(Some(Self { network, etcd, port }))
     }
 
-    pub fn serve(self, context: &Arc<Context>, timing: &Timing) -> Peers {
-        let Self { network, port, etcd } = self;
-        let inbox = context.clone();
-        let messenger = Messenger::new(network.clone(), timing.silence * 2, move |from, delivery| {
-            inbox.raise(match delivery {
-                Delivery::Message(letter) => Event::Input(Input::Letter(from, letter)),
-                Delivery::Undeliverable(error) => Event::Undeliverable(from, error),
-            });
+    pub fn serve(self, context: &Arc<Context>) -> Peers {
+        let Self { network, etcd, port } = self;
+        let (inbox, strangers) = (context.clone(), Mutex::new(HashSet::new()));
+        let idle_timeout = timeouts::suspicion(context.config.locations.len()) * timeouts::LINK_FACTOR;
+        let messenger = Messenger::new(network.clone(), idle_timeout, move |peer, delivery| match delivery {
+            Delivery::Message(message) => inbox.tell(Input::Message(peer, message)),
+            Delivery::Undeliverable(DialError::NotRunning) => inbox.tell(Input::Gone(peer)),
+            // A stranger at a host's address only shows that the host is not running.
+            Delivery::Undeliverable(error @ DialError::Stranger { .. }) => {
+                if strangers.lock().is_ok_and(|mut known| known.insert(peer)) {
+                    inbox.notice(format!("waiting for {peer}, in whose place {error}"));
+                }
+                inbox.tell(Input::Gone(peer));
+            }
+            Delivery::Undeliverable(_) => {}
         });
-        let (letters, context) = (messenger.clone(), context.clone());
+        let (messages, context) = (messenger.clone(), context.clone());
         tokio::spawn(network.serve(port, move |from, channel, link| match channel {
-            Channel::Control => letters.accept(from, link),
+            Channel::Control => messages.accept(from, link),
             Channel::Events(epoch) => context.pending_links.accept(epoch, from, link),
             Channel::Bulk => _ = tokio::spawn(bulk::serve(context.clone(), from, link)),
         }));
-        Peers { messenger, etcd, warned_of: HashSet::new() }
+        Peers { messenger, etcd }
     }
 }
 
-/// Listens, waiting if need be for another run to give a port up. Only a dismissal is taken from the inbox.
+/// Listens, waiting if need be for another run to give a port up. Only an order to stop is taken from the inbox.
 fn wait_for_port(
     network: &Network,
     inbox: &mpsc::Receiver<Event>,
@@ -85,23 +84,26 @@ fn wait_for_port(
         match tokio::runtime::Handle::current().block_on(network.bind()) {
             Ok(listener) => return Ok(listener),
             Err(error @ BindError::Other(..)) => return Err(Error::other(error)),
-            Err(error) if began.elapsed() > PORT_TIMEOUT => return Err(Error::other(error)),
+            Err(error) if began.elapsed() > timeouts::GIVE_UP => return Err(Error::other(error)),
             Err(error) => _ = notify.take().map(|notify| notify(format!("waiting to listen: {error}"))),
         }
-        if let Ok(Event::Fatal(error)) = inbox.recv_timeout(PORT_RETRY_INTERVAL) {
+        if let Ok(Event::Fatal(error)) = inbox.recv_timeout(timeouts::heartbeat(1)) {
             return Err(error);
         }
     }
 }
 
 impl Peers {
-    /// Deals with a host that could not be dialled. A stranger at its address only shows that it is not running.
-    pub fn undeliverable(&mut self, context: &Context, peer: HostId, error: &DialError) {
-        if matches!(error, DialError::Stranger { .. }) && self.warned_of.insert(peer) {
-            context.notice(format!("waiting for {peer}, in whose place {error}"));
+    pub fn perform(&mut self, action: Action, context: &Arc<Context>) {
+        match action {
+            Action::Send(to, message) => self.messenger.send(to, message),
+            action => self.etcd.perform(action, context),
         }
-        if matches!(error, DialError::NotRunning | DialError::Stranger { .. }) {
-            context.tell(Input::Gone(peer));
-        }
+    }
+
+    /// Gives the last messages a moment to leave, and ends this host's etcd member.
+    pub fn close(self, is_published: bool) {
+        self.messenger.drain(Duration::from_millis(200));
+        self.etcd.close(is_published);
     }
 }

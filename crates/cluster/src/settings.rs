@@ -1,16 +1,17 @@
 //! What a host is told when it starts.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Options;
-use warpsim_model::Time;
-use warpsim_recovery::HostId;
+use warpsim_model::Segment;
+use warpsim_recovery::{Config, EtcdMode, HostId, Location};
 use warpsim_runtime::{Job, Leash, Limits};
 use warpsim_transport::{Hosts, Identity, Secret};
 
-use crate::Tidings;
+use crate::Completion;
 
 /// What all hosts of a run are told alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +30,8 @@ pub struct Settings {
     pub delay: Duration,
     /// For testing: what keeps the run from ending.
     pub leash: Option<Leash>,
-    /// Wall time between checkpoints.
-    pub checkpoint_every: Duration,
+    /// Wall time between checkpoints. With none, it follows from their cost.
+    pub checkpoint_every: Option<Duration>,
     /// When a worker is given up.
     pub limits: Limits,
     /// The URL of a store that all hosts reach, in place of their own disks.
@@ -46,22 +47,38 @@ pub struct Place {
     /// All hosts and their secret, unless it is the only one.
     pub cluster: Option<(Hosts, Secret)>,
     /// How the run ended, if this host was told when it last ran, and was not given the files.
-    pub hearsay: Option<Tidings>,
-}
-
-impl Place {
-    pub(crate) fn machines(&self) -> Vec<HostId> {
-        self.cluster.as_ref().map_or(vec![self.me], |(hosts, _)| hosts.machines())
-    }
+    pub completion: Option<Completion>,
 }
 
 impl Settings {
-    pub(crate) fn is_leashed_at(&self, time: Time) -> bool {
-        self.leash.as_ref().and_then(Leash::length).is_some_and(|length| time >= length)
+    /// The protocol's settings for one host.
+    pub(crate) fn config(
+        &self,
+        Place { me, cluster, .. }: &Place,
+        layout: Arc<[Segment]>,
+        etcd: EtcdMode,
+    ) -> Config {
+        let hosts = cluster.as_ref().map(|(hosts, _)| hosts);
+        let machines = hosts.map_or(vec![*me], Hosts::machines);
+        let rack_of = |host: HostId| {
+            hosts.and_then(|hosts| hosts.0.iter().position(|other| other.rack == hosts[host].rack))
+        };
+        let locate = |&machine| Location { machine, rack: HostId(rack_of(machine).unwrap_or(0) as u32) };
+        Config {
+            me: *me,
+            locations: machines.iter().map(locate).collect(),
+            incarnation: warpsim_transport::random(),
+            workers: self.workers_of(*me, &machines),
+            layout,
+            etcd,
+            shared_store: self.store.is_some(),
+            checkpoint_every: self.checkpoint_every,
+            until: self.options.until,
+        }
     }
 
     /// This host's share of the workers, or of its machine's cores. It is never none.
-    pub(crate) fn workers_of(&self, me: HostId, machines: &[HostId]) -> u32 {
+    fn workers_of(&self, me: HostId, machines: &[HostId]) -> u32 {
         let share = |all: usize, among: usize, place: usize| all / among + usize::from(place < all % among);
         let neighbours = |hosts: &[HostId]| hosts.iter().filter(|&&at| at == machines[me.index()]).count();
         let cores = || std::thread::available_parallelism().map_or(1, usize::from);

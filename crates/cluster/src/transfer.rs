@@ -1,20 +1,16 @@
 //! Sending a run's published files to another host, over one link.
 //!
-//! The sender lists the files. The receiver says whether it needs the tables, which then follow in chunks, and
-//! at last it confirms that all is synced.
+//! The sender lists the files. The receiver says whether it needs the tables, which then follow in chunks.
 
 use std::io;
 use std::path::Path;
-use std::time::Duration;
 
 use tokio::time::timeout;
+use warpsim_recovery::timeouts;
 use warpsim_transport::Link;
 
 use crate::context::offload;
 use crate::{Installation, Publication};
-
-/// How long the sender may be silent. The whole transfer may take any time, since tables have any size.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Why files did not arrive.
 pub(crate) enum Failure {
@@ -24,7 +20,7 @@ pub(crate) enum Failure {
     Disk(io::Error),
 }
 
-/// Returns once the other host has the files that are published in `out`.
+/// Sends the files that are published in `out`.
 pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
     let folder = out.to_owned();
     let publication = offload(move || Publication::read(&folder)).await?;
@@ -36,7 +32,7 @@ pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
             chunks = rest;
         }
     }
-    link.receive_value().await
+    Ok(())
 }
 
 /// Publishes in `out` what the other host sends.
@@ -48,14 +44,11 @@ pub(crate) async fn receive(mut link: Link, out: &Path) -> Result<(), Failure> {
         let chunk = on_link(link.receive()).await?;
         installation = on_disk(move || installation.write(&chunk).map(|()| installation)).await?;
     }
-    on_disk(move || installation.finish()).await?;
-    // The files are here, whether or not the sender hears of it.
-    _ = on_link(link.send_value(&())).await;
-    Ok(())
+    on_disk(move || installation.finish()).await
 }
 
 async fn on_link<T>(step: impl Future<Output = io::Result<T>>) -> Result<T, Failure> {
-    timeout(IDLE_TIMEOUT, step).await.ok().and_then(Result::ok).ok_or(Failure::Sender)
+    timeout(timeouts::TABLE_CHUNK, step).await.ok().and_then(Result::ok).ok_or(Failure::Sender)
 }
 
 async fn on_disk<T: Send + 'static>(

@@ -1,90 +1,67 @@
 //! What a host knows before it has talked to any other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::HostId;
+use serde::{Deserialize, Serialize};
 use warpsim_model::{Segment, Time};
 
-use crate::Registry;
-use crate::plan::COPIES;
+use crate::{EtcdMode, HostId};
+
+/// On how many machines each file of a commit is kept.
+pub(crate) const COPIES: usize = 3;
+
+/// What a host may fail together with. Machines and racks are named by their first hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// Its machine.
+    pub machine: HostId,
+    /// Its rack. All hosts whose racks are unknown count as one rack.
+    pub rack: HostId,
+}
 
 /// One host's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This host.
     pub me: HostId,
-    /// For each host, the first host on its machine. Copies go to different machines.
-    pub machines: Vec<HostId>,
+    /// Where each host is.
+    pub locations: Vec<Location>,
     /// A random number, drawn anew each time the host starts.
     pub incarnation: u64,
     /// How many workers this host runs.
     pub workers: u32,
     /// The model's LPs, as they may be divided.
     pub layout: Arc<[Segment]>,
-    /// Where epochs and commits are registered.
-    pub registry: Registry,
+    /// Which etcd the run has.
+    pub etcd: EtcdMode,
     /// Whether checkpoints go to one store that all hosts reach, and not to the hosts' disks.
     pub shared_store: bool,
-    /// Wall time between checkpoints.
-    pub checkpoint_every: Duration,
+    /// Wall time between checkpoints. With none, it follows from their cost.
+    pub checkpoint_every: Option<Duration>,
     /// The virtual time to stop at.
     pub until: Option<Time>,
-    /// How long to wait for what.
-    pub timing: Timing,
 }
 
 impl Config {
-    pub(crate) fn hosts(&self) -> usize {
-        self.machines.len()
+    pub(crate) fn host_count(&self) -> usize {
+        self.locations.len()
     }
 
-    pub(crate) fn majority(&self) -> usize {
-        self.hosts() / 2 + 1
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
+        (0..self.host_count() as u32).map(HostId)
     }
 
-    /// How many hosts, all of which have just started, are sure to know of every announced commit even
-    /// if two disks were lost: so many that three of them are in any majority. A shared store knows itself.
-    pub(crate) fn cold_quorum(&self) -> usize {
-        if self.shared_store {
-            self.majority()
-        } else {
-            self.hosts().min(self.hosts() - self.majority() + COPIES)
-        }
-    }
-}
-
-/// The protocol's waits. They decide how soon a run goes on, and never what it computes.
-#[derive(Clone, Copy, Debug)]
-pub struct Timing {
-    /// Between messages to a leader or a follower, when there is nothing new to say.
-    pub heartbeat: Duration,
-    /// A host that is silent for this long is lost. It stretches while epochs keep failing.
-    pub silence: Duration,
-    /// While hosts arrive at shorter intervals than this, more are expected.
-    pub lull: Duration,
-    /// How long a run that is starting waits for one more host, once it has a majority.
-    pub grace: Duration,
-    /// How long survivors who are no majority wait, before they go on without announcing.
-    pub patience: Duration,
-    /// How long too few hosts wait for more, when those may well be on their way.
-    pub solitude: Duration,
-    /// How long hosts that have never taken part in the run wait for a majority.
-    pub give_up: Duration,
-}
-
-impl Timing {
-    /// Waits that keep the leader's heartbeats under 400 a second each way.
-    pub fn for_hosts(hosts: usize) -> Self {
-        let heartbeat = (Duration::from_micros(2500) * hosts as u32).max(Duration::from_millis(200));
-        Self {
-            heartbeat,
-            silence: Duration::from_millis(600) + heartbeat * 3,
-            lull: Duration::from_millis(200) + heartbeat,
-            grace: Duration::from_secs(4) + heartbeat * 5,
-            patience: Duration::from_secs(8) + heartbeat * 10,
-            solitude: Duration::from_secs(30),
-            give_up: Duration::from_secs(120),
-        }
+    /// Whether these hosts can keep copies as far apart as a commit needs: on three machines in two racks,
+    /// or on as many as the run has.
+    pub(crate) fn has_room_for_copies(&self, hosts: impl Iterator<Item = HostId>) -> bool {
+        let spread = |hosts: Vec<HostId>| {
+            let locations = hosts.iter().map(|host| self.locations[host.index()]);
+            let (machines, racks): (BTreeSet<_>, BTreeSet<_>) =
+                locations.map(|at| (at.machine, at.rack)).unzip();
+            (hosts.len().min(COPIES), machines.len().min(COPIES), racks.len().min(2))
+        };
+        self.shared_store || spread(hosts.collect()) == spread(self.hosts().collect())
     }
 }

@@ -1,287 +1,204 @@
-//! The leader's view of a running epoch: it takes each checkpoint from stored to settled.
+//! The leader's view of a running epoch. Each checkpoint is stored on three disks, then recorded by every
+//! member, then committed in etcd, and only then announced.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::{Profile, Totals};
+use warpsim_balance::Balancer;
+use warpsim_catalog::{CheckpointId, Commit, Retention};
+use warpsim_engine::Totals;
 use warpsim_model::Time;
 
-use crate::departure::Departure;
-use crate::message::{Duty, Outbox, Settled, Status, Work};
-use crate::plan::COPIES;
-use crate::relief::Relief;
-use crate::{
-    Action, Announcement, CheckpointId, Commit, Config, Council, Entry, HostId, Move, Pids, Plan, Registry,
-    Retention, Seat, Verdict,
-};
+use crate::eviction::SlowHostDetector;
+use crate::message::{Activity, Measurements, Work};
+use crate::view_change::Followers;
+use crate::{Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
 
-/// Three members outlive any one failure, and a council that meets a second is replaced.
-const SEATS: usize = 3;
-/// How long an epoch works before a checkpoint that is overdue.
-const LEAST_WORK: Duration = Duration::from_secs(1);
-/// How often etcd may fail to take the commit that the user asked to stop at.
-const LAST_COMMIT_TRIES: u32 = 5;
-
-pub(crate) struct Running {
+pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
-    pub council: Option<Council>,
-    /// The members that could run etcd.
-    candidates: Vec<Seat>,
-    roster: Option<Arc<Vec<(HostId, Pids)>>>,
     pub began: Duration,
-    /// When a checkpoint was last asked for, in this epoch.
-    asked_to_cut: Option<Duration>,
-    pub departure: Departure,
-    /// The time of the latest checkpoint that this host's workers have cut.
-    pub cut: Option<Time>,
-    /// The commit that members are recording.
-    pending: Option<Commit>,
-    /// The last checkpoint that was settled, or else the origin.
-    previous: Option<CheckpointId>,
-    /// The entry that etcd has yet to answer.
-    registering: Option<Entry>,
-    registered: Option<Entry>,
-    etcd_failures: u32,
-    /// Whether the pending commit has waited for etcd in vain.
-    skip_etcd: bool,
+    pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
+    /// Whether its checkpoints get all their copies.
+    pub is_durable: bool,
+    /// Whether it is sure not to begin before an announced commit: etcd says so, or every host was asked.
+    pub is_up_to_date: bool,
+    /// The time of the last commit that another epoch has made. Only later ones are news.
+    pub floor: Time,
+    /// When a checkpoint was last asked for.
+    pub requested: Option<Duration>,
+    /// The last commit that members were told to record, and the last that all have, with the time of that.
+    pub recording: Option<Commit>,
+    pub recorded: Option<(Commit, Duration)>,
+    pub retention: Option<Retention>,
+    /// The last commit that etcd has accepted.
+    pub committed: Option<Commit>,
+    /// What the last checkpoint cost the median host.
+    pub cost: Option<Duration>,
+    /// Set once work is to be moved: when that was decided, and when to stop waiting for a checkpoint.
+    pub move_due: Option<(Duration, Duration)>,
+    pub slow_hosts: SlowHostDetector,
+    pub balancer: Balancer,
 }
 
-pub(crate) enum Step {
-    None,
-    /// The members have new duties.
-    Changed,
-    Settled(Settled),
-    /// The workers are at the time to stop at, and the members are too few to commit it.
-    Stranded,
-    Failed(String),
-}
-
-impl Running {
-    pub fn new(
-        plan: Plan,
-        council: Option<Council>,
-        candidates: Vec<Seat>,
-        now: Duration,
-        config: &Config,
-    ) -> Self {
+impl Epoch {
+    pub fn new(now: Duration, plan: Plan, has_every_disk: bool, config: &Config) -> Self {
+        let (roster, requested, recording, recorded, retention, committed, cost, move_due) =
+            Default::default();
         Self {
-            departure: Departure::new(now, &plan, config),
-            cut: None,
-            previous: plan.origin.as_ref().map(|origin| origin.commit.checkpoint),
-            plan: Arc::new(plan),
-            council,
-            candidates,
-            roster: None,
             began: now,
-            asked_to_cut: None,
-            pending: None,
-            registering: None,
-            registered: None,
-            etcd_failures: 0,
-            skip_etcd: false,
+            floor: plan.floor,
+            is_durable: config.has_room_for_copies(plan.members.iter().map(|member| member.host)),
+            is_up_to_date: has_every_disk,
+            slow_hosts: SlowHostDetector::default(),
+            balancer: Balancer::new(
+                now,
+                config.layout.clone(),
+                plan.shape(),
+                plan.profile.clone(),
+                plan.moves,
+            ),
+            plan: Arc::new(plan),
+            roster,
+            requested,
+            recording,
+            recorded,
+            retention,
+            committed,
+            cost,
+            move_due,
         }
     }
 
-    pub fn duty(&self, host: HostId, status: &Status) -> Duty {
-        if self.plan.rank_of(host).is_none() {
-            return Duty::StandBy;
+    /// Every member's work, once all have begun; or else the first member that has failed.
+    pub fn works<'f>(&self, followers: &'f Followers) -> Result<Option<Vec<&'f Work>>, (HostId, Failure)> {
+        let mut works = Vec::new();
+        for &Member { host, .. } in &self.plan.members {
+            match followers.get(&host).map(|follower| &follower.status.activity) {
+                Some(Activity::Listed(epoch, _)) if *epoch == self.plan.epoch => {}
+                Some(Activity::Working(epoch, work)) if *epoch == self.plan.epoch => match &work.failure {
+                    None => works.push(work),
+                    Some(failure) => return Err((host, failure.clone())),
+                },
+                Some(_) => return Err((host, Failure::Transient("it restarted, or lost touch".into()))),
+                None => return Err((host, Failure::Transient("it does not answer".into()))),
+            }
         }
-        let work = if let Status::Working(_, work) = status { Some(work) } else { None };
-        Duty::Work {
-            plan: work.is_none().then(|| self.plan.clone()),
-            roster: self.roster.clone().filter(|_| work.is_some_and(|work| !work.has_roster)),
-            record: self.pending.clone(),
-        }
+        Ok((works.len() == self.plan.members.len()).then_some(works))
     }
 
-    fn settled_time(&self) -> Option<Time> {
-        self.previous.map(|id| id.time)
+    /// The measurements of the working members, all of which must be followers.
+    pub fn measurements<'f>(&self, followers: &'f Followers) -> Vec<(HostId, &'f Measurements)> {
+        self.plan
+            .working()
+            .map(|member| (member.host, &followers[&member.host].status.measurements))
+            .collect()
     }
 
-    /// Whether to ask for a checkpoint now: the last is settled and was asked for at least `interval` ago. The
-    /// interval runs on through recoveries, or failures that came more often would stop all progress.
-    pub fn pace(&mut self, now: Duration, last_commit: Duration, interval: Duration) -> bool {
-        let first = (last_commit + interval).max(self.began + interval.min(LEAST_WORK));
-        let is_urgent = self.departure.needs_cut(self.asked_to_cut);
-        let due = if is_urgent { now } else { self.asked_to_cut.map_or(first, |asked| asked + interval) };
-        let is_due = self.roster.is_some() && self.cut <= self.settled_time() && now >= due;
-        if is_due {
-            self.asked_to_cut = Some(now);
-        }
-        is_due
-    }
-
-    /// Plans to leave if some hosts are slow, or if the load is uneven. That load is then returned, to divide by.
-    pub fn consider_moving(
-        &mut self,
-        now: Duration,
-        works: &[&Work],
-        relief: &mut Relief,
-        config: &Config,
-        out: &mut Outbox,
-    ) -> Option<Profile> {
-        if !self.is_routine() {
-            return None;
-        }
-        let crews = self.of_crews(works);
-        let slow = relief.review(now, &self.plan, &crews);
-        if !slow.is_empty() {
-            out.announce(Announcement::Moving(Move::Relieve(slow)));
-            self.departure.leave_slow_hosts(now);
-            return None;
-        }
-        let profile = self.departure.leave_if_uneven(now, &crews, &self.plan, config)?;
-        out.announce(Announcement::Moving(Move::Uneven));
-        Some(profile)
-    }
-
-    /// Whether work may be moved: the epoch is under way, and has nothing to replay or to finish.
-    fn is_routine(&self) -> bool {
-        let is_replaying = self.plan.lost().is_some_and(|lost| Some(lost) > self.settled_time());
-        self.roster.is_some() && self.plan.caution.is_none() && !is_replaying && !self.departure.is_planned()
-    }
-
-    /// Those of the members' `works` that come from a crew.
-    fn of_crews<'w>(&self, works: &[&'w Work]) -> Vec<&'w Work> {
-        let shares = self.plan.members.iter().zip(works);
-        shares.filter(|(share, _)| share.workers > 0).map(|(_, &work)| work).collect()
-    }
-
-    /// Takes one step, given the work of every member, by rank.
-    pub fn step(&mut self, now: Duration, works: &[&Work], config: &Config, out: &mut Outbox) -> Step {
+    /// Takes the next checkpoint one step further. Returns whether all members have just recorded it.
+    pub fn advance(&mut self, now: Duration, works: &[&Work], followers: &Followers) -> Result<bool, String> {
         if self.roster.is_none() {
-            let hosts = self.plan.members.iter().map(|share| share.host);
-            if works.iter().any(|work| work.pids.is_none()) {
-                return Step::None;
-            }
-            self.roster =
-                Some(Arc::new(hosts.zip(works.iter().flat_map(|work| work.pids.clone())).collect()));
-            return Step::Changed;
+            let pids = self
+                .plan
+                .members
+                .iter()
+                .zip(works)
+                .map(|(member, work)| Some((member.host, work.pids.clone()?)));
+            self.roster = pids.collect::<Option<_>>().map(Arc::new);
+            return Ok(false);
         }
-        let Some(commit) = self.pending.clone() else { return self.propose(works, config) };
-        let recorded = |work: &&&Work| work.recorded == Some(commit.checkpoint);
-        let mine = self.plan.rank_of(config.me).map(|rank| &works[rank]);
-        let enough = config.majority().max(COPIES).min(works.len());
-        if works.iter().filter(recorded).count() < enough || !mine.is_some_and(|work| recorded(&work)) {
-            return Step::None;
+        let Some(commit) =
+            self.recording.clone().filter(|commit| Some(commit.time()) != self.recorded_time())
+        else {
+            return self.begin_recording(works, followers).map(|()| false);
+        };
+        if works.iter().any(|work| work.recorded != Some(commit.checkpoint)) {
+            return Ok(false);
         }
-
-        let is_last = Some(commit.time()) == self.plan.stop(config.until);
-        let mut announce = self.plan.may_announce(config) && (commit.time() > self.plan.recorded || is_last);
-        if announce && config.registry != Registry::None {
-            let registered =
-                self.registered.as_ref().is_some_and(|entry| entry.commit.as_ref() == Some(&commit));
-            let may_retry = !self.skip_etcd || is_last && self.etcd_failures < LAST_COMMIT_TRIES;
-            if !registered && may_retry {
-                self.register(Some(commit), out);
-                return Step::None;
-            }
-            announce = registered;
-        }
-        if is_last && !announce {
-            return Step::Failed(format!(
-                "the run reached {}, but too few hosts or etcd members are left to commit it",
-                commit.time()
-            ));
-        }
-        let mut spare = Vec::from_iter(self.previous.replace(commit.checkpoint));
-        if !announce {
-            spare.extend(self.plan.origin.as_ref().map(|origin| origin.commit.checkpoint));
-            spare.extend(
-                self.registered.as_ref().and_then(|entry| entry.commit.as_ref()).map(|last| last.checkpoint),
-            );
-        }
-        (self.pending, self.skip_etcd) = (None, false);
-        self.departure.note_checkpoint(now, self.asked_to_cut);
-        Step::Settled(Settled { retention: Retention { from: commit.time(), spare }, commit, announce })
+        let origin = self.plan.origin.as_ref().map(|origin| &origin.commit);
+        let previous = self.recorded.as_ref().map(|(last, _)| last).or(origin).map(|last| last.checkpoint);
+        self.retention =
+            Some(Retention { from: commit.time(), last_two: [previous, Some(commit.checkpoint)] });
+        self.balancer.note_checkpoint(now, self.requested);
+        self.recorded = Some((commit, now));
+        Ok(true)
     }
 
-    /// Begins to record the next checkpoint, if every crew has stored its parcel.
-    fn propose(&mut self, works: &[&Work], config: &Config) -> Step {
-        let (crews, stop) = (self.of_crews(works), self.plan.stop(config.until));
-        let is_wanted = |time| Some(time) > self.settled_time() || Some(time) == stop;
-        let Some(time) = crews[0].stored.keys().copied().find(|&time| is_wanted(time)) else {
-            return Step::None;
+    pub fn recorded_time(&self) -> Option<Time> {
+        self.recorded.as_ref().map(|(commit, _)| commit.time())
+    }
+
+    /// Orders the next checkpoint to be recorded, if every working member has stored its part.
+    fn begin_recording(&mut self, works: &[&Work], followers: &Followers) -> Result<(), String> {
+        let working = self.plan.members.iter().zip(works).filter(|(member, _)| member.workers > 0);
+        let stored = Vec::from_iter(working.map(|(_, work)| &work.stored));
+        let Some(&time) = stored[0].keys().find(|&&time| Some(time) > self.recorded_time()) else {
+            return Ok(());
         };
-        if !works.iter().all(|work| self.has_spoken(work)) {
-            return Step::None;
-        }
+        let Some(mut parts) = stored.iter().map(|parts| parts.get(&time)).collect::<Option<Vec<_>>>() else {
+            return Ok(());
+        };
         let mut totals = Totals::default();
-        let mut rows = self.plan.origin.as_ref().map_or(Vec::new(), |origin| origin.commit.rows.clone());
-        for work in crews {
-            let Some(&(part, log)) = work.stored.get(&time) else { return Step::None };
-            totals.merge(part);
-            rows.extend((!log.is_empty()).then_some(log));
-        }
+        parts.iter().for_each(|part| totals.merge(part.totals));
         if let Some(lost) =
             self.plan.latest.as_ref().filter(|lost| lost.time() == time && lost.totals != totals)
         {
-            return Step::Failed(format!(
+            return Err(format!(
                 "the checkpoint at {time} was computed again, and its digest is {} where {} was recorded: \
                  the model is not deterministic (try --check-handlers)",
                 totals.digest, lost.totals.digest
             ));
         }
-        if Some(time) == stop && !self.plan.may_announce(config) {
-            return Step::Stranded;
+        let inherited = self.plan.origin.iter().flat_map(|origin| origin.commit.rows.iter().copied());
+        let rows =
+            inherited.chain(parts.iter().map(|part| part.rows).filter(|rows| !rows.is_empty())).collect();
+        self.recording =
+            Some(Commit { checkpoint: CheckpointId { time, epoch: self.plan.epoch }, totals, rows });
+        self.slow_hosts.note_checkpoint(&self.measurements(followers));
+        parts.sort_by_key(|part| part.cost);
+        self.cost = Some(parts[parts.len() / 2].cost);
+        Ok(())
+    }
+
+    /// The recorded commit that etcd has yet to accept, unless it is no news or lacks copies.
+    pub fn uncommitted(&self, config: &Config) -> Option<&Commit> {
+        let (commit, _) = self.recorded.as_ref().filter(|_| self.is_durable)?;
+        let is_news = commit.time() > self.floor || Some(commit.time()) == self.plan.stop(config.until);
+        (is_news && self.committed.as_ref() != Some(commit)).then_some(commit)
+    }
+
+    pub fn note_committed(&mut self, commit: Option<Commit>, config: &Config) {
+        // Earlier runs may have stopped at the same time. Their checkpoints go only now that no other epoch
+        // can commit, or two that share a store might each remove the other's.
+        if let Some(retention) =
+            self.retention.as_mut().filter(|kept| Some(kept.from) == self.plan.stop(config.until))
+            && commit.as_ref().is_some_and(|commit| commit.time() == retention.from)
+        {
+            retention.from.0 = retention.from.0.saturating_add(1);
         }
-        let checkpoint = CheckpointId { time, round: self.plan.round };
-        self.pending = Some(Commit { checkpoint, totals, run: self.plan.run, rows });
-        Step::Changed
+        self.committed = commit;
     }
 
-    /// Whether a member has printed the `resumed` line that is due by now, which no commit may overtake.
-    fn has_spoken(&self, work: &Work) -> bool {
-        let recomputed = self.plan.lost().filter(|&time| Some(time) <= self.settled_time());
-        // It stops reporting a checkpoint as stored when it hears that it is settled.
-        work.has_roster && recomputed.is_none_or(|time| !work.stored.contains_key(&time))
-    }
-
-    /// Claims the epoch in etcd. Work does not wait for that; only announcements do.
-    pub fn claim(&mut self, config: &Config, out: &mut Outbox) {
-        if self.plan.quorate && config.registry != Registry::None {
-            if self.council.is_none() {
-                self.found_council(config, out);
-            }
-            self.register(self.plan.latest.clone(), out);
+    /// What this epoch wants of an etcd that holds this state.
+    pub fn proposal(&self, state: Option<&RunState>, config: &Config) -> Option<Proposal> {
+        let Plan { epoch, leader, members, .. } = &*self.plan;
+        if state.is_none_or(|state| state.epoch != *epoch) {
+            let others = members.iter().map(|member| member.host).filter(|host| host != leader);
+            // A few hosts that can't commit must not take that right from the rest.
+            let is_worthy = self.is_durable || members.len() * 2 > config.host_count();
+            return is_worthy
+                .then(|| Proposal::StartEpoch(*epoch, [*leader].into_iter().chain(others).collect()));
         }
+        let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
+        let manifest = self.plan.working().filter(|_| !config.shared_store).map(holders);
+        Some(Proposal::Commit(self.uncommitted(config)?.clone(), manifest.collect()))
     }
 
-    fn register(&mut self, commit: Option<Commit>, out: &mut Outbox) {
-        if self.registering.is_none() {
-            let Plan { run, epoch, round, leader, .. } = *self.plan;
-            let members = self.plan.members.iter().map(|share| share.host).collect();
-            let entry = Entry { run, epoch, round, leader, members, commit };
-            out.act(Action::Register(self.council.clone(), entry.clone()));
-            self.registering = Some(entry);
-        }
-    }
-
-    /// Returns the entry that stands in this epoch's way, if any.
-    pub fn hear(&mut self, verdict: Verdict, config: &Config, out: &mut Outbox) -> Option<Entry> {
-        let entry = self.registering.take()?;
-        match verdict {
-            Verdict::Accepted => (self.registered, self.etcd_failures) = (Some(entry), 0),
-            Verdict::Superseded(current) => return Some(current),
-            Verdict::Unavailable(why) => {
-                out.notice(format!("etcd does not answer, so commits are not announced for now: {why}"));
-                self.etcd_failures += 1;
-                self.skip_etcd = self.pending.is_some();
-                self.found_council(config, out);
-            }
-        }
-        None
-    }
-
-    /// Seats the last hosts, on different machines if it can, since the first tends to lead. After a
-    /// failure it moves on to others.
-    fn found_council(&mut self, config: &Config, out: &mut Outbox) {
-        let Registry::Own(_) = config.registry else { return };
-        let in_turn = self.candidates.iter().rev().cycle().skip(SEATS * self.etcd_failures as usize);
-        let mut seats: Vec<Seat> = in_turn.take(self.candidates.len()).copied().collect();
-        let mut machines = std::collections::BTreeSet::new();
-        seats.sort_by_cached_key(|seat| !machines.insert(config.machines[seat.host.index()]));
-        seats.truncate(SEATS);
-        self.council = Some(Council { token: out.unique(), seats });
+    /// Whether to ask for a checkpoint now. The interval runs on from the `last` one of an earlier epoch, or
+    /// failures that came more often would stop all progress.
+    pub fn is_checkpoint_due(&self, now: Duration, last: Duration, interval: Duration) -> bool {
+        let first = last.saturating_add(interval).max(self.began + interval.min(timeouts::FIRST_CHECKPOINT));
+        let is_for_a_move = self.move_due.is_some_and(|(decided, _)| self.requested < Some(decided));
+        let due = self.requested.map_or(first, |requested| requested.saturating_add(interval));
+        self.roster.is_some() && (is_for_a_move || now >= due)
     }
 }

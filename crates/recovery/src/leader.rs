@@ -1,266 +1,326 @@
-//! The leader: it keeps track of its followers, and meets every failure with a new roll call.
+//! The leader: it keeps track of its followers, and meets every failure with a view change.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use warpsim_catalog::Commit;
 use warpsim_engine::Profile;
+use warpsim_model::Time;
 
-use crate::epoch::{Running, Step};
-use crate::followers::Followers;
-use crate::inquest::{Finding, Inquest};
-use crate::message::{Duty, Orders, Outbox, Settled};
-use crate::relief::{Legacy, Relief};
-use crate::roll_call::{Attendance, Decision, RollCall};
-use crate::{Action, Announcement, Config, Ending, Entry, HostId, Input, Move, Plan, Seat, Trouble};
+use crate::epoch::Epoch;
+use crate::etcd::Session;
+use crate::eviction::{Evictions, Penalty, few};
+use crate::failure_policy::FailurePolicy;
+use crate::message::{Activity, Heartbeat, Orders, Outbox, Stage};
+use crate::participant::Participant;
+use crate::view_change::{Followers, ViewChange};
+use crate::{Action, Announcement, Config, Ending, EtcdMode, Failure, HostId, Input, Move, Plan, timeouts};
+
+/// The checkpoint interval is so many times a checkpoint's cost: on one machine, and where several may fail.
+const INTERVAL_OVER_COST: [u32; 2] = [100, 13];
 
 pub(crate) struct Leader {
     pub followers: Followers,
+    pub evictions: Evictions,
     phase: Phase,
-    settled: Option<Settled>,
-    last_commit: Duration,
-    registered: Option<Entry>,
-    inquest: Inquest,
-    relief: Relief,
+    pub etcd: Session,
+    policy: FailurePolicy,
     /// The load that work was last moved for.
     profile: Option<Arc<Profile>>,
-    /// How many hosts the leader before this one has sent over to work.
-    bequeathed: usize,
-    /// Whether followers have yet to be sent a change of orders.
-    pub has_news: bool,
+    /// When the last checkpoint was recorded, and what it cost.
+    last_checkpoint: (Duration, Option<Duration>),
 }
 
 enum Phase {
-    Calling(RollCall),
-    Running(Box<Running>),
+    ViewChange(ViewChange),
+    Epoch(Box<Epoch>),
+}
+
+/// What the leader's steps have in common.
+pub(crate) struct Context<'a> {
+    pub now: Duration,
+    pub me: &'a Participant,
+    pub config: &'a Config,
+    pub out: &'a mut Outbox,
 }
 
 impl Leader {
-    pub fn new(now: Duration, out: &mut Outbox) -> Self {
+    pub fn new(cx: &mut Context) -> Self {
+        let mut evictions = cx.me.evictions.clone();
+        evictions.forgive(cx.config.me);
         Self {
-            followers: Followers::new(now),
-            phase: Phase::Calling(RollCall::new(now, out)),
-            settled: None,
-            last_commit: now,
-            registered: None,
-            inquest: Inquest::default(),
-            relief: Relief::default(),
-            profile: None,
-            bequeathed: 0,
-            has_news: false,
+            followers: Followers::new(),
+            evictions,
+            phase: Phase::ViewChange(ViewChange::new(cx.now, false, cx.config, cx.out)),
+            etcd: Session::default(),
+            policy: FailurePolicy::default(),
+            profile: cx.me.plan.as_ref().and_then(|plan| plan.profile.clone()),
+            last_checkpoint: (cx.now, None),
         }
     }
 
-    /// The heir of a leader that was too slow.
-    pub fn succeed(now: Duration, legacy: &Legacy, out: &mut Outbox) -> Self {
-        let (relief, bequeathed) = (Relief::inherit(now, legacy), legacy.working as usize);
-        let mut leader = Self { relief, bequeathed, ..Self::new(now, out) };
-        leader.call_roll_to_move(now, out);
-        leader
+    /// Whether this host has been evicted and its epoch is over, so that another is to lead.
+    pub fn has_resigned(&self, config: &Config) -> bool {
+        self.evictions.contains(config.me) && matches!(self.phase, Phase::ViewChange(_))
     }
 
-    /// Whom to hand over to, and what, if this host has been relieved and the epoch is over.
-    pub fn heir(&self, config: &Config) -> Option<(HostId, Legacy)> {
-        if !self.relief.spares(config.me) || !matches!(self.phase, Phase::Calling(_)) {
-            return None;
+    pub fn orders(&self, config: &Config) -> Orders {
+        let (Self { etcd, evictions, .. }, term) = (self, self.etcd.term(config));
+        let (etcd, restart_etcd, evictions) = (etcd.cluster.clone(), etcd.restart_members, evictions.clone());
+        let common = Orders { term, etcd, restart_etcd, evictions, ..Orders::default() };
+        match &self.phase {
+            Phase::ViewChange(view) => Orders { epoch: view.epoch, ..common },
+            Phase::Epoch(epoch) => Orders {
+                epoch: epoch.plan.epoch,
+                stage: if epoch.roster.is_some() { Stage::Running } else { Stage::Starting },
+                is_up_to_date: epoch.is_up_to_date,
+                to_record: epoch.recording.clone(),
+                to_announce: epoch.committed.clone(),
+                ..common
+            },
         }
-        let fit = Vec::from_iter(self.followers.hosts().filter(|&host| !self.relief.spares(host)));
-        let heir = fit.iter().min_by_key(|&&host| self.followers[host].offences)?;
-        Some((*heir, self.relief.bequeath(fit.len())))
     }
 
-    pub fn forget_the_silent(&mut self, now: Duration, silence: Duration, out: &mut Outbox) {
-        for (host, follower) in self.followers.take_the_silent(now, silence) {
-            if let Phase::Running(epoch) = &self.phase
-                && epoch.plan.crews().any(|share| share.host == host)
-                && self.relief.lapse(
-                    now,
-                    (host, follower.incarnation),
-                    epoch.plan.crews().count(),
-                    self.followers.works(),
-                )
-            {
-                out.announce(Announcement::Moving(Move::Relieve(vec![host])));
+    pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
+        let mut heartbeat = Heartbeat { orders, plan: None, roster: None, retention: None };
+        if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
+            heartbeat.retention = epoch.retention;
+            match &follower.status.activity {
+                Activity::Listed(..) => heartbeat.plan = epoch.plan.member(to).map(|_| epoch.plan.clone()),
+                Activity::Working(_, work) if !work.has_roster => heartbeat.roster = epoch.roster.clone(),
+                _ => {}
             }
         }
+        heartbeat
     }
 
-    pub fn orders(&self, host: HostId) -> Orders {
-        let (round, duty, council) = match &self.phase {
-            Phase::Calling(call) => (call.round, Duty::AnswerRollCall, None),
-            Phase::Running(epoch) => {
-                (epoch.plan.round, epoch.duty(host, &self.followers[host].status), epoch.council.clone())
-            }
-        };
-        Orders { round, duty, settled: self.settled.clone(), council }
-    }
-
-    /// Takes note of an answer from this host's workers, the shared store or etcd.
-    pub fn learn(&mut self, now: Duration, input: Input, config: &Config, out: &mut Outbox) {
+    /// Takes note of an answer from the shared store or from etcd.
+    pub fn handle(&mut self, now: Duration, input: Input, config: &Config, out: &mut Outbox) {
         match (input, &mut self.phase) {
-            (Input::Surveyed(round, stock), Phase::Calling(call)) if call.round == round => {
-                call.surveyed(stock)
+            (Input::StoreListed(of, store), Phase::ViewChange(view)) if of == view.epoch => {
+                view.store = Some(store)
             }
-            (Input::Storing(id), Phase::Running(epoch)) if epoch.plan.round == id.round => {
-                epoch.cut = Some(id.time)
-            }
-            (Input::Registered(round, verdict), Phase::Running(epoch)) if epoch.plan.round == round => {
-                let council = epoch.council.clone();
-                let current = epoch.hear(verdict, config, out);
-                self.has_news |= epoch.council != council;
-                if current.is_some() {
-                    self.registered = current;
-                    self.call_roll(now, out);
-                }
+            (Input::Proposed(request, answer), _) => self.etcd.hear_answer(now, request, answer, config, out),
+            (Input::Reconfigured(request, answer), _) => {
+                self.etcd.hear_reconfigured(now, request, answer.is_ok())
             }
             _ => {}
         }
     }
 
-    /// Does whatever is now possible.
-    pub fn advance(&mut self, now: Duration, config: &Config, out: &mut Outbox) -> Option<Ending> {
-        match self.phase {
-            Phase::Calling(_) => self.try_to_plan(now, config, out),
-            Phase::Running(_) => self.supervise(now, config, out),
+    /// Does whatever is now possible. It fails with the run's ending.
+    pub fn advance(&mut self, cx: &mut Context) -> Result<(), Ending> {
+        let suspicion = cx.me.suspicion(cx.config);
+        self.followers.retain(|_, follower| cx.now - follower.heard < suspicion);
+        self.evictions.expire(cx.out.age, &self.followers);
+        // A new etcd's members are chosen only once the hosts that are on their way have been waited for.
+        let have_gathered = cx.me.plan.is_some() || self.followers.len() == cx.config.host_count();
+        if cx.config.etcd != EtcdMode::None && have_gathered {
+            self.etcd.find_cluster(cx.now, &self.followers, cx.config, cx.out);
         }
-    }
-
-    fn call_roll(&mut self, now: Duration, out: &mut Outbox) {
-        self.enter(Phase::Calling(RollCall::new(now, out)));
-    }
-
-    fn call_roll_to_move(&mut self, now: Duration, out: &mut Outbox) {
-        let mut call = RollCall::new(now, out);
-        call.is_move = true;
-        self.enter(Phase::Calling(call));
-    }
-
-    fn enter(&mut self, phase: Phase) {
-        (self.phase, self.has_news) = (phase, true);
-    }
-
-    fn try_to_plan(&mut self, now: Duration, config: &Config, out: &mut Outbox) -> Option<Ending> {
-        let Phase::Calling(call) = &mut self.phase else { return None };
-        let is_spared = |host| host != config.me && self.relief.spares(host);
-        let (reports, awaited) = self.followers.answers_to(call, now, config);
-        let (quiet, registered) = (now - self.followers.last_arrival, self.registered.as_ref());
-        let fit = reports.keys().filter(|&&host| !is_spared(host)).count();
-        if !awaited.iter().all(|&host| is_spared(host)) || fit < self.bequeathed && quiet < config.timing.lull
+        let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(cx) };
+        let floor = self.etcd.cluster.as_ref().map_or(Time::ZERO, |etcd| etcd.floor);
+        let from_etcd = (self.etcd.state.as_ref().and_then(|state| state.commit.as_ref()), floor);
+        if !self.evictions.contains(cx.config.me)
+            && let Some(plan) = view
+                .advance(cx.now, &self.followers, &self.evictions, from_etcd, cx.config, cx.out)
+                .map_err(Ending::Failed)?
         {
-            return None;
+            self.start_epoch(plan, cx);
         }
-        let here = Attendance { reports, quiet, registered };
-        let mut plan = match call.decide(now, &here, config, out) {
-            Decision::Wait => return None,
-            Decision::GiveUp(why) => return Some(Ending::Failed(why)),
-            Decision::Go(plan) => *plan,
-        };
-        // Slow hosts are waited for only if they are needed.
-        if !awaited.is_empty() && (plan.lost().is_some() || !plan.may_announce(config)) {
-            return None;
-        }
-        plan.spare(self.relief.resting().filter(|&host| is_spared(host)).collect(), config);
-        (plan.profile, plan.caution) = (self.profile.clone(), self.inquest.caution(plan.start()));
-        let seats = here.reports.iter().filter_map(|(&host, report)| {
-            Some(Seat { host, incarnation: self.followers[host].incarnation, ports: report.ports? })
-        });
-        let epoch = Running::new(plan, here.sitting_council(), seats.collect(), now, config);
-        self.open(epoch, now, config, out);
-        None
+        Ok(())
     }
 
-    fn open(&mut self, mut epoch: Running, now: Duration, config: &Config, out: &mut Outbox) {
-        let plan = &epoch.plan;
-        if !plan.may_announce(config) {
-            let need = if plan.quorate { "copies on three machines" } else { "a quorum" };
-            out.notice(format!(
-                "going on with {} of {} hosts; commits need {need}, and are not announced until more return",
-                plan.members.len(),
-                config.hosts()
+    fn change_view(&mut self, is_move: bool, cx: &mut Context) {
+        self.phase = Phase::ViewChange(ViewChange::new(cx.now, is_move, cx.config, cx.out));
+    }
+
+    fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
+        for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
+            if !self.evictions.contains(host) {
+                self.evictions.evict((host, follower.incarnation), "its disk does not answer", cx.out);
+            }
+        }
+        let last = cx.me.plan.as_ref().map_or(&[][..], |last| &last.members);
+        let silent = Vec::from_iter(
+            last.iter().filter(|it| plan.member(it.host).is_none() && !self.evictions.contains(it.host)),
+        );
+        for member in silent.iter().filter(|_| silent.len() <= few(last.len())) {
+            self.evictions.note_silence((member.host, member.incarnation), last.len(), cx.out);
+        }
+        (plan.profile, plan.cautious_until) =
+            (self.profile.clone(), self.policy.cautious_until(plan.start()));
+        let (members, all) = (plan.members.len(), cx.config.host_count());
+        let epoch = Epoch::new(cx.now, plan, members == all, cx.config);
+        if !epoch.is_durable {
+            cx.out.notice(format!(
+                "going on with {members} of {all} hosts; commits need copies on three machines, and in two racks \
+                 if there are several, and are not announced until more hosts return"
             ));
         }
-        let is_absent = |host| plan.rank_of(host).is_none() && !plan.relieved.contains(&host);
-        self.followers.bench_the_absent(now, is_absent, config);
-        epoch.claim(config, out);
-        self.bequeathed = 0;
-        self.enter(Phase::Running(Box::new(epoch)));
+        self.phase = Phase::Epoch(Box::new(epoch));
     }
 
-    fn supervise(&mut self, now: Duration, config: &Config, out: &mut Outbox) -> Option<Ending> {
-        let Phase::Running(epoch) = &mut self.phase else { return None };
-        let plan = epoch.plan.clone();
-        let works = match self.followers.works_in(&plan) {
-            Ok(works) => works?,
-            Err((host, trouble)) => return self.recover(now, &plan, host, trouble, config, out),
+    fn supervise(&mut self, cx: &mut Context) -> Result<(), Ending> {
+        let Phase::Epoch(epoch) = &mut self.phase else { return Ok(()) };
+        match epoch.works(&self.followers) {
+            Err((host, failure)) => return self.recover(host, failure, cx),
+            Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
+                self.last_checkpoint = (cx.now, epoch.cost);
+                self.policy.note_checkpoint();
+            }
+            Ok(_) => {}
+        }
+        // A commit is announced before the epoch that made it may be left.
+        let has_committed = self.consult_etcd(cx);
+        if !has_committed {
+            self.request_checkpoint(cx);
+            self.consider_moving(cx);
+            self.consider_leaving(cx)?;
+        }
+        Ok(())
+    }
+
+    fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
+        let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
+        let (why, suspects) = self.policy.examine(&epoch.plan, host, failure).map_err(Ending::Failed)?;
+        if !suspects.is_empty() && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
+            self.policy.blamed += 1;
+            let others = suspects.into_iter().filter(|&host| host != cx.config.me);
+            self.evictions.blame(
+                others.map(|host| (host, self.followers[&host].incarnation)),
+                self.policy.blamed > 1,
+                cx.out.age,
+            );
+        }
+        cx.out.notice(format!("recovering, because of {host}: {why}"));
+        self.change_view(false, cx);
+        Ok(())
+    }
+
+    /// Acts on what etcd holds, and proposes what the epoch needs next. Returns whether there is a new commit.
+    fn consult_etcd(&mut self, cx: &mut Context) -> bool {
+        let Phase::Epoch(epoch) = &mut self.phase else { return false };
+        let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
+        if let Some(state) = granted {
+            let (mine, others) = match state.commit {
+                Some(commit) if commit.checkpoint.epoch == epoch.plan.epoch => (Some(commit), Time::ZERO),
+                commit => (None, commit.map_or(Time::ZERO, |commit| commit.time())),
+            };
+            let floor = self.etcd.cluster.iter().map(|etcd| etcd.floor).fold(others, Time::max);
+            let has_passed_it =
+                epoch.is_up_to_date && epoch.recording.as_ref().is_some_and(|last| last.time() >= floor);
+            if floor > epoch.floor && !has_passed_it {
+                cx.out
+                    .notice(format!("other hosts have committed {floor}, so these begin again to catch up"));
+                self.change_view(false, cx);
+                return false;
+            }
+            (epoch.is_up_to_date, epoch.floor) = (true, epoch.floor.max(floor));
+            if mine.is_some() && epoch.committed != mine {
+                epoch.note_committed(mine, cx.config);
+                return true;
+            }
+            self.etcd.repair_members(cx.now, &self.followers, &self.evictions, cx.config, cx.out);
+        }
+        if let Some(proposal) = epoch.proposal(self.etcd.state.as_ref(), cx.config) {
+            self.etcd.propose(cx.now, proposal, &self.followers, cx.config, cx.out);
+        }
+        false
+    }
+
+    fn request_checkpoint(&mut self, cx: &mut Context) {
+        let Phase::Epoch(epoch) = &mut self.phase else { return };
+        let ([least, most], is_cluster) = (timeouts::CHECKPOINT_INTERVAL, cx.config.host_count() > 1);
+        let by_cost = match self.last_checkpoint.1 {
+            Some(cost) => cost.saturating_mul(INTERVAL_OVER_COST[usize::from(is_cluster)]).clamp(least, most),
+            None if is_cluster => timeouts::FIRST_CHECKPOINT,
+            None => most,
         };
-
-        if let Some(profile) = epoch.consider_moving(now, &works, &mut self.relief, config, out) {
-            self.profile = Some(Arc::new(profile));
+        // The longer nothing has failed, the less is at stake.
+        let interval =
+            cx.config.checkpoint_every.unwrap_or(by_cost.max((cx.now - epoch.began) / 20).min(most));
+        let is_storing =
+            cx.me.storing.is_some() || epoch.recording.as_ref().map(Commit::time) != epoch.recorded_time();
+        if !is_storing && epoch.is_checkpoint_due(cx.now, self.last_checkpoint.0, interval) {
+            epoch.requested = Some(cx.now);
+            cx.out.act(Action::Checkpoint);
         }
-
-        // Newcomers wait for a checkpoint, so that a host that comes and goes can't stop all progress.
-        let is_wanted = |host| !self.relief.spares(host) || !plan.may_announce(config);
-        let admitting = now - self.followers.last_arrival >= config.timing.lull
-            && self.followers.eligible(now).any(|(host, _)| plan.rank_of(host).is_none() && is_wanted(host));
-        let is_moving = epoch.departure.is_planned();
-        match epoch.step(now, &works, config, out) {
-            Step::None if epoch.departure.is_due(now) => self.call_roll_to_move(now, out),
-            Step::None => {
-                let soon = config.checkpoint_every.min(config.timing.lull);
-                if epoch.pace(now, self.last_commit, if admitting { soon } else { config.checkpoint_every }) {
-                    let is_awaited = admitting || is_moving || plan.may_announce(config);
-                    out.act(Action::Cut { is_awaited, after: epoch.cut });
-                }
-            }
-            Step::Changed => self.has_news = true,
-            Step::Stranded if admitting => self.call_roll(now, out),
-            Step::Stranded if now - epoch.began < config.timing.solitude => {}
-            Step::Stranded if self.followers.pardon(now) => self.call_roll(now, out),
-            Step::Stranded => {
-                return Some(Ending::Failed("too few hosts are left to commit the time to stop at".into()));
-            }
-            Step::Failed(why) => return Some(Ending::Failed(why)),
-            Step::Settled(settled) => {
-                let commit = settled.commit.clone();
-                self.note_commit(now, settled);
-                if Some(commit.time()) == plan.stop(config.until) {
-                    return Some(Ending::Reached(commit));
-                }
-                if admitting || plan.caution.is_some_and(|caution| commit.time() >= caution.until) {
-                    self.call_roll(now, out);
-                } else if is_moving {
-                    self.call_roll_to_move(now, out);
-                } else if self.relief.recall(now) {
-                    out.announce(Announcement::Moving(Move::Recall));
-                    self.call_roll_to_move(now, out);
-                }
-            }
-        }
-        None
     }
 
-    fn note_commit(&mut self, now: Duration, settled: Settled) {
-        (self.settled, self.has_news, self.last_commit) = (Some(settled), true, now);
-        self.followers.has_judged = false;
-        self.inquest.note_commit();
+    /// Decides to move work if a host is slow, if hosts wait to be admitted, or if the load is uneven.
+    fn consider_moving(&mut self, cx: &mut Context) {
+        let Phase::Epoch(epoch) = &mut self.phase else { return };
+        let plan = epoch.plan.clone();
+        if epoch.roster.is_none() || epoch.move_due.is_some() {
+            return;
+        }
+        let waiting = self.followers.iter().filter(|&(&host, _)| match self.evictions.penalty(host) {
+            None => plan.member(host).is_none_or(|member| member.workers == 0),
+            Some(penalty) => penalty == Penalty::Evicted && plan.member(host).is_none() && !epoch.is_durable,
+        });
+        // Each waiting host adds up a claim, until together they are worth what a new epoch costs.
+        let waited: Duration = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(epoch.began)).sum();
+        let price = timeouts::ADMISSION * if epoch.is_durable { plan.working().count() as u32 } else { 1 };
+        let measured = epoch.measurements(&self.followers);
+        let patience = if let Some((host, why)) =
+            epoch.slow_hosts.find(&measured).filter(|_| self.evictions.has_room(measured.len()))
+        {
+            self.evictions.evict((host, self.followers[&host].incarnation), why, cx.out);
+            (cx.now - self.last_checkpoint.0.max(epoch.began)) / 4
+        } else if waited >= price {
+            if waiting.clone().any(|(host, _)| plan.evicted.contains(host) && !self.evictions.contains(*host))
+            {
+                cx.out.announce(Announcement::Moving(Move::Retry));
+            }
+            // No work is given up for them, so a host that comes and goes can't stop all progress.
+            Duration::MAX
+        } else if plan.cautious_until.is_none()
+            && plan.lost() <= epoch.recorded_time()
+            && let Some(loads) =
+                measured.iter().map(|(_, its)| its.loads.as_ref()).collect::<Option<Vec<_>>>()
+            && let Some(migration) = epoch.balancer.review(cx.now, &loads)
+        {
+            cx.out.announce(Announcement::Moving(Move::Uneven));
+            self.profile = Some(Arc::new(migration.profile));
+            migration.patience
+        } else {
+            return;
+        };
+        // Each epoch that ends with no checkpoint makes the next more patient, so moves can't go on for ever.
+        let least = timeouts::FIRST_CHECKPOINT * ((1 << cx.me.setbacks.min(16)) / 8);
+        epoch.move_due = Some((cx.now, cx.now.saturating_add(patience.max(least))));
     }
 
-    fn recover(
-        &mut self,
-        now: Duration,
-        plan: &Plan,
-        host: HostId,
-        trouble: Trouble,
-        config: &Config,
-        out: &mut Outbox,
-    ) -> Option<Ending> {
-        match self.inquest.examine(plan, host, trouble) {
-            Finding::GiveUp(why) => return Some(Ending::Failed(why)),
-            Finding::Recover { why, parties } => {
-                self.followers.judge(now, &parties, config);
-                out.notice(format!("recovering, because of {host}: {why}"));
-                self.call_roll(now, out);
-            }
+    /// Ends the epoch if it has done what it was to do.
+    fn consider_leaving(&mut self, cx: &mut Context) -> Result<(), Ending> {
+        let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
+        let stop = epoch.plan.stop(cx.config.until);
+        if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
+            return Err(Ending::Reached(commit));
         }
-        None
+        let last = epoch.recorded.as_ref().map(|(commit, at)| (commit.time(), *at));
+        let is_at_stop = last.is_some_and(|(time, _)| Some(time) == stop);
+        if let Some((time, _)) = last.filter(|&(_, at)| is_at_stop && cx.now - at >= timeouts::LAST_COMMIT) {
+            let why = self
+                .etcd
+                .outage()
+                .map_or("too few hosts are left".into(), |why| format!("etcd does not answer: {why}"));
+            return Err(Ending::Failed(format!(
+                "the run reached {time}, but can't commit it, because {why}"
+            )));
+        }
+        // A checkpoint is announced before its epoch is left, unless etcd is failing.
+        let is_settled = epoch.uncommitted(cx.config).is_none() || self.etcd.outage().is_some();
+        let is_saved = |since| is_settled && last.is_some_and(|(_, at)| at >= since || is_at_stop);
+        if is_settled
+            && !is_at_stop
+            && epoch.plan.cautious_until.is_some_and(|until| Some(until) <= epoch.recorded_time())
+        {
+            self.change_view(false, cx);
+        } else if epoch.move_due.is_some_and(|(decided, due)| cx.now >= due || is_saved(decided)) {
+            self.change_view(true, cx);
+        }
+        Ok(())
     }
 }

@@ -5,164 +5,152 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::{Load, Totals};
+use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention};
+use warpsim_engine::Load;
 use warpsim_model::Time;
 
-use crate::relief::{Lag, Legacy};
-use crate::{
-    Action, Announcement, CheckpointId, Commit, Council, Ending, Epoch, HostId, PieceRange, Plan, Ports,
-    Retention, Round, Stock, Trouble,
-};
+use crate::etcd::{EtcdStatus, Term};
+use crate::eviction::Evictions;
+use crate::plan::History;
+use crate::{Action, Announcement, Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan, Stored};
 
-/// A message, numbered so that one that was overtaken can be dropped.
+/// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Letter {
+pub struct Message {
     pub(crate) incarnation: u64,
     pub(crate) number: u64,
     /// The sender's [`Node::age`](crate::Node::age).
     pub(crate) age: Duration,
-    pub(crate) message: Message,
+    pub(crate) body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// "I lead." The weaker of two leaders follows the stronger.
-    Hail { has_majority: bool },
-    /// "I don't lead; that host does."
-    Try(HostId),
-    /// "I am too slow to lead; you do."
-    Succeed(Legacy),
-    /// A follower's heartbeat.
-    Status(Status),
-    /// A leader's heartbeat.
-    Orders(Box<Orders>),
-    /// "The run is over."
-    Over(Ending),
-    /// "Stay, for I am fetching the files."
-    Collecting,
-    /// "So I have heard."
-    Farewell,
+pub(crate) enum Body {
+    /// From a leader to every host.
+    Heartbeat(Box<Heartbeat>),
+    /// From a follower to its leader.
+    Status(Box<Status>),
+    /// The run is over.
+    Finished(Ending),
+    /// The sender is fetching the run's files, so the receiver is to stay up.
+    Fetching,
+    /// The sender needs nothing more from the receiver.
+    Goodbye,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Status {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub orders: Orders,
+    /// The plan and the roster are large, so they go only to members that lack them.
+    pub plan: Option<Arc<Plan>>,
+    pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
+    /// What the epoch's last recorded checkpoint has made obsolete.
+    pub retention: Option<Retention>,
+}
+
+/// The part of a heartbeat that is sent at once when it changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    /// What etcd last granted to this leader, unless it has refused it since.
+    pub term: Option<Term>,
+    pub etcd: Option<EtcdCluster>,
+    /// Whether etcd members that are stopped are to start again from their disks.
+    pub restart_etcd: bool,
+    pub evictions: Evictions,
+    pub epoch: EpochId,
+    pub stage: Stage,
+    /// Whether the epoch is sure not to begin before an announced commit.
+    pub is_up_to_date: bool,
+    pub to_record: Option<Commit>,
+    pub to_announce: Option<Commit>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    #[default]
+    ViewChange,
+    Starting,
+    Running,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Status {
+    /// These two are sent at once when they change, and measurements wait for the next heartbeat.
+    pub activity: Activity,
+    pub etcd: EtcdStatus,
+    pub measurements: Measurements,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Activity {
+    #[default]
     Idle,
-    Present(Round, Arc<Report>),
-    Working(Round, Work),
+    Listing(EpochId),
+    Listed(EpochId, Arc<Report>),
+    Working(EpochId, Work),
 }
 
-impl Status {
-    /// What can't wait for the next heartbeat, if it changes.
-    pub fn gist(&self) -> Self {
-        match self {
-            Self::Working(round, work) => Self::Working(*round, Work { loads: None, ..work.clone() }),
-            other => other.clone(),
-        }
-    }
-}
-
-/// An answer to a roll call.
+/// A host's answer in a view change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub stock: Stock,
+    pub inventory: Inventory,
     pub workers: u32,
-    /// Whether it has been in a quorum since it started. Until then its disk may be old or empty.
-    pub caught_up: bool,
-    pub last_epoch: Option<Past>,
-    pub ports: Option<Ports>,
-    /// The council that its etcd member belongs to.
-    pub council: Option<Council>,
+    /// What it knows from its last epoch, if it has had one since it started.
+    pub history: Option<History>,
 }
 
-/// What a host remembers of its last plan.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Past {
-    pub run: Round,
-    pub epoch: Epoch,
-    pub recoveries: u32,
-    pub moves: u32,
-    pub members: usize,
-    pub is_cold: bool,
-}
-
-impl Past {
-    pub fn of(plan: &Plan) -> Self {
-        let Plan { run, epoch, recoveries, moves, is_cold, .. } = *plan;
-        Self { run, epoch, recoveries, moves, members: plan.members.len(), is_cold }
-    }
-}
-
+/// How far a member has come in its epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Work {
     pub pids: Option<Pids>,
     pub has_roster: bool,
-    /// Parcels that are durable, of checkpoints that are not yet settled.
-    pub stored: BTreeMap<Time, (Totals, PieceRange)>,
+    /// Its parts of the checkpoints that are not yet recorded.
+    pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,
-    pub trouble: Option<Trouble>,
-    pub lag: Lag,
+    pub failure: Option<Failure>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    pub starved: Option<Duration>,
     pub loads: Option<Arc<[Load]>>,
+    /// How long each copy of its latest checkpoint file took, or has taken so far.
+    pub copy_times: Vec<(HostId, Duration)>,
 }
 
-/// The processes of one host.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pids {
-    /// Its own.
-    pub host: u32,
-    /// Its workers'.
-    pub workers: Vec<u32>,
+impl Body {
+    /// Whether it can be acted on. Hosts are trusted not to lie: this only keeps one host's garbage from
+    /// crashing the rest.
+    pub fn is_well_formed(&self, config: &Config) -> bool {
+        let is_sound = |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config));
+        match self {
+            Self::Heartbeat(beat) => {
+                is_sound(&beat.orders.etcd) && beat.plan.iter().all(|plan| plan.is_well_formed(config))
+            }
+            Self::Status(status) => is_sound(&status.etcd.remembered),
+            _ => true,
+        }
+    }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Orders {
-    pub round: Round,
-    pub duty: Duty,
-    /// The latest, even if its round has ended, so that everyone gets to announce it.
-    pub settled: Option<Settled>,
-    pub council: Option<Council>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Duty {
-    AnswerRollCall,
-    StandBy,
-    /// The plan and the roster are large, so they go only to those who lack them.
-    Work {
-        plan: Option<Arc<Plan>>,
-        roster: Option<Arc<Vec<(HostId, Pids)>>>,
-        record: Option<Commit>,
-    },
-}
-
-/// A commit that is as safe as its epoch can make it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Settled {
-    pub commit: Commit,
-    pub announce: bool,
-    pub retention: Retention,
-}
-
-/// Collects a node's actions, and numbers its letters.
+/// Collects a node's actions, and numbers its messages.
+#[derive(Default)]
 pub(crate) struct Outbox {
-    incarnation: u64,
-    count: u64,
+    pub incarnation: u64,
+    pub count: u64,
     pub age: Duration,
     pub actions: VecDeque<Action>,
 }
 
 impl Outbox {
-    pub fn new(incarnation: u64) -> Self {
-        Self { incarnation, count: 0, age: Duration::ZERO, actions: VecDeque::new() }
-    }
-
     pub fn act(&mut self, action: Action) {
         self.actions.push_back(action);
     }
 
-    pub fn send(&mut self, to: HostId, message: Message) {
+    pub fn send(&mut self, to: HostId, body: Body) {
         self.count += 1;
         let Self { incarnation, count: number, age, .. } = *self;
-        self.act(Action::Send(to, Letter { incarnation, number, age, message }));
+        self.act(Action::Send(to, Message { incarnation, number, age, body }));
     }
 
     pub fn announce(&mut self, announcement: Announcement) {

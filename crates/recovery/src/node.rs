@@ -1,68 +1,91 @@
-//! One host's state machine: a member, which follows a leader here or elsewhere.
+//! One host's state machine. It follows the leader that etcd has favoured last, and leads if it hears none.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::election::{Canvass, strength};
-use crate::leader::Leader;
-use crate::member::Member;
-use crate::message::{Message, Outbox, Status};
-use crate::parting::Parting;
-use crate::{Action, Config, Ending, HostId, Input, Letter};
+use crate::etcd::{EtcdStatus, Term};
+use crate::leader::{Context, Leader};
+use crate::message::{Activity, Body, Heartbeat, Orders, Outbox, Stage, Status};
+use crate::participant::Participant;
+use crate::shutdown::Shutdown;
+use crate::view_change::Follower;
+use crate::{Action, Config, Ending, HostId, Input, Message, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
     config: Config,
-    member: Member,
+    participant: Participant,
     role: Role,
-    /// The time for which this host has been awake. A pause here is not silence elsewhere.
+    /// The other hosts that claim to lead, each with its term and the time of its last heartbeat.
+    leaders: BTreeMap<HostId, (Option<Term>, Duration)>,
+    /// The time for which this host has been awake. Its own pause is not the silence of others.
     now: Duration,
     clock: Duration,
     next_heartbeat: Duration,
-    /// The number of the last letter from each incarnation of each host. A dead one's may still be on their way.
-    last_letters: BTreeMap<(HostId, u64), u64>,
-    /// The incarnations that have told of the ending. Each is heeded once, or one without the files would
-    /// keep this host, and be kept by it, for ever.
-    informants: BTreeSet<u64>,
+    /// The number of the last message from each incarnation of each host.
+    last_messages: BTreeMap<(HostId, u64), u64>,
+    /// The incarnations that this host has tried to fetch the files from. Each is tried once, or two hosts
+    /// without the files would keep each other up for ever.
+    sources_tried: BTreeSet<u64>,
     out: Outbox,
 }
 
 enum Role {
-    Leading(Box<Leader>, Canvass),
-    Following {
-        leader: HostId,
-        heard: Duration,
-        told: Option<Status>,
-    },
-    /// It tells nobody of the ending before it has the files, since they may ask it for them.
-    Collecting {
-        informant: HostId,
-        followers: Vec<HostId>,
-    },
-    Ended(Parting),
-    Gone,
+    /// It has heard no leader since this time.
+    Waiting(Duration),
+    /// With what it last told that leader.
+    Following(HostId, Option<Box<(Activity, EtcdStatus)>>),
+    /// With what it last told its followers.
+    Leading(Box<(Leader, Orders)>),
+    /// It gets the run's files from this host, and only then tells these followers of the ending.
+    Fetching(HostId, Vec<HostId>),
+    Finished(Shutdown),
+    Exited,
 }
 
 impl Node {
-    /// A host that has just started. Its clock reads zero.
-    pub fn new(config: Config) -> Self {
-        let mut out = Outbox::new(config.incarnation);
-        let now = Duration::ZERO;
-        let role = Role::Leading(Box::new(Leader::new(now, &mut out)), Canvass::new(None));
-        let (member, last_letters, informants) = Default::default();
-        Self { config, member, role, now, clock: now, next_heartbeat: now, last_letters, informants, out }
+    /// A host that has just started. Its clock reads zero. `remembered` is what its disk says about etcd.
+    pub fn new(config: Config, remembered: impl IntoIterator<Item = Input>) -> Self {
+        let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
+        let (mut participant, now) = (Participant::default(), Duration::ZERO);
+        participant.etcd.offer_new_member(&config, &mut out);
+        remembered.into_iter().for_each(|input| participant.handle(now, input, &config, &mut out));
+        // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
+        let leaders = (config.me != HostId(0)).then_some((HostId(0), (None, now))).into_iter().collect();
+        let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
+        Self {
+            config,
+            participant,
+            role,
+            leaders,
+            now,
+            clock: now,
+            next_heartbeat: now,
+            last_messages,
+            sources_tried,
+            out,
+        }
     }
 
     /// A host that has started on a finished run. It stays a moment, for others who don't know.
     pub fn finished(config: Config, published: Vec<u8>) -> Self {
-        let until = if config.hosts() > 1 { config.timing.silence } else { Duration::ZERO };
-        Self { role: Role::Ended(Parting::new(Ending::Published(published), until)), ..Self::new(config) }
+        let stay = timeouts::suspicion(config.host_count()) * 2 * u32::from(config.host_count() > 1);
+        Self {
+            role: Role::Finished(Shutdown::new(Ending::Published(published), stay)),
+            ..Self::new(config, [])
+        }
     }
 
     /// How long ago the first host started, of all that this one has heard of, at first hand or not.
     /// Only spans of time are passed on, so no clock needs to be right.
     pub fn age(&self) -> Duration {
         self.out.age
+    }
+
+    /// Whether this host leads.
+    pub fn is_leading(&self) -> bool {
+        matches!(self.role, Role::Leading(_))
     }
 
     /// The next thing to do.
@@ -72,204 +95,200 @@ impl Node {
 
     /// Takes an input, at this reading of a monotonic clock.
     pub fn handle(&mut self, clock: Duration, input: Input) {
-        self.now += (clock - self.clock).min(self.config.timing.heartbeat);
+        let heartbeat = timeouts::heartbeat(self.config.host_count());
+        self.now += (clock - self.clock).min(heartbeat);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
         self.clock = clock;
         match (input, &mut self.role) {
-            (Input::Tick, _) => {}
-            (Input::Hurry, _) => {
-                self.config.checkpoint_every = self.config.checkpoint_every.min(self.config.timing.heartbeat)
+            (Input::Hurry, _) => self.config.checkpoint_every = Some(heartbeat),
+            (Input::Message(from, message), _) => self.receive(from, message),
+            (Input::Gone(host), Role::Leading(leading)) => _ = leading.0.followers.remove(&host),
+            (Input::Gone(host), Role::Finished(shutdown)) => _ = shutdown.awaited.remove(&host),
+            // Host 0 may only be a moment later in starting.
+            (Input::Gone(host), _) => {
+                _ = self.leaders.extract_if(host..=host, |_, its| !its.1.is_zero()).count()
             }
-            (Input::Letter(from, letter), _) => self.read(from, letter),
-            (Input::Gone(host), Role::Leading(leader, _)) => leader.followers.forget(host),
-            (Input::Gone(host), Role::Following { leader, .. }) if host == *leader => self.lead(Some(host)),
-            (Input::Gone(host), Role::Ended(parting)) => parting.forget(host),
-            (Input::Published(bytes), _) => self.end(Ending::Published(bytes)),
-            (Input::EmptyHanded, &mut Role::Collecting { informant, .. }) => self.lead(Some(informant)),
+            (Input::Published(bytes), _) => self.finish(Ending::Published(bytes)),
+            (Input::FetchFailed, Role::Fetching(..)) => self.role = Role::Waiting(self.now),
             (
-                input @ (Input::Surveyed(..) | Input::Storing(_) | Input::Registered(..)),
-                Role::Leading(leader, _),
+                input @ (Input::StoreListed(..) | Input::Proposed(..) | Input::Reconfigured(..)),
+                Role::Leading(leading),
             ) => {
-                leader.learn(self.now, input, &self.config, &mut self.out);
+                leading.0.handle(self.now, input, &self.config, &mut self.out);
             }
-            (input, _) => self.member.learn(input, &self.config),
+            (input, _) => self.participant.handle(self.now, input, &self.config, &mut self.out),
         }
-        let beat = self.now >= self.next_heartbeat;
-        if beat {
-            self.next_heartbeat = self.now + self.config.timing.heartbeat;
+        self.choose_leader();
+        let is_beat = self.now >= self.next_heartbeat;
+        if is_beat {
+            self.next_heartbeat = self.now + heartbeat;
         }
-        self.go_on_following(beat);
-        self.go_on_leading(beat);
-        self.go_on_ending(beat);
+        match &mut self.role {
+            Role::Following(leader, told) => {
+                let status = self.participant.status(self.now, &self.config);
+                let news = Some(Box::new((status.activity.clone(), status.etcd.clone())));
+                if std::mem::replace(told, news) != *told || is_beat {
+                    self.out.send(*leader, Body::Status(Box::new(status)));
+                }
+            }
+            Role::Leading(_) => self.lead(is_beat),
+            Role::Fetching(source, _) if is_beat => self.out.send(*source, Body::Fetching),
+            Role::Finished(shutdown) if is_beat => shutdown.repeat(&mut self.out),
+            _ => {}
+        }
+        if matches!(&self.role, Role::Finished(shutdown) if shutdown.is_over(self.now)) {
+            self.role = Role::Exited;
+            self.out.act(Action::Exit);
+        }
     }
 
-    fn read(&mut self, from: HostId, Letter { incarnation, number, age, message }: Letter) {
+    fn receive(&mut self, from: HostId, Message { incarnation, number, age, body }: Message) {
         self.out.age = self.out.age.max(age);
-        let last = self.last_letters.entry((from, incarnation)).or_default();
-        if *last >= number || !message.makes_sense(&self.config) {
+        let last = self.last_messages.entry((from, incarnation)).or_default();
+        if std::mem::replace(last, number.max(*last)) >= number || !body.is_well_formed(&self.config) {
             return;
         }
-        *last = number;
-        let Self { config, out, now, .. } = self;
-        match (message, &mut self.role) {
-            (_, Role::Gone | Role::Collecting { .. }) => {}
-            (message, Role::Ended(parting)) => parting.read(*now, from, message, &config.timing, out),
-            (Message::Over(Ending::Published(bytes)), _) => match self.informants.insert(incarnation) {
-                true => self.collect(from, bytes),
-                false => out.send(from, Message::Farewell),
-            },
-            // Another group's failure need not be this one's.
-            (Message::Over(Ending::Failed(_)), Role::Leading(..)) => {}
-            (Message::Over(ending), _) => {
-                out.send(from, Message::Farewell);
-                self.end(ending);
+        match (body, &mut self.role) {
+            (_, Role::Exited | Role::Fetching(..)) => {}
+            (body, Role::Finished(shutdown)) => shutdown.receive(self.now, from, body, &mut self.out),
+            (Body::Finished(Ending::Published(bytes)), _) if self.sources_tried.insert(incarnation) => {
+                self.participant.stand_down(&mut self.out);
+                self.out.act(Action::Fetch(from, bytes));
+                self.role = Role::Fetching(from, self.followers());
             }
-
-            (Message::Hail { has_majority }, Role::Leading(leader, _)) => {
-                leader.followers.forget(from);
-                let mine = leader.followers.are_a_majority(config);
-                if strength(from, has_majority) > strength(config.me, mine) {
-                    let others = leader.followers.hosts().filter(|&host| host != config.me);
-                    others.for_each(|host| out.send(host, Message::Try(from)));
-                    self.member.stand_down(out);
-                    self.role = Role::Following { leader: from, heard: *now, told: None };
-                } else {
-                    out.send(from, Message::Hail { has_majority: mine });
+            (Body::Finished(ending), role) => {
+                // Another group's failure need not be this one's.
+                let is_from_leader = matches!(role, Role::Following(leader, _) if *leader == from);
+                self.out.send(from, Body::Goodbye);
+                if matches!(ending, Ending::Reached(_))
+                    || matches!(ending, Ending::Failed(_)) && is_from_leader
+                {
+                    self.finish(ending);
                 }
             }
-            (Message::Try(other), Role::Leading(leader, _)) => {
-                if other != config.me && other.index() < config.hosts() {
-                    out.send(other, Message::Hail { has_majority: leader.followers.are_a_majority(config) });
+            (Body::Heartbeat(heartbeat), _) => self.receive_heartbeat(from, &heartbeat),
+            (Body::Status(status), Role::Leading(leading)) => {
+                let (leader, orders) = &mut **leading;
+                if note_status(leader, self.now, from, incarnation, *status) {
+                    self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
                 }
             }
-            (Message::Status(status), Role::Leading(leader, _)) => {
-                if leader.followers.hear(*now, from, incarnation, status) {
-                    out.send(from, Message::Orders(Box::new(leader.orders(from))));
-                }
-            }
-
-            (Message::Orders(orders), Role::Following { leader, heard, .. }) if from == *leader => {
-                *heard = *now;
-                self.member.obey(*orders, config, out);
-            }
-            (Message::Try(other), Role::Following { leader, .. }) if from == *leader => {
-                self.member.stand_down(out);
-                self.role = Role::Following { leader: other, heard: *now, told: None };
-                if other == config.me || other.index() >= config.hosts() {
-                    self.lead(None);
-                }
-            }
-            (Message::Succeed(legacy), Role::Following { leader, .. }) if from == *leader => {
-                self.member.stand_down(out);
-                self.role =
-                    Role::Leading(Box::new(Leader::succeed(*now, &legacy, out)), Canvass::new(Some(from)));
-            }
-            (Message::Hail { .. } | Message::Status(_), Role::Following { leader, .. }) => {
-                out.send(from, Message::Try(*leader));
-            }
-            (Message::Orders(_) | Message::Try(_) | Message::Succeed(_), _) => {}
-            (Message::Collecting | Message::Farewell, _) => {}
+            (Body::Status(_) | Body::Fetching | Body::Goodbye, _) => {}
         }
     }
 
-    fn lead(&mut self, lost: Option<HostId>) {
-        self.member.lose_leader(&mut self.out);
-        self.role = Role::Leading(Box::new(Leader::new(self.now, &mut self.out)), Canvass::new(lost));
-    }
-
-    fn go_on_following(&mut self, beat: bool) {
-        let Role::Following { leader, heard, told } = &mut self.role else { return };
-        let leader = *leader;
-        if self.now - *heard >= self.member.silence(&self.config) {
-            return self.lead(Some(leader));
+    fn receive_heartbeat(&mut self, from: HostId, heartbeat: &Heartbeat) {
+        let orders = &heartbeat.orders;
+        self.leaders.insert(from, (orders.term, self.now.max(Duration::from_nanos(1))));
+        self.choose_leader();
+        if let Role::Leading(leading) = &mut self.role {
+            leading.0.followers.remove(&from);
         }
-        let status = self.member.status();
-        if told.replace(status.gist()) != *told || beat {
-            self.out.send(leader, Message::Status(status));
+        if matches!(self.role, Role::Following(leader, _) if leader == from) {
+            self.participant.obey(heartbeat, &self.config, &mut self.out);
+        }
+        if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
+            self.leaders.remove(&from);
         }
     }
 
-    fn go_on_leading(&mut self, mut beat: bool) {
-        let Self { role: Role::Leading(leader, canvass), member, config, out, now, .. } = self else {
-            return;
-        };
-        leader.forget_the_silent(*now, member.silence(config), out);
-        loop {
-            let status = member.status();
-            leader.followers.hear(*now, config.me, config.incarnation, status.clone());
-            let ending = leader.advance(*now, config, out);
-            let has_news = std::mem::take(&mut leader.has_news);
-            if has_news || std::mem::take(&mut beat) {
-                for host in leader.followers.hosts().filter(|&host| host != config.me) {
-                    out.send(host, Message::Orders(Box::new(leader.orders(host))));
-                }
-            }
-            member.obey(leader.orders(config.me), config, out);
-            if let Some(ending) = ending {
-                return self.end(ending);
-            }
-            if let Some((heir, legacy)) = leader.heir(config) {
-                out.send(heir, Message::Succeed(legacy));
-                let others = leader.followers.hosts().filter(|host| ![heir, config.me].contains(host));
-                others.for_each(|host| out.send(host, Message::Try(heir)));
-                self.role = Role::Following { leader: heir, heard: *now, told: None };
+    /// Follows the leader with the latest term, and of several with none, the first.
+    fn choose_leader(&mut self) {
+        let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
+        self.leaders.retain(|_, (_, heard)| now.saturating_sub(*heard) < suspicion);
+        let best = self.leaders.iter().map(|(&host, &(term, _))| (term, Reverse(host))).max();
+        self.role = match (&self.role, best) {
+            (Role::Fetching(..) | Role::Finished(_) | Role::Exited, _) => return,
+            (Role::Leading(leading), _) if Some((leading.0.etcd.term(&self.config), Reverse(me))) > best => {
                 return;
             }
-            if !has_news && member.status() == status {
-                break;
+            (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,
+            (_, Some((_, Reverse(best)))) => Role::Following(best, None),
+            (Role::Waiting(since), None) if now - *since < self.succession_wait() => return,
+            (Role::Waiting(_), None) => {
+                let mut cx = Context { now, me: &self.participant, config: &self.config, out: &mut self.out };
+                Role::Leading(Box::new((Leader::new(&mut cx), Orders::default())))
             }
-        }
-        let has_majority = leader.followers.are_a_majority(config);
-        for host in canvass.targets(*now, config, |host| leader.followers.get(host).is_some()) {
-            out.send(host, Message::Hail { has_majority });
+            (_, None) => Role::Waiting(now),
+        };
+        tracing::info!(leader = ?best.map(|(_, Reverse(host))| host), leads = matches!(self.role, Role::Leading(_)), "new leader");
+        self.participant.stand_down(&mut self.out);
+        self.next_heartbeat = now;
+    }
+
+    /// Hosts take turns to lead: the first of each rack, then the second of each, and evicted hosts last.
+    fn succession_wait(&self) -> Duration {
+        let (Config { me, locations, .. }, mut seen) = (&self.config, BTreeMap::new());
+        let mut order = Vec::from_iter(self.config.hosts().map(|host| {
+            let before =
+                seen.entry(locations[host.index()].rack).and_modify(|count| *count += 1).or_insert(0);
+            (self.participant.evictions.contains(host), *before, host)
+        }));
+        order.sort();
+        timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32
+    }
+
+    /// Lets the leader and this host's own participant answer each other, until neither has anything new.
+    fn lead(&mut self, mut is_beat: bool) {
+        let Self { role: Role::Leading(leading), participant, config, out, now, .. } = self else { return };
+        let (leader, sent) = &mut **leading;
+        loop {
+            let status = participant.status(*now, config);
+            let activity = status.activity.clone();
+            note_status(leader, *now, config.me, config.incarnation, status);
+            let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
+            let is_news = std::mem::replace(sent, leader.orders(config)) != *sent;
+            // Hosts that don't follow yet hear only the regular heartbeats.
+            let is_due = |host: &HostId| is_beat || is_news && leader.followers.contains_key(host);
+            for host in config.hosts().filter(|host| *host != config.me).filter(is_due) {
+                out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host))));
+            }
+            participant.obey(&leader.heartbeat(sent.clone(), config.me), config, out);
+            if let Err(ending) = step {
+                return self.finish(ending);
+            } else if leader.has_resigned(config) {
+                return self.role = Role::Waiting(*now);
+            } else if !is_news && participant.status(*now, config).activity == activity {
+                return;
+            }
+            is_beat = false;
         }
     }
 
-    /// The other hosts that look to this one.
+    /// The other hosts that rely on this one to hear of the ending.
     fn followers(&self) -> Vec<HostId> {
         match &self.role {
-            Role::Leading(leader, _) => {
-                leader.followers.hosts().filter(|&host| host != self.config.me).collect()
+            Role::Leading(leading) => {
+                leading.0.followers.keys().copied().filter(|&host| host != self.config.me).collect()
             }
-            Role::Collecting { followers, .. } => followers.clone(),
+            Role::Fetching(_, followers) => followers.clone(),
             _ => Vec::new(),
         }
     }
 
-    fn collect(&mut self, informant: HostId, bytes: Vec<u8>) {
-        self.member.stand_down(&mut self.out);
-        self.out.act(Action::Collect(informant, bytes));
-        self.role = Role::Collecting { informant, followers: self.followers() };
-    }
-
-    fn end(&mut self, ending: Ending) {
+    fn finish(&mut self, ending: Ending) {
         match self.role {
-            Role::Ended(_) | Role::Gone => return,
-            Role::Collecting { informant, .. } => self.out.send(informant, Message::Farewell),
-            Role::Leading(..) | Role::Following { .. } => {}
-        }
-        let mut parting = Parting::new(ending.clone(), self.now);
-        for host in self.followers() {
-            parting.tell(self.now, host, &self.config.timing, &mut self.out);
-        }
-        if let Ending::Reached(commit) = &ending {
-            self.member.announce(commit.clone(), &mut self.out);
-        }
-        self.out.act(Action::End(ending));
-        self.member.stand_down(&mut self.out);
-        self.next_heartbeat = self.now + self.config.timing.heartbeat;
-        self.role = Role::Ended(parting);
-    }
-
-    fn go_on_ending(&mut self, beat: bool) {
-        match &self.role {
-            Role::Collecting { informant, .. } if beat => self.out.send(*informant, Message::Collecting),
-            Role::Ended(parting) if parting.is_over(self.now) => {
-                self.role = Role::Gone;
-                self.out.act(Action::Exit);
-            }
-            Role::Ended(parting) if beat => parting.repeat(&mut self.out),
+            Role::Finished(_) | Role::Exited => return,
+            Role::Fetching(source, _) => self.out.send(source, Body::Goodbye),
             _ => {}
         }
+        let mut shutdown = Shutdown::new(ending.clone(), self.now);
+        self.followers().into_iter().for_each(|host| shutdown.tell(self.now, host, &mut self.out));
+        if let Ending::Reached(commit) = &ending {
+            self.participant.announce_commit(commit, &mut self.out);
+        }
+        self.out.act(Action::End(ending));
+        self.participant.stand_down(&mut self.out);
+        self.role = Role::Finished(shutdown);
     }
+}
+
+/// Returns whether the host is a new follower.
+fn note_status(leader: &mut Leader, now: Duration, host: HostId, incarnation: u64, status: Status) -> bool {
+    let known = leader.followers.get(&host).filter(|follower| follower.incarnation == incarnation);
+    let arrived = known.map(|follower| follower.arrived);
+    leader
+        .followers
+        .insert(host, Follower { incarnation, status, arrived: arrived.unwrap_or(now), heard: now });
+    arrived.is_none()
 }

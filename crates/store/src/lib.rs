@@ -1,24 +1,22 @@
-//! Checkpoints at rest: parcels and commit records, on a host's disk, a shared folder or S3.
+//! Checkpoints at rest, on a host's disk, a shared folder or S3.
 //!
 //! ```text
-//! parcels/<time>-<round>-<rank>-<of>-<first LP>-<end LP>    one host's shards of one checkpoint
-//! rows/<round>-<rank>-<index>                               a piece: rows of tables, which checkpoints list
-//! commits/<time>-<round>                                    says that the checkpoint was whole
+//! parcels/<time>-<epoch>-<rank>-<of>-<first LP>-<end LP>    a checkpoint file: the state of one host's LPs
+//! rows/<epoch>-<rank>-<index>                               a piece: rows of tables, which checkpoints list
+//! commits/<time>-<epoch>                                    the record that a checkpoint was stored whole
 //! joined                                                    says that this disk's host has worked with others
 //! ```
 //!
-//! Every parcel, piece and record is immutable and checksummed, and has its name only once it is synced. There is no
-//! index to go stale: a listing says all there is to know.
+//! Every file is immutable and checksummed, and has its name only once it is synced. There is no index to go
+//! stale: a listing says all there is to know.
 
+mod checksum;
+mod file;
 mod folder;
 mod name;
-mod parcel;
-mod piece;
-mod seal;
 mod store;
 
+pub use checksum::Damaged;
+pub use file::{DataFile, FileId};
 pub use folder::make_folder;
-pub use parcel::Parcel;
-pub use piece::Piece;
-pub use seal::Damaged;
 pub use store::{Error, Store};

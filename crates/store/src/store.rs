@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -12,10 +12,10 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
-use warpsim_recovery::{CheckpointId, Commit, Label, PieceId, Retention, Stock};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
 
 use crate::folder::make_folder_with;
-use crate::{Damaged, Parcel, name, seal};
+use crate::{Damaged, DataFile, FileId, checksum, name};
 
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
@@ -25,7 +25,7 @@ pub struct Store {
     place: Arc<str>,
     has_synced_mark: Arc<AtomicBool>,
     /// The pieces that others count on this place to have.
-    pub(crate) expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
+    expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
 }
 
 /// What a store could not do.
@@ -85,7 +85,7 @@ impl Store {
     }
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
-    pub fn sweep(folder: &std::path::Path) {
+    pub fn remove_partial_files(folder: &std::path::Path) {
         let entries = name::FOLDERS.map(|part| fs::read_dir(folder.join(part)));
         for entry in entries.into_iter().flatten().flatten().flatten() {
             if entry.file_name().as_encoded_bytes().contains(&b'#') {
@@ -95,7 +95,7 @@ impl Store {
     }
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
-    pub fn absorb(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
+    pub fn move_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
         for part in name::FOLDERS {
             fs::create_dir_all(into.join(part))?;
             for entry in fs::read_dir(from.join(part)).into_iter().flatten().flatten() {
@@ -106,14 +106,18 @@ impl Store {
         Ok(())
     }
 
-    /// Writes a parcel, and returns once it is synced.
-    pub async fn put(&self, parcel: &Parcel) -> Result<(), Error> {
-        self.write(&name::of_parcel(parcel.label()), parcel.file().clone()).await
+    /// Writes a file, and returns once it is synced.
+    pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
+        self.write(&name::of_file(file.id()), file.bytes().clone()).await?;
+        if let FileId::Piece(id) = file.id() {
+            self.expected_pieces().insert(id);
+        }
+        Ok(())
     }
 
     /// Writes a commit record, and returns once it is synced.
     pub async fn record(&self, commit: &Commit) -> Result<(), Error> {
-        self.write(&name::of_commit(commit.checkpoint), seal::seal(commit)).await
+        self.write(&name::of_commit(commit.checkpoint), checksum::wrap(commit)).await
     }
 
     /// Notes that this disk's host has worked in the run, and returns once that is synced.
@@ -130,85 +134,92 @@ impl Store {
         self.objects.head(&name::JOINED.into()).await.is_ok()
     }
 
-    /// Reads a parcel.
-    pub async fn get(&self, label: Label) -> Result<Parcel, Error> {
-        self.read(&name::of_parcel(label), |file| Parcel::check(label, file)).await
+    /// Reads a file.
+    pub async fn get(&self, id: FileId) -> Result<DataFile, Error> {
+        self.read(&name::of_file(id), |bytes| DataFile::check(id, bytes)).await
     }
 
     /// Reads a commit record.
     pub async fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
         let open = |file: Bytes| {
-            seal::check(&file)?;
-            seal::read(&file).ok().filter(|commit: &Commit| commit.checkpoint == checkpoint).ok_or(Damaged)
+            checksum::check(&file)?;
+            checksum::read(&file)
+                .ok()
+                .filter(|commit: &Commit| commit.checkpoint == checkpoint)
+                .ok_or(Damaged)
         };
         self.read(&name::of_commit(checkpoint), open).await
     }
 
-    /// The parcels that are here.
-    pub async fn labels(&self) -> Result<BTreeSet<Label>, Error> {
-        self.list(name::PARCELS, name::to_label).await
+    /// The checkpoint files that are here.
+    pub async fn checkpoint_files(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
+        self.list(name::CHECKPOINTS, name::to_checkpoint_file).await
     }
 
-    /// The checkpoints that are recorded here, including those whose parcels are gone.
+    /// Whether any piece is gone that the last [inventory](Self::inventory) listed, or that was written since.
+    pub async fn has_lost_pieces(&self) -> Result<bool, Error> {
+        let expected = self.expected_pieces().clone();
+        Ok(!expected.is_empty() && !expected.is_subset(&self.list(name::ROWS, name::to_piece).await?))
+    }
+
+    fn expected_pieces(&self) -> MutexGuard<'_, BTreeSet<PieceId>> {
+        self.expected_pieces.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The checkpoints that are recorded here, including those whose files are gone.
     pub async fn checkpoints(&self) -> Result<BTreeSet<CheckpointId>, Error> {
         self.list(name::COMMITS, name::to_checkpoint).await
     }
 
-    /// All parcels and pieces, their commit records, and the latest one. Damaged records are reported.
-    pub async fn stock(&self, mut damaged: impl FnMut(Error)) -> Result<Stock, Error> {
-        let mut stock = Stock { parcels: self.labels().await?.into_iter().collect(), ..Stock::default() };
-        stock.rows = self.pieces().await?;
-        stock.has_joined = self.has_joined().await;
-        let loadable: BTreeSet<_> = stock.parcels.iter().map(|label| label.checkpoint).collect();
+    /// Lists what is here. Damaged records are reported.
+    pub async fn inventory(&self, mut damaged: impl FnMut(Error)) -> Result<Inventory, Error> {
+        let (files, pieces) = (self.checkpoint_files().await?, self.list(name::ROWS, name::to_piece).await?);
+        let loadable: BTreeSet<_> = files.iter().map(|file| file.checkpoint).collect();
+        let mut inventory = Inventory {
+            files: files.into_iter().collect(),
+            rows: PieceRange::covering(&pieces),
+            has_joined: self.has_joined().await,
+            ..Inventory::default()
+        };
+        *self.expected_pieces() = pieces;
         for checkpoint in self.checkpoints().await?.into_iter().rev() {
-            stock.recorded = stock.recorded.max(checkpoint.time);
-            if stock.commits.is_empty() || loadable.contains(&checkpoint) {
+            inventory.recorded = inventory.recorded.max(checkpoint.time);
+            if inventory.commits.is_empty() || loadable.contains(&checkpoint) {
                 match self.commit(checkpoint).await {
-                    Ok(commit) => stock.commits.push(commit),
+                    Ok(commit) => inventory.commits.push(commit),
                     Err(error @ (Error::Damaged(_) | Error::Missing(_))) => damaged(error),
                     Err(error) => return Err(error),
                 }
             }
         }
-        Ok(stock)
+        Ok(inventory)
     }
 
-    /// Removes the parcels that are no longer wanted. Pieces stay, and so do commit records, for `warpsim verify`.
+    /// Removes the checkpoint files that are no longer wanted. Pieces stay, and so do commit records, for
+    /// `warpsim verify`.
     pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
-        let old = self.labels().await?.into_iter().filter(|label| !retention.keeps(label.checkpoint));
-        self.remove(old).await;
+        let old = self.checkpoint_files().await?.into_iter().filter(|file| !retention.keeps(file.checkpoint));
+        self.remove(old.map(FileId::Checkpoint)).await;
         Ok(())
     }
 
-    /// Removes parcels as far as it can. One that stays does no harm.
-    pub async fn remove(&self, labels: impl IntoIterator<Item = Label>) {
-        self.remove_files(labels.into_iter().map(name::of_parcel)).await;
-    }
-
-    pub(crate) async fn remove_files(&self, paths: impl IntoIterator<Item = Path>) {
-        let paths: Vec<_> = paths.into_iter().map(Ok).collect();
+    /// Removes files as far as it can. One that stays does no harm.
+    pub async fn remove(&self, files: impl IntoIterator<Item = FileId>) {
+        let paths: Vec<_> = files.into_iter().map(|id| Ok(name::of_file(id))).collect();
         self.objects.delete_stream(stream::iter(paths).boxed()).count().await;
     }
 
-    pub(crate) async fn write(&self, path: &Path, file: Bytes) -> Result<(), Error> {
+    async fn write(&self, path: &Path, file: Bytes) -> Result<(), Error> {
         self.objects.put(path, file.into()).await.map(drop).map_err(|error| self.failure(path, error))
     }
 
-    pub(crate) async fn read<T>(
-        &self,
-        path: &Path,
-        open: impl FnOnce(Bytes) -> Result<T, Damaged>,
-    ) -> Result<T, Error> {
+    async fn read<T>(&self, path: &Path, open: impl FnOnce(Bytes) -> Result<T, Damaged>) -> Result<T, Error> {
         let file = async { self.objects.get(path).await?.bytes().await };
         let file = file.await.map_err(|error| self.failure(path, error))?;
         open(file).map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
     }
 
-    pub(crate) async fn list<T: Ord>(
-        &self,
-        part: &str,
-        parse: fn(&Path) -> Option<T>,
-    ) -> Result<BTreeSet<T>, Error> {
+    async fn list<T: Ord>(&self, part: &str, parse: fn(&Path) -> Option<T>) -> Result<BTreeSet<T>, Error> {
         let part = Path::from(part);
         let listing: Result<Vec<_>, _> = self.objects.list(Some(&part)).try_collect().await;
         let listing = listing.map_err(|error| self.failure(&part, error))?;
@@ -231,104 +242,5 @@ fn explain(file: String, error: Box<dyn std::error::Error + Send + Sync>) -> Err
         Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::Full(file),
         Some(io::ErrorKind::NotFound) => Error::Missing(file),
         _ => Error::Other(file, error),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use warpsim_model::Time;
-    use warpsim_recovery::Round;
-
-    use super::*;
-
-    fn parcel(time: u64) -> Parcel {
-        let checkpoint = CheckpointId { time: Time(time), round: Round(7) };
-        let label = Label { checkpoint, rank: 0, of: 1, first_lp: 0, end_lp: 30 };
-        Parcel::pack(label, [(0..10, "first"), (10..20, "second"), (20..30, "third")])
-    }
-
-    fn commit(time: u64) -> Commit {
-        Commit {
-            checkpoint: parcel(time).label().checkpoint,
-            totals: Default::default(),
-            run: Round(7),
-            rows: Vec::new(),
-        }
-    }
-
-    #[test]
-    fn every_flipped_bit_and_every_tear_is_noticed() {
-        let (label, file) = (parcel(1).label(), parcel(1).file().clone());
-        for bit in 0..file.len() * 8 {
-            let mut flipped = file.to_vec();
-            flipped[bit / 8] ^= 1 << (bit % 8);
-            assert!(Parcel::check(label, flipped.into()).is_err());
-            assert!(Parcel::check(label, file.slice(..bit / 8)).is_err());
-        }
-        assert!(Parcel::check(parcel(2).label(), file).is_err(), "a file under another's name");
-    }
-
-    #[tokio::test]
-    async fn a_reader_gets_only_the_shards_of_its_own_lps() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::folder(folder.path()).unwrap();
-        store.put(&parcel(1)).await.unwrap();
-        let read = store.get(parcel(1).label()).await.unwrap();
-        assert_eq!(read.unpack::<String>(&(10..21)).unwrap(), ["second", "third"]);
-    }
-
-    #[test]
-    fn a_shard_with_no_lps_goes_to_exactly_one_reader() {
-        let parcel = Parcel::pack(parcel(1).label(), [(10..10, "ledger")]);
-        let found = [0..10, 10..20, 20..30].map(|lps| parcel.unpack::<String>(&lps).unwrap().len());
-        assert_eq!(found, [0, 1, 0]);
-    }
-
-    #[tokio::test]
-    async fn pruning_keeps_the_latest_the_spare_and_every_record() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::folder(folder.path()).unwrap();
-        for time in 1..=4 {
-            store.put(&parcel(time)).await.unwrap();
-            store.record(&commit(time)).await.unwrap();
-        }
-        store.prune(&Retention { from: Time(4), spare: vec![commit(2).checkpoint] }).await.unwrap();
-        let stock = store.stock(|error| panic!("{error}")).await.unwrap();
-        assert_eq!(stock.parcels, [parcel(2).label(), parcel(4).label()]);
-        assert_eq!(stock.commits, [commit(4), commit(2)]);
-        assert_eq!(store.checkpoints().await.unwrap().len(), 4);
-    }
-
-    #[tokio::test]
-    async fn a_host_that_has_joined_has_something_to_show_before_its_first_checkpoint() {
-        let folder = tempfile::tempdir().unwrap();
-        Store::folder(folder.path()).unwrap().note_joining().await.unwrap();
-        assert!(Store::folder(folder.path()).unwrap().stock(drop).await.unwrap().has_joined);
-    }
-
-    #[test]
-    fn no_folder_is_left_for_a_writer_to_make_who_may_die_before_it_is_synced() {
-        let folder = tempfile::tempdir().unwrap();
-        Store::folder(folder.path()).unwrap();
-        assert!(name::FOLDERS.iter().all(|part| folder.path().join(part).is_dir()));
-    }
-
-    #[tokio::test]
-    async fn a_damaged_record_is_reported_and_still_gives_its_time() {
-        let folder = tempfile::tempdir().unwrap();
-        let (store, mut reported) = (Store::folder(folder.path()).unwrap(), 0);
-        store.record(&commit(1)).await.unwrap();
-        store.write(&name::of_commit(commit(2).checkpoint), Bytes::new()).await.unwrap();
-        let stock = store.stock(|_| reported += 1).await.unwrap();
-        assert_eq!((stock.commits, stock.recorded, reported), (vec![commit(1)], Time(2), 1));
-    }
-
-    #[tokio::test]
-    async fn a_folder_that_is_wiped_while_in_use_is_made_again() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Store::folder(&folder.path().join("0")).unwrap();
-        fs::remove_dir_all(folder.path().join("0")).unwrap();
-        assert_eq!(store.stock(drop).await.unwrap(), Stock::default());
-        store.put(&parcel(1)).await.unwrap();
     }
 }

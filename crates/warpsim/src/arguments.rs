@@ -179,9 +179,9 @@ pub(crate) struct Work {
     #[arg(long, value_name = "TIME")]
     pub until: Option<Time>,
 
-    /// Wall time between checkpoints, such as 500ms
-    #[arg(long, value_name = "WALL", default_value = "5s", value_parser = wall_time)]
-    pub checkpoint_every: Duration,
+    /// Wall time between checkpoints, such as 500ms [default: from what one costs, and 5s at most]
+    #[arg(long, value_name = "WALL", value_parser = wall_time)]
+    pub checkpoint_every: Option<Duration>,
 
     /// The processor time after which one call of a handler counts as endless, and stops the run
     #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time)]
@@ -203,8 +203,8 @@ pub(crate) struct Work {
     #[arg(long, value_name = "WALL", default_value = "0s", value_parser = wall_time)]
     pub delay_messages: Duration,
 
-    /// For testing: while FILE holds a virtual time, go past that only as far as each commit needs
-    #[arg(long, value_name = "FILE")]
+    /// For testing: while FILE holds a virtual time, go past that only as far as each checkpoint needs
+    #[arg(long, value_name = "FILE", hide = true)]
     pub leash: Option<PathBuf>,
 
     /// Print progress as JSON lines, in place of the progress bar

@@ -9,7 +9,7 @@ use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use warpsim_cluster::{Item, Tidings};
+use warpsim_cluster::{Completion, Status};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, Move};
@@ -65,10 +65,10 @@ impl Display {
         self.note("This run has already finished, so nothing is simulated now.");
     }
 
-    pub fn show(&mut self, item: Item) {
-        match item {
-            Item::Progress(progress) => self.progress(progress),
-            Item::Announcement(Announcement::Started { leader, roster }) => {
+    pub fn show(&mut self, status: Status) {
+        match status {
+            Status::Progress(progress) => self.progress(progress),
+            Status::Announcement(Announcement::Started { leader, roster }) => {
                 let process = |host: &HostId, pid: &u32| Process { host: host.index(), pid: *pid };
                 let hosts = roster.iter().map(|(host, pids)| process(host, &pids.host));
                 let workers = roster
@@ -76,20 +76,20 @@ impl Display {
                     .flat_map(|(host, pids)| pids.workers.iter().map(move |pid| process(host, pid)));
                 self.started(leader, &Vec::from_iter(hosts), &Vec::from_iter(workers));
             }
-            Item::Announcement(Announcement::Resumed(time)) => {
+            Status::Announcement(Announcement::Resumed(time)) => {
                 self.print_json(&json!({ "type": "resumed", "time_ps": time.0 }));
                 self.note(&format!("going on from {time}"));
             }
-            Item::Announcement(Announcement::Recomputing { from, to }) => {
+            Status::Announcement(Announcement::Recomputing { from, to }) => {
                 self.print_json(&json!({ "type": "recomputing", "from_ps": from.0, "to_ps": to.0 }));
                 self.warn(&format!(
                     "part of the checkpoint at {to} is lost, so it is computed again from {from}"
                 ));
             }
-            Item::Announcement(Announcement::Commit(commit)) => self.commit(commit.time(), commit.totals),
-            Item::Announcement(Announcement::Moving(reason)) => self.moving(reason),
-            Item::Announcement(Announcement::Notice(text)) => self.warn(&text),
-            Item::Files(_) => {}
+            Status::Announcement(Announcement::Commit(commit)) => self.commit(commit.time(), commit.totals),
+            Status::Announcement(Announcement::Moving(reason)) => self.moving(reason),
+            Status::Announcement(Announcement::Notice(text)) => self.warn(&text),
+            Status::Files(_) => {}
         }
     }
 
@@ -100,17 +100,14 @@ impl Display {
 
     fn moving(&self, reason: Move) {
         let (line, text) = match reason {
-            Move::Relieve(hosts) => (
-                json!({ "type": "moving", "reason": "slow", "hosts": hosts }),
-                format!(
-                    "moving work off {}, where it is kept from running",
-                    Vec::from_iter(hosts.iter().map(HostId::to_string)).join(", ")
-                ),
+            Move::Evict(host, why) => (
+                json!({ "type": "moving", "reason": "slow", "hosts": [host], "why": why }),
+                format!("moving work off {host}, because {why}"),
             ),
             Move::Uneven => {
                 (json!({ "type": "moving", "reason": "uneven" }), "moving work, to even out the load".into())
             }
-            Move::Recall => {
+            Move::Retry => {
                 (json!({ "type": "moving", "reason": "retry" }), "trying a host that was slow again".into())
             }
         };
@@ -192,12 +189,12 @@ impl Display {
     }
 
     /// Tells of a result that only other hosts have.
-    pub fn verdict_elsewhere(&self, tidings: &Tidings, hosts: &Hosts) -> Result<(), Failure> {
-        let read = |name: &str| tidings.brief.file(name).map(Vec::from);
+    pub fn verdict_elsewhere(&self, completion: &Completion, hosts: &Hosts) -> Result<(), Failure> {
+        let read = |name: &str| completion.summary.file(name).map(Vec::from);
         let result = serde_json::from_slice(&read("result.json").unwrap_or_default());
         let name = |host: &HostId| Some(format!("{host} ({})", hosts.0.get(host.index())?.name));
-        let keepers = Vec::from_iter(tidings.keepers.iter().filter_map(name)).join(", ");
-        let location_json = ("result_hosts", json!(tidings.keepers));
+        let keepers = Vec::from_iter(completion.keepers.iter().filter_map(name)).join(", ");
+        let location_json = ("result_hosts", json!(completion.keepers));
         self.summarise(
             &result.while_("reading how the run ended")?,
             read,

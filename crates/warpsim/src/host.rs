@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Host, Place, Publication, Settings, Tidings};
+use warpsim_cluster::{
+    Completion, Error, Folder, Host, Place, Publication, Settings, StatusEvent, StopHandle,
+};
 use warpsim_recovery::{Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::{Hosts, Secret};
@@ -40,8 +42,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
 
     let (folder, mut display) = (Folder::open(&out, me)?, work.display(&scenario));
-    let place = Place { me, cluster: Some((hosts.clone(), secret)), hearsay: folder.hearsay() };
-    if Publication::is_in(&out) || place.hearsay.is_some() {
+    let place = Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion() };
+    if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }
     // No one host may stop the run, so it catches no signal.
@@ -53,9 +55,9 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
     {
-        let tidings = Tidings::from_bytes(bytes).while_("reading how the run ended")?;
-        folder.keep_hearsay(&tidings).while_(format_args!("writing in {}", folder.path().display()))?;
-        return display.verdict_elsewhere(&tidings, &hosts);
+        let completion = Completion::from_bytes(bytes).while_("reading how the run ended")?;
+        folder.keep_completion(&completion).while_(format_args!("writing in {}", folder.path().display()))?;
+        return display.verdict_elsewhere(&completion, &hosts);
     }
     display.ending(&out, ending)
 }
@@ -82,50 +84,50 @@ pub(crate) fn supervise(
     signals: StopSignals,
 ) -> Result<Ending, Failure> {
     let mut preemption = Preemption::new(signals);
-    let attend = |bulletin: Option<Bulletin>, dismissal: &Dismissal| {
-        if let Some(Bulletin { item, .. }) = bulletin {
-            preemption.observe(&item);
-            display.show(item);
+    let attend = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
+        if let Some(StatusEvent { status, .. }) = event {
+            preemption.observe(&status);
+            display.show(status);
         }
         match preemption.poll() {
             Some(StopAction::Checkpoint) => {
                 display.warn(STOPPING);
-                dismissal.foretell();
+                stop_handle.hurry();
             }
-            Some(StopAction::Exit) => dismissal.serve(),
+            Some(StopAction::Exit) => stop_handle.stop(),
             None => {}
         }
     };
     match serve(settings, place, scenario.simulation.clone(), launch, folder, |_| {}, attend) {
-        Err(Error::Dismissed) => Err(preemption.conclude(display)),
+        Err(Error::Stopped) => Err(preemption.conclude(display)),
         ending => Ok(ending?),
     }
 }
 
-/// Runs a host on a thread of its own, so that a slow reader of its bulletins can't stall it.
-/// `attend` is called with each bulletin, and often enough with none.
+/// Runs a host on a thread of its own, so that a slow reader of its status events can't stall it.
+/// `attend` is called with each event, and often enough with none.
 pub(crate) fn serve(
     settings: Settings,
     place: Place,
     simulation: Arc<dyn Simulation>,
     launch: Instant,
     folder: &Folder,
-    on_start: impl FnOnce(Dismissal) + Send,
-    mut attend: impl FnMut(Option<Bulletin>, &Dismissal),
+    on_start: impl FnOnce(StopHandle) + Send,
+    mut attend: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
     let (out, model) = (settings.out.clone(), simulation.clone());
-    let publisher = Arc::new(move |outcome, tally| {
-        publish::outcome(&out, &*model, outcome, tally, launch).map_err(|failure| failure.to_string())
+    let publisher = Arc::new(move |outcome, statistics| {
+        publish::outcome(&out, &*model, outcome, statistics, launch).map_err(|failure| failure.to_string())
     });
-    let (bulletins, to_show) = mpsc::channel();
-    let host = Host { settings, place, simulation, publisher, bulletins };
-    let dismissal = OnceLock::new();
+    let (status_events, to_show) = mpsc::channel();
+    let host = Host { settings, place, simulation, publisher, status_events };
+    let stop_handle = OnceLock::new();
     std::thread::scope(|scope| {
         let running =
-            scope.spawn(|| host.run(folder, |given| on_start(dismissal.get_or_init(|| given).clone())));
+            scope.spawn(|| host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone())));
         while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(TICK) {
-            if let Some(dismissal) = dismissal.get() {
-                attend(heard.ok(), dismissal);
+            if let Some(stop_handle) = stop_handle.get() {
+                attend(heard.ok(), stop_handle);
             }
         }
         running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

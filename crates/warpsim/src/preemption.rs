@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
-use warpsim_cluster::Item;
+use warpsim_cluster::Status;
 use warpsim_model::Time;
 use warpsim_recovery::Announcement;
 
@@ -149,15 +149,15 @@ impl Preemption {
         }
     }
 
-    pub fn observe(&mut self, item: &Item) {
-        match item {
-            Item::Announcement(Announcement::Started { .. }) => self.has_started = true,
+    pub fn observe(&mut self, status: &Status) {
+        match status {
+            Status::Announcement(Announcement::Started { .. }) => self.has_started = true,
             // What a new epoch has thrown away is not worth doing again before stopping.
-            Item::Announcement(Announcement::Resumed(time) | Announcement::Recomputing { to: time, .. }) => {
-                self.reached = *time
-            }
-            Item::Progress(progress) if self.signalled_at.is_none() => self.reached = progress.time,
-            Item::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
+            Status::Announcement(
+                Announcement::Resumed(time) | Announcement::Recomputing { to: time, .. },
+            ) => self.reached = *time,
+            Status::Progress(progress) if self.signalled_at.is_none() => self.reached = progress.time,
+            Status::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
                 self.saved = Some(commit.time())
             }
             _ => {}
@@ -201,7 +201,7 @@ mod tests {
     fn a_checkpoint_that_was_under_way_at_the_signal_is_not_the_last() {
         let mut preemption = Preemption { has_started: true, ..Preemption::new(StopSignals::default()) };
         let progress = Progress { time: Time(200), committed: 0, processed: 0, rolled_back: 0 };
-        preemption.observe(&Item::Progress(progress));
+        preemption.observe(&Status::Progress(progress));
         preemption.signals.record(StopSignal::Warning);
         assert!(matches!(preemption.poll(), Some(StopAction::Checkpoint)));
         preemption.saved = Some(Time(100));
@@ -227,8 +227,8 @@ mod tests {
             Preemption { reached, saved, signalled_at, ..Preemption::new(StopSignals::default()) };
         preemption.signals.record(StopSignal::Warning);
         let (leader, roster) = (warpsim_recovery::HostId(0), Arc::default());
-        preemption.observe(&Item::Announcement(Announcement::Started { leader, roster }));
-        preemption.observe(&Item::Announcement(Announcement::Resumed(time)));
+        preemption.observe(&Status::Announcement(Announcement::Started { leader, roster }));
+        preemption.observe(&Status::Announcement(Announcement::Resumed(time)));
         preemption.poll()
     }
 

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use warpsim_cluster::{Outcome, Tally};
+use warpsim_cluster::{Outcome, RunStatistics};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
@@ -88,23 +88,25 @@ pub(crate) fn outcome(
     out: &Path,
     simulation: &dyn Simulation,
     outcome: Outcome,
-    tally: Tally,
+    statistics: RunStatistics,
     launch: Instant,
 ) -> Result<(), Failure> {
-    let launch = tally.launch.map_or(launch, |first| first.min(launch));
-    let (ending, effort) = (&tally.ending, &tally.ending.effort);
+    let launch = statistics.launch.map_or(launch, |first| first.min(launch));
+    let (ending, effort) = (&statistics.ending, &statistics.ending.effort);
     let sent = |&(host, bytes, messages): &(HostId, u64, u64)| Traffic { host, bytes, messages };
-    let network_by_host = Vec::from_iter(tally.traffic.iter().map(sent));
+    let network_by_host = Vec::from_iter(statistics.traffic.iter().map(sent));
+    let plan = &statistics.plan;
+    let workers = plan.working().map(|member| member.workers as usize).sum();
     let run = Account {
-        hosts: tally.hosts,
-        checkpoints: tally.checkpoints,
-        recoveries: tally.recoveries,
-        moves: tally.moves,
-        relieved_hosts: tally.relieved,
+        hosts: plan.working().count(),
+        checkpoints: statistics.checkpoints,
+        recoveries: plan.recoveries.into(),
+        moves: plan.moves.into(),
+        relieved_hosts: plan.evicted.clone(),
         worker_time_s: Spending::new(effort.time, effort.activity),
         network_bytes: network_by_host.iter().map(|host| host.bytes).sum(),
         network_by_host,
-        ..Account::new(tally.workers, effort.activity, ending.usage)
+        ..Account::new(workers, effort.activity, ending.usage)
     };
     match outcome {
         Outcome::Ended(rows) => {

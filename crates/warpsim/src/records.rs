@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
+use warpsim_catalog::{Commit, PieceRange};
 use warpsim_cluster::Folder;
 use warpsim_engine::Totals;
 use warpsim_model::Time;
-use warpsim_recovery::{Commit, PieceRange};
 use warpsim_runtime::Job;
-use warpsim_store::{Error, Store};
+use warpsim_store::{Error, FileId, Store};
 
 use crate::directory;
 use crate::failure::{Failure, While};
@@ -34,7 +34,7 @@ impl Recorder {
     }
 }
 
-/// Reads every commit record, and checks every parcel and piece against its checksum.
+/// Reads every commit record, and checks every checkpoint file and piece against its checksum.
 pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
     let (runtime, mut commits) = (runtime()?, Commits::new());
     for folder in stores(out, job) {
@@ -48,11 +48,10 @@ async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> 
     for checkpoint in store.checkpoints().await? {
         commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);
     }
-    for label in store.labels().await? {
-        unless_missing(store.get(label).await)?;
-    }
-    for id in store.pieces().await?.into_iter().flat_map(PieceRange::ids) {
-        unless_missing(store.get_piece(id).await)?;
+    let inventory = store.inventory(drop).await?;
+    let pieces = inventory.rows.into_iter().flat_map(PieceRange::ids).map(FileId::Piece);
+    for id in inventory.files.into_iter().map(FileId::Checkpoint).chain(pieces) {
+        unless_missing(store.get(id).await)?;
     }
     Ok(())
 }

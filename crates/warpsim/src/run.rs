@@ -81,7 +81,7 @@ fn run_in_folder(
         Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch, signals),
         None => host::supervise(
             settings,
-            Place { me: HostId(0), cluster: None, hearsay: None },
+            Place { me: HostId(0), cluster: None, completion: None },
             &Folder::open(&out, HostId(0))?,
             &scenario,
             &mut display,

@@ -1,139 +1,133 @@
-//! The three calls that warpsim makes, through the JSON gateway that etcd has had since 3.4.
-//!
-//! ```text
-//! /warpsim/<run>/state            the epoch, its leader and members, and the last commit
-//! /warpsim/<run>/commits/<time>   every commit
-//! ```
+//! The calls that warpsim makes, through the JSON gateway that etcd has had since 3.4. A run has one key,
+//! `/warpsim/<id>`, whose value is its [`RunState`] in JSON.
 
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use reqwest::{Certificate, ClientBuilder, Identity};
-use serde::Serialize;
 use serde_json::{Value, json};
-use warpsim_recovery::{Entry, Round, Verdict};
-use warpsim_transport::Credentials;
+use warpsim_recovery::{EtcdCluster, EtcdMember, Proposal, RunState};
+use warpsim_transport::{Credentials, Hosts};
 
+use super::member::{name_of, peer_url, url};
 use crate::Error;
 
-/// How long etcd gets to take an entry, starting up and elections included. It doubles with each
-/// failure in a row, or a slow disk would have one council after another founded in vain.
-const PATIENCE: Duration = Duration::from_secs(4);
-const RETRY_AFTER: Duration = Duration::from_millis(25);
-
-type Failure = Box<dyn std::error::Error + Send + Sync>;
+type Answer<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 pub struct Client {
     http: reqwest::Client,
-    /// Counts the members that were given up on, so that the one that answers is asked again.
+    hosts: Hosts,
+    site: Vec<String>,
+    /// Which of the site's members to ask. It moves on unless that member answers.
     turn: AtomicUsize,
-    failures: AtomicU32,
+}
+
+/// Gives a request a time limit, and describes its failure by the root cause.
+pub async fn within<T>(limit: Duration, request: impl Future<Output = Answer<T>>) -> Result<T, String> {
+    let answer = tokio::time::timeout(limit, request).await.unwrap_or_else(|_| Err("it timed out".into()));
+    let root_cause = |error: &(dyn std::error::Error + 'static)| {
+        std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
+    };
+    answer
+        .map_err(|error| root_cause(&*error))
+        .inspect_err(|why| tracing::info!("a request to etcd failed: {why}"))
+}
+
+/// Takes the certificates for the site's etcd from the variables that `etcdctl` uses.
+fn with_site_certificates(mut builder: ClientBuilder) -> Answer<ClientBuilder> {
+    let read = |variable| std::env::var_os(variable).map(std::fs::read).transpose();
+    if let Some(authority) = read("ETCDCTL_CACERT")? {
+        builder = builder.tls_certs_only(Certificate::from_pem_bundle(&authority)?);
+    }
+    if let Some((certificate, key)) = read("ETCDCTL_CERT")?.zip(read("ETCDCTL_KEY")?) {
+        builder = builder.identity(Identity::from_pem(&[certificate, key].join(&b'\n'))?);
+    }
+    Ok(builder)
 }
 
 impl Client {
-    pub fn for_council(credentials: &Credentials) -> Result<Self, Error> {
-        Self::build(reqwest::Client::builder().tls_backend_preconfigured(credentials.tls().0))
-    }
-
-    /// Takes its certificates from the variables that `etcdctl` uses.
-    pub fn for_site() -> Result<Self, Error> {
-        let read = |variable: &str| {
-            let unreadable = |error| Error::BadInput(format!("can't read the file in {variable}: {error}"));
-            std::env::var_os(variable).map(std::fs::read).transpose().map_err(unreadable)
+    pub fn new(site: &[String], hosts: &Hosts, credentials: &Credentials) -> Result<Self, Error> {
+        let builder = match reqwest::Client::builder().no_proxy() {
+            builder if site.is_empty() => builder.tls_backend_preconfigured(credentials.tls().0),
+            builder => with_site_certificates(builder).map_err(|error| {
+                Error::BadInput(format!("can't use the file in ETCDCTL_CACERT, _CERT or _KEY: {error}"))
+            })?,
         };
-        let invalid = |error| Error::BadInput(format!("ETCDCTL_CACERT, _CERT or _KEY is not valid: {error}"));
-        let mut builder = reqwest::Client::builder();
-        if let Some(authority) = read("ETCDCTL_CACERT")? {
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&authority).map_err(invalid)?);
-        }
-        if let Some((certificate, key)) = read("ETCDCTL_CERT")?.zip(read("ETCDCTL_KEY")?) {
-            builder =
-                builder.identity(Identity::from_pem(&[certificate, key].join(&b'\n')).map_err(invalid)?);
-        }
-        Self::build(builder)
+        let http = builder.build().map_err(Error::other)?;
+        Ok(Self { http, hosts: hosts.clone(), site: site.to_vec(), turn: AtomicUsize::new(0) })
     }
 
-    fn build(builder: ClientBuilder) -> Result<Self, Error> {
-        let http = builder.no_proxy().build().map_err(Error::other)?;
-        Ok(Self { http, turn: AtomicUsize::new(0), failures: AtomicU32::new(0) })
-    }
-
-    /// Asks one member after another, until one answers or patience runs out.
-    pub async fn register(&self, urls: &[String], entry: &Entry) -> Verdict {
-        let (began, patience) = (Instant::now(), PATIENCE * (1 << self.failures.load(Relaxed).min(3)));
-        loop {
-            let url = &urls[self.turn.load(Relaxed) % urls.len()];
-            let why = match tokio::time::timeout(patience / 4, self.swap(url, entry)).await {
-                Ok(Ok(verdict)) => {
-                    self.failures.store(0, Relaxed);
-                    return verdict;
-                }
-                Ok(Err(error)) => root_cause(&*error).to_string(),
-                Err(elapsed) => elapsed.to_string(),
-            };
-            self.turn.fetch_add(1, Relaxed);
-            if began.elapsed() > patience {
-                self.failures.fetch_add(1, Relaxed);
-                return Verdict::Unavailable(format!("{url}: {why}"));
-            }
-            tokio::time::sleep(RETRY_AFTER).await;
-        }
-    }
-
-    /// Replaces the run's state, provided that it has not changed since it was read.
-    async fn swap(&self, url: &str, entry: &Entry) -> Result<Verdict, Failure> {
-        let state = key(entry.run, "/state");
-        let found = self.call(url, "range", json!({ "key": state })).await?;
-        let current = &found["kvs"][0];
-        if let Some(value) = current["value"].as_str() {
-            let current: Entry = serde_json::from_slice(&BASE64.decode(value)?)?;
-            if !entry.may_follow(&current) {
-                return Ok(Verdict::Superseded(current));
-            }
-        }
-        let listed = entry
-            .commit
-            .as_ref()
-            .map(|commit| put(key(entry.run, &format!("/commits/{:020}", commit.time().0)), &commit));
-        let revision = current["mod_revision"].as_str().unwrap_or("0");
-        let transaction = json!({
-            "compare": [{ "key": state, "target": "MOD", "result": "EQUAL", "mod_revision": revision }],
-            "success": Vec::from_iter([put(state.clone(), entry)].into_iter().chain(listed)),
+    /// Applies the proposal by compare-and-swap. Returns the state that etcd holds then.
+    pub async fn propose(&self, cluster: &EtcdCluster, proposal: &Proposal) -> Answer<RunState> {
+        let (turn, key) =
+            (self.turn.fetch_add(1, Relaxed), BASE64.encode(format!("/warpsim/{:016x}", cluster.id)));
+        let endpoint = self.endpoint(cluster, turn);
+        let found = &self.call(&endpoint, "kv/range", json!({ "key": key })).await?["kvs"][0];
+        self.turn.store(turn, Relaxed);
+        let current = match found["value"].as_str() {
+            Some(value) => serde_json::from_slice(&BASE64.decode(value)?)?,
+            None => RunState::default(),
+        };
+        let Some(next) = proposal.apply(&current) else { return Ok(current) };
+        let revision = found["mod_revision"].as_str().unwrap_or("0");
+        let swap = json!({
+            "compare": [{ "key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision }],
+            "success": [{ "request_put": { "key": key, "value": BASE64.encode(serde_json::to_vec(&next)?) } }],
         });
-        match self.call(url, "txn", transaction).await?["succeeded"] {
-            Value::Bool(true) => Ok(Verdict::Accepted),
+        match self.call(&endpoint, "kv/txn", swap).await?["succeeded"] {
+            Value::Bool(true) => Ok(next),
             _ => Err("another leader wrote at the same moment".into()),
         }
     }
 
-    /// Removes all of a run's keys, if it can.
-    pub async fn forget(&self, urls: &[String], run: Round) {
-        if let Some(turn) = self.turn.load(Relaxed).checked_rem(urls.len()) {
-            // '0' is the character after '/'.
-            _ = self
-                .call(&urls[turn], "deleterange", json!({ "key": key(run, "/"), "range_end": key(run, "0") }))
-                .await;
+    /// Removes the members that are not wanted, promotes the learner that is to vote, and adds the new learner.
+    pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<()> {
+        let endpoint = self.endpoint(wanted, 0);
+        let call = async |verb: &str, request| {
+            self.call(&endpoint, &format!("cluster/member/{verb}"), request).await
+        };
+        let listed = call("list", json!({})).await?["members"].as_array().cloned().unwrap_or_default();
+        // A member has no name until it has started.
+        let is = |listed: &Value, member: &EtcdMember| {
+            listed["peerURLs"][0] == peer_url(&self.hosts, member)
+                && listed["name"].as_str().is_none_or(|name| name == name_of(member))
+        };
+        for stale in listed.iter().filter(|listed| !wanted.members().any(|member| is(listed, member))) {
+            call("remove", json!({ "ID": stale["ID"] })).await?;
+        }
+        for member in wanted.members() {
+            match (listed.iter().find(|listed| is(listed, member)), wanted.learner == Some(*member)) {
+                (None, true) => {
+                    _ = call("add", json!({ "peerURLs": [peer_url(&self.hosts, member)], "isLearner": true }))
+                        .await?
+                }
+                (None, false) => return Err("a voter is not listed".into()),
+                (Some(it), false) if it["isLearner"] == true => {
+                    _ = call("promote", json!({ "ID": it["ID"] })).await?
+                }
+                (Some(_), _) => {}
+            }
+        }
+        tracing::info!(?wanted, "etcd has new members");
+        Ok(())
+    }
+
+    fn endpoint(&self, cluster: &EtcdCluster, turn: usize) -> String {
+        match cluster.voters.first().filter(|_| self.site.is_empty()) {
+            Some(member) => url(&self.hosts, member, member.ports.client),
+            None => self.site[turn % self.site.len()].clone(),
         }
     }
 
-    async fn call(&self, url: &str, method: &str, request: Value) -> Result<Value, Failure> {
-        let scheme = if url.contains("://") { "" } else { "http://" };
-        let url = format!("{scheme}{}/v3/kv/{method}", url.trim_end_matches('/'));
-        Ok(self.http.post(url).json(&request).send().await?.error_for_status()?.json().await?)
+    async fn call(&self, endpoint: &str, method: &str, request: Value) -> Answer<Value> {
+        let scheme = if endpoint.contains("://") { "" } else { "http://" };
+        let url = format!("{scheme}{}/v3/{method}", endpoint.trim_end_matches('/'));
+        let answer: Value = self.http.post(url).json(&request).send().await?.json().await?;
+        if answer["header"].is_object() {
+            Ok(answer)
+        } else {
+            Err(answer["message"].as_str().unwrap_or("it is no etcd").into())
+        }
     }
-}
-
-/// The outer errors of an HTTP client say only that a request failed.
-fn root_cause<'e>(error: &'e (dyn std::error::Error + 'static)) -> &'e dyn std::error::Error {
-    error.source().map_or(error, root_cause)
-}
-
-fn key(run: Round, rest: &str) -> String {
-    BASE64.encode(format!("/warpsim/{:016x}{rest}", run.0))
-}
-
-fn put(key: String, value: &impl Serialize) -> Value {
-    let value = BASE64.encode(serde_json::to_vec(value).expect("all keys are strings"));
-    json!({ "request_put": { "key": key, "value": value } })
 }

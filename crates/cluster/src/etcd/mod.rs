@@ -1,90 +1,101 @@
-//! etcd: the site's, or a council of members that the hosts start themselves.
+//! etcd: the site's, or one whose members the hosts run themselves.
 
 mod client;
 mod member;
-pub(crate) mod tether;
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::{fs, io};
 
 use client::Client;
-use member::Bench;
+use member::MemberRunner;
 pub use member::require_program;
-use tokio::task::AbortHandle;
-use warpsim_recovery::{Council, Entry, Input, Registry, Round};
-use warpsim_transport::{Credentials, HostName, Hosts};
+use warpsim_recovery::{Action, EtcdCluster, EtcdMode, Input, timeouts};
+use warpsim_transport::{Credentials, Hosts};
 
-use crate::Error;
 use crate::context::Context;
+use crate::{Error, write_atomically};
 
-/// How long the site's etcd gets to forget a run that is over.
-const FORGET_TIME: Duration = Duration::from_millis(500);
+/// In a host's folder: its member's data; the etcd that the run has; and the hosts for which both are meant.
+pub(crate) const DATA: &str = "etcd";
+const CLUSTER: &str = "etcd.json";
+const HOSTS: &str = "etcd.hosts";
 
 pub(crate) struct Etcd {
+    pub mode: EtcdMode,
     client: Arc<Client>,
-    site: Vec<String>,
-    hosts: Hosts,
-    /// Where this host may run a member, unless the site has them.
-    bench: Option<Bench>,
-    /// The last request, and the run that it was about.
-    request: Option<(AbortHandle, Round)>,
+    folder: PathBuf,
+    runner: Option<MemberRunner>,
+}
+
+/// Syncs to a host's folder that the run has this etcd.
+pub(crate) fn remember(folder: &Path, cluster: &EtcdCluster) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    write_atomically(folder, CLUSTER, &serde_json::to_vec(cluster)?)
 }
 
 impl Etcd {
     pub fn new(
         site: &[String],
         hosts: &Hosts,
-        interface: IpAddr,
+        address: IpAddr,
         credentials: Credentials,
-        folder: PathBuf,
+        folder: &Path,
     ) -> Result<Self, Error> {
-        let (client, bench) = match site {
-            [] => (
-                Client::for_council(&credentials),
-                Some(Bench::reserve(hosts, interface, credentials, folder)?),
-            ),
-            _ => (Client::for_site(), None),
-        };
-        Ok(Self {
-            client: Arc::new(client?),
-            site: site.to_vec(),
-            hosts: hosts.clone(),
-            bench,
-            request: None,
-        })
+        // What is remembered names hosts by their places in one hosts file.
+        let fingerprint = blake3::hash(format!("{hosts:?} {site:?}").as_bytes()).to_string();
+        if fs::read_to_string(folder.join(HOSTS)).ok().as_ref() != Some(&fingerprint) {
+            _ = (fs::remove_file(folder.join(CLUSTER)), fs::remove_dir_all(folder.join(DATA)));
+            _ = write_atomically(folder, HOSTS, fingerprint.as_bytes());
+        }
+        let client = Arc::new(Client::new(site, hosts, &credentials)?);
+        let runner = site
+            .is_empty()
+            .then(|| MemberRunner::new(hosts, address, credentials, folder.join(DATA)))
+            .transpose()?;
+        let mode = runner.as_ref().map_or(EtcdMode::Site, |runner| EtcdMode::Own(runner.ports));
+        Ok(Self { mode, client, folder: folder.into(), runner })
     }
 
-    pub fn registry(&self) -> Registry {
-        self.bench.as_ref().map_or(Registry::Site, |bench| Registry::Own(bench.ports))
+    /// What this host's disk says about etcd.
+    pub fn recall(&self) -> Vec<Input> {
+        let cluster =
+            fs::read(self.folder.join(CLUSTER)).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        let member =
+            member::stored_in(&self.folder.join(DATA)).map(|member| Input::EtcdMemberStopped(member, true));
+        cluster.map(Input::EtcdRemembered).into_iter().chain(member).collect()
     }
 
-    pub fn sit(&mut self, seat: Option<(Council, usize)>, context: &Arc<Context>) {
-        self.bench.as_ref().expect("there is no council beside the site's etcd").sit(seat, context.clone());
-    }
-
-    /// Answers with [`Input::Registered`], unless it is called again first.
-    pub fn register(&mut self, council: Option<Council>, entry: Entry, context: &Arc<Context>) {
-        let urls = council.map_or(self.site.clone(), |council| {
-            council.seats.iter().map(|seat| url(&self.hosts[seat.host].name, seat.ports.client)).collect()
-        });
-        let (client, context, run) = (self.client.clone(), context.clone(), entry.run);
-        let request = context.clone().spawn(async move {
-            context.tell(Input::Registered(entry.round, client.register(&urls, &entry).await));
-        });
-        self.request.replace((request.abort_handle(), run)).inspect(|(earlier, _)| earlier.abort());
-    }
-
-    /// Ends this host's member. If the run is over, its keys leave the site's etcd.
-    pub async fn close(self, is_over: bool) {
-        if let Some((request, run)) = self.request.filter(|_| is_over) {
-            request.abort();
-            _ = tokio::time::timeout(FORGET_TIME, self.client.forget(&self.site, run)).await;
+    pub fn perform(&self, action: Action, context: &Arc<Context>) {
+        let (client, inbox) = (self.client.clone(), context.clone());
+        match action {
+            Action::RunEtcdMember(member) => {
+                self.runner.iter().for_each(|runner| runner.run(member.clone(), context))
+            }
+            Action::Propose(request, cluster, proposal, timeout) => {
+                _ = context.spawn(async move {
+                    inbox.tell(Input::Proposed(
+                        request,
+                        client::within(timeout, client.propose(&cluster, &proposal)).await,
+                    ));
+                })
+            }
+            Action::Reconfigure(request, cluster) => {
+                _ = context.spawn(async move {
+                    let answer = client::within(timeouts::ETCD_NOTICE, client.reconfigure(&cluster)).await;
+                    inbox.tell(Input::Reconfigured(request, answer));
+                })
+            }
+            action => unreachable!("{action:?} is not for etcd"),
         }
     }
-}
 
-fn url(name: &HostName, port: u16) -> String {
-    format!("https://{}", name.with_port(port))
+    /// Ends this host's member. Its data are needed until the run is published.
+    pub fn close(mut self, is_published: bool) {
+        self.runner.take().into_iter().for_each(MemberRunner::stop);
+        if is_published {
+            _ = fs::remove_dir_all(self.folder.join(DATA));
+        }
+    }
 }

@@ -1,97 +1,198 @@
-//! What can go wrong.
+//! The faults, and a random mix of them.
+//!
+//! Most rules of the protocol matter only when several faults meet: some hosts miss commits, the others then go
+//! away, and a disk has lost its memory. So faults here strike groups of hosts, and last until they are mended.
 
 use std::time::Duration;
 
-use warpsim_recovery::{HostId, Input, Trouble};
+use warpsim_recovery::{Failure, HostId, Input};
 
-use crate::world::World;
+use crate::machine::Disk;
+use crate::world::{STEP, World};
+
+#[derive(Default)]
+struct Losses {
+    count: usize,
+    has_old_disk: bool,
+}
 
 impl World {
-    /// Injects faults at random for a while.
+    pub fn crash(&mut self, host: HostId) {
+        self.log(format_args!("{host} crashes"));
+        self.machines[host.index()].process = None;
+    }
+
+    pub fn destroy(&mut self, host: HostId) {
+        self.crash(host);
+        self.log(format_args!("{host} loses its disk"));
+        self.machines[host.index()].disk = Disk::default();
+    }
+
+    pub fn pause(&mut self, host: HostId, span: Duration) {
+        self.log(format_args!("{host} is paused for {span:?}"));
+        self.machines[host.index()].paused_until = self.now + span;
+    }
+
+    pub fn boot_all(&mut self) {
+        self.hosts().for_each(|host| self.boot(host));
+    }
+
+    pub fn cut_power(&mut self) {
+        self.hosts().for_each(|host| self.crash(host));
+    }
+
+    /// Cuts these hosts off from all others.
+    pub fn cut_off(&mut self, side: &[HostId]) {
+        self.log(format_args!("{side:?} are cut off"));
+        let others = Vec::from_iter(self.hosts().filter(|host| !side.contains(host)));
+        self.cuts.extend(side.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)])));
+    }
+
+    pub fn kill_worker(&mut self, host: HostId) {
+        if let Some(epoch) = self.process(host).and_then(|process| Some(process.epoch.as_ref()?.plan.epoch)) {
+            self.tell(host, Input::Failed(epoch, Failure::Killed("a worker was killed".into())));
+        }
+    }
+
+    pub fn stop_etcd_member(&mut self, host: HostId, keeps_data: bool) {
+        if self.process(host).is_some_and(|process| std::mem::take(&mut process.runs_etcd)) {
+            self.log(format_args!("the etcd member of {host} stops; it keeps its data: {keeps_data}"));
+            let data = &mut self.machines[host.index()].disk.etcd_member;
+            let member = data.as_ref().unwrap().member;
+            data.take_if(|_| !keeps_data);
+            self.tell(host, Input::EtcdMemberStopped(member, keeps_data));
+        }
+    }
+
+    /// Damages the last so many records, on every disk.
+    pub fn damage_records(&mut self, count: usize) {
+        self.log(format_args!("the last {count} records are damaged"));
+        for disk in self.machines.iter_mut().map(|machine| &mut machine.disk).chain([&mut self.store]) {
+            disk.commits.values_mut().rev().take(count).for_each(|record| *record = None);
+        }
+    }
+
+    /// Mends everything that is not lost for good.
+    pub fn heal(&mut self) {
+        self.log(format_args!("all is mended"));
+        (self.cuts, self.loss, self.is_etcd_down) = Default::default();
+        for machine in &mut self.machines {
+            (machine.paused_until, machine.is_starved, machine.disk_delay) = Default::default();
+        }
+        self.boot_all();
+    }
+
+    /// Strikes again and again. Each run meets only a few kinds of fault, so that rare sequences of them come
+    /// often. No more disks are lost than a commit is promised to outlive, and one at most comes back old.
     pub fn suffer(&mut self, span: Duration) {
-        let hosts = self.machines.len() as u64;
-        // A commit is recorded on a majority of disks, so it is lost if that many are.
-        let mut disks_to_lose = hosts / 2;
-        let pace = 200 << self.random.below(5);
-        self.loss = [0.0, 0.01, 0.2][self.random.below(3) as usize];
-        while self.now < span {
-            let wait = Duration::from_millis(self.random.below(pace));
-            self.run_for(wait);
-            let [host, other] = [(); 2].map(|()| HostId(self.random.below(hosts) as u32));
-            let fault = self.random.below(16);
-            self.log(format_args!("fault {fault} at {host} and {other}"));
-            let machine = &mut self.machines[host.index()];
-            match fault {
-                0 | 1 => self.crash(host),
-                2 => self.hosts().for_each(|host| self.crash(host)),
-                3 => machine.paused_until = self.now + Duration::from_millis(self.random.below(6000)),
-                4 => _ = self.cuts.insert((host, other)),
-                5 => {
-                    let side: Vec<_> = self.hosts().filter(|_| self.random.chance(0.4)).collect();
-                    self.isolate(&side);
+        let kinds = Vec::from_iter((0..3 + self.random.below(5)).map(|_| self.random.below(12)));
+        let (end, mut losses) = (self.now + span, Losses::default());
+        while self.now < end {
+            let before = self.promises.announced;
+            self.await_moment();
+            // After a commit in a whole etcd, those lost disks no longer matter.
+            if self.promises.announced > before && self.etcd_hosts().len() >= self.machines.len().min(5) {
+                losses.count = 0;
+            }
+            let (group, host) = (self.pick_group(), self.pick_host());
+            match kinds[self.random.below(kinds.len() as u64) as usize] {
+                0 => {
+                    self.lose_disk(host, &mut losses);
+                    self.boot(host);
                 }
-                6 | 7 => self.cuts.clear(),
-                8 => machine.backup = machine.disk.clone(),
-                9 if disks_to_lose > 0 => {
-                    machine.crash();
-                    machine.disk = std::mem::take(&mut machine.backup);
-                    disks_to_lose -= 1;
-                    self.disks_lost += 1;
+                1 => group.into_iter().for_each(|host| self.crash(host)),
+                2 => group.into_iter().for_each(|host| self.boot(host)),
+                3 | 4 => self.cut_power_and_restart(&group, &mut losses),
+                5 | 6 => {
+                    self.cuts.clear();
+                    self.cut_off(&group);
                 }
-                10 => machine.disk.parcels.values_mut().for_each(|intact| *intact &= self.random.chance(0.5)),
-                11 => machine.process.iter_mut().for_each(|process| process.seat = None),
-                12 => self.kill_worker(host),
-                13 => self.boot(host),
-                _ => self.hosts().for_each(|host| self.boot(host)),
+                7 => self.heal(),
+                8 => {
+                    self.hosts().for_each(|host| self.stop_etcd_member(host, false));
+                    self.heal();
+                }
+                _ => self.strike_lightly(host, &group),
             }
         }
     }
 
-    /// Ends all faults, and checks that the run ends in time. Like a launcher, it starts all hosts
-    /// again if some have missed the ending.
-    pub fn finish(&mut self, limit: Duration) {
-        self.heal_until(limit, |world| {
-            world
-                .machines
-                .iter()
-                .all(|machine| machine.disk.published.is_some() || machine.disk.has_named_runaway)
-        });
+    /// Waits for a random time, or for the next commit, epoch or change to etcd.
+    fn await_moment(&mut self) {
+        let kind = self.random.below(7) as usize;
+        let marks = |world: &World| {
+            let etcds = world.machines.iter().filter_map(|machine| machine.disk.etcd.as_ref());
+            let latest = etcds.map(|etcd| u64::from(etcd.generation) << 32 | u64::from(etcd.version)).max();
+            [world.promises.announced.0, world.promises.plans.len() as u64, latest.unwrap_or(0)]
+        };
+        let before = marks(self);
+        if kind < before.len() {
+            self.run_until(STEP * 700, |world| marks(world)[kind] != before[kind]);
+        }
+        let steps = self.random.below([8, 8, 8, 30, 150, 700, 2000][kind]) + 1;
+        self.run_for(STEP * steps as u32);
     }
 
-    pub fn heal_until(&mut self, limit: Duration, is_over: fn(&Self) -> bool) {
-        self.cuts.clear();
-        self.loss = 0.0;
-        let deadline = self.now + limit;
-        while !is_over(self) {
-            assert!(self.now < deadline, "seed {}: the run did not end", self.promises.seed);
-            self.hosts().for_each(|host| self.boot(host));
-            self.run_for(Duration::from_secs(5));
+    /// The host's disk is emptied, or goes back to what it held at some earlier commit.
+    fn lose_disk(&mut self, host: HostId, losses: &mut Losses) {
+        if losses.count + 1 < self.machines.len().min(3) {
+            losses.count += 1;
+            self.destroy(host);
+            if self.random.chance(0.5) && !std::mem::replace(&mut losses.has_old_disk, true) {
+                self.log(format_args!("{host} gets an old disk"));
+                self.machines[host.index()].disk = self.machines[host.index()].backup.clone();
+            }
         }
     }
 
-    pub fn crash(&mut self, host: HostId) {
-        self.machines[host.index()].crash();
+    fn cut_power_and_restart(&mut self, group: &[HostId], losses: &mut Losses) {
+        let last = self.promises.plans.last().cloned();
+        let witnesses =
+            group.iter().filter(|&&host| last.as_ref().is_some_and(|plan| plan.member(host).is_some()));
+        self.cut_power();
+        if self.random.chance(0.5) {
+            witnesses.for_each(|&host| self.lose_disk(host, losses));
+        }
+        if self.random.chance(0.7) {
+            self.cuts.clear();
+        }
+        let returning = if self.random.chance(0.7) { group.to_vec() } else { self.hosts().collect() };
+        returning.into_iter().for_each(|host| self.boot(host));
     }
 
-    pub fn kill_worker(&mut self, host: HostId) {
-        if let Some(process) = &mut self.machines[host.index()].process
-            && let Some(shift) = &process.shift
-        {
-            let killed = Trouble::Killed("a worker was killed".into());
-            process.inbox.push_back(Input::Trouble(shift.plan.round, killed));
+    fn strike_lightly(&mut self, host: HostId, group: &[HostId]) {
+        let (coin, span) = (self.random.chance(0.5), STEP * self.random.below(300) as u32);
+        match self.random.below(12) {
+            0 => self.pause(host, span),
+            1 => group.iter().for_each(|&host| self.pause(host, span)),
+            2 => self.kill_worker(host),
+            3 => self.loss = if coin { 0.2 } else { 0.02 },
+            4 => self.cuts.extend(group.first().filter(|&&other| other != host).map(|&other| (host, other))),
+            5 => group.iter().for_each(|&host| self.stop_etcd_member(host, coin)),
+            6 => self.is_etcd_down = coin,
+            7 => self.machines[host.index()].is_starved = coin,
+            8 => self.machines[host.index()].disk_delay = span / 2,
+            9 => self.hot_spot = coin.then(|| host.0 * 100..host.0 * 100 + 100),
+            10 => self.damage_records(1 << host.0),
+            _ => self.machines[host.index()].disk.files.values_mut().for_each(|is_intact| *is_intact = false),
         }
     }
 
-    /// On every disk, since one intact copy would make up for the rest.
-    pub fn damage_last_records(&mut self, count: usize) {
-        for machine in &mut self.machines {
-            machine.disk.commits.values_mut().rev().take(count).for_each(|record| *record = None);
-        }
+    fn pick_host(&mut self) -> HostId {
+        HostId(self.random.below(self.machines.len() as u64) as u32)
     }
 
-    /// Replaces all partitions with one between these hosts and the rest.
-    pub fn isolate(&mut self, side: &[HostId]) {
-        let rest = self.hosts().filter(|host| !side.contains(host));
-        self.cuts = rest.flat_map(|a| side.iter().flat_map(move |&b| [(a, b), (b, a)])).collect();
+    /// A rack, the hosts that the last epoch lacked with some others, or any hosts.
+    fn pick_group(&mut self) -> Vec<HostId> {
+        let (kind, one, last) = (self.random.below(5), self.pick_host(), self.promises.plans.last().cloned());
+        let is_picked = |host: &HostId| match kind {
+            0 => *host == one,
+            1 if self.setup.racks.iter().any(|&rack| rack > 0) => {
+                self.setup.racks[host.index()] == self.setup.racks[one.index()]
+            }
+            2 | 3 => *host == one || last.as_ref().is_some_and(|plan| plan.member(*host).is_none()),
+            _ => self.random.chance(0.5),
+        };
+        Vec::from_iter((0..self.machines.len() as u32).map(HostId).filter(is_picked))
     }
 }

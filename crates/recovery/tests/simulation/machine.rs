@@ -1,11 +1,14 @@
 //! A simulated machine: a node, its workers, and a disk that loses what was not synced.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, Retention};
 use warpsim_model::Time;
-use warpsim_recovery::{CheckpointId, Commit, Input, Label, Node, Plan, Retention, Round, Stock};
+use warpsim_recovery::{EtcdCluster, HostId, Input, Node, Plan};
+
+use crate::etcd::MemberData;
 
 #[derive(Default)]
 pub struct Machine {
@@ -15,8 +18,9 @@ pub struct Machine {
     pub backup: Disk,
     pub paused_until: Duration,
     /// Its workers get a quarter of the time that they want.
-    pub is_slow: bool,
-    pub disk_hangs: bool,
+    pub is_starved: bool,
+    /// How long its disk takes over each task, beyond the usual.
+    pub disk_delay: Duration,
     pub cannot_start_workers: bool,
 }
 
@@ -24,92 +28,71 @@ pub struct Process {
     pub node: Node,
     pub born: Duration,
     pub inbox: VecDeque<Input>,
-    /// What the disk has yet to do, in order.
-    pub chores: VecDeque<Chore>,
-    pub shift: Option<Shift>,
-    /// The token of the council that its etcd member is in.
-    pub seat: Option<u64>,
-    pub has_worked: bool,
+    /// What the disk has yet to do, in order, and when it finished its last task.
+    pub disk_queue: VecDeque<DiskTask>,
+    pub disk_idle_since: Duration,
+    pub epoch: Option<EpochTask>,
+    pub runs_etcd: bool,
 }
 
-pub struct Shift {
+pub struct EpochTask {
     pub plan: Arc<Plan>,
     /// How much longer it will wait for a peer.
     pub patience: Duration,
-    pub age: Duration,
-    /// The time that its machine has cost lately, by being slow.
-    pub lost: Duration,
-    /// Parcels that have been cut, and are not yet on all their disks.
-    pub copying: VecDeque<Label>,
+    /// The time that its machine has cost lately, by starving the workers.
+    pub starved: Duration,
+    /// Checkpoint files that are not yet on all their disks.
+    pub to_store: VecDeque<CheckpointFileId>,
+    /// Once the first of them is on its way, the hosts that have yet to sync it.
+    pub awaited: Option<BTreeSet<HostId>>,
 }
 
-pub enum Chore {
-    List(Round),
-    Write(Label),
-    Record(Commit),
-    Prune(Retention),
+/// The flag says whether a task is for the shared store, or for that too.
+pub enum DiskTask {
+    List(EpochId, bool),
+    Write(CheckpointFileId, bool),
+    Record(Commit, bool),
+    Prune(Retention, bool),
+    RememberEtcd(EtcdCluster),
 }
 
+/// A host's disk, or the shared store.
 #[derive(Clone, Default)]
 pub struct Disk {
-    /// Each parcel, and whether it is intact.
-    pub parcels: BTreeMap<Label, bool>,
+    /// Each checkpoint file, and whether it is intact.
+    pub files: BTreeMap<CheckpointFileId, bool>,
     /// Each record, unless it is damaged.
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
     pub has_joined: bool,
+    pub etcd: Option<EtcdCluster>,
+    pub etcd_member: Option<MemberData>,
     pub published: Option<Vec<u8>>,
-    /// Whether its host has given the run up because a handler does not return.
-    pub has_named_runaway: bool,
 }
 
 impl Disk {
-    pub fn perform(&mut self, chore: Chore) -> Option<Input> {
-        match chore {
-            Chore::List(round) => {
-                let stock = Stock {
-                    parcels: self.parcels.keys().copied().collect(),
-                    commits: self.commits.values().flatten().cloned().collect(),
-                    recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),
-                    has_joined: self.has_joined,
-                    rows: Vec::new(),
-                };
-                return Some(Input::Stock(round, stock));
-            }
-            Chore::Write(label) => _ = self.parcels.insert(label, true),
-            Chore::Record(commit) => {
-                self.commits.insert(commit.checkpoint, Some(commit.clone()));
-                return Some(Input::Recorded(commit.checkpoint));
-            }
-            Chore::Prune(retention) => self.parcels.retain(|label, _| retention.keeps(label.checkpoint)),
+    pub fn inventory(&self) -> Inventory {
+        let latest = self.commits.values().flatten().next_back();
+        let loadable = self.files.keys().filter_map(|file| self.commits.get(&file.checkpoint)?.as_ref());
+        Inventory {
+            files: self.files.keys().copied().collect(),
+            rows: Vec::new(),
+            commits: loadable.chain(latest).cloned().collect(),
+            recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),
+            has_joined: self.has_joined,
         }
-        None
     }
 
-    /// Whether the parcel can be read. A torn one is found out, and removed.
-    pub fn read(&mut self, label: &Label) -> bool {
-        if self.parcels.get(label) == Some(&false) {
-            self.parcels.remove(label);
+    /// Whether the file can be read. A damaged one is found out, and removed.
+    pub fn read(&mut self, file: &CheckpointFileId) -> bool {
+        if self.files.get(file) == Some(&false) {
+            self.files.remove(file);
         }
-        self.parcels.contains_key(label)
+        self.files.contains_key(file)
     }
 }
 
 impl Machine {
-    /// Cuts the power: the write in hand is torn, and those behind it are lost.
-    pub fn crash(&mut self) {
-        if let Some(Chore::Write(label)) = self.process.take().and_then(|mut dead| dead.chores.pop_front()) {
-            self.disk.parcels.entry(label).or_insert(false);
-        }
+    pub fn task_in(&mut self, epoch: EpochId) -> Option<&mut EpochTask> {
+        self.process.as_mut()?.epoch.as_mut().filter(|task| task.plan.epoch == epoch)
     }
-
-    pub fn shift_in(&mut self, round: Round) -> Option<&mut Shift> {
-        self.process.as_mut()?.shift.as_mut().filter(|shift| shift.plan.round == round)
-    }
-}
-
-/// How far the workers of one round have come.
-pub struct Progress {
-    pub time: Time,
-    pub cut_wanted: bool,
-    pub halted: bool,
 }

@@ -2,31 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use warpsim_catalog::{CheckpointId, Commit, EpochId};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, CheckpointId, Commit, HostId, Plan, Round};
+use warpsim_recovery::{Announcement, HostId, Location, Plan, RunState};
 
 #[derive(Default)]
 pub struct Promises {
-    pub seed: u64,
-    pub hosts: usize,
-    /// The latest commit that anyone has announced.
+    pub locations: Vec<Location>,
+    pub has_store: bool,
+    /// The latest commit that anyone has announced, and when.
     pub announced: Time,
+    pub announced_at: Duration,
     pub plans: Vec<Arc<Plan>>,
-    /// Who has synced each parcel.
-    pub synced: BTreeMap<(CheckpointId, u32), BTreeSet<HostId>>,
-    /// Who has synced each commit's record.
-    pub recorded: BTreeMap<CheckpointId, BTreeSet<HostId>>,
+    pub notices: Vec<String>,
+    /// Who has synced each file, by rank, and each record. The shared store has no host.
+    pub files: BTreeMap<(CheckpointId, u32), BTreeSet<Option<HostId>>>,
+    pub records: BTreeMap<CheckpointId, BTreeSet<Option<HostId>>>,
     /// Whether the run has ended at the time that it was to stop at.
     pub has_stopped: bool,
-    /// Set when every host that could have known of a commit has lost its memory or is away.
-    pub amnesia: bool,
+    /// The checkpoints that etcd has accepted, each with its manifest.
+    accepted: BTreeMap<CheckpointId, Vec<Vec<HostId>>>,
     by_host: BTreeMap<HostId, Time>,
-    /// What had been announced when each roll call began.
-    floors: BTreeMap<Round, Time>,
-    /// The latest commit that was announced in each epoch.
-    by_epoch: BTreeMap<Round, Time>,
+    /// What had been announced when each view change began.
+    floors: BTreeMap<EpochId, Time>,
+    positions: u64,
 }
 
 /// Each rank has one event and rank 0 has the rest, so the sum is right only if all are counted once.
@@ -35,58 +37,81 @@ pub fn totals(time: Time, rank: u32, of: u32) -> Totals {
 }
 
 impl Promises {
-    pub fn roll_called(&mut self, round: Round) {
-        self.floors.entry(round).or_insert(self.announced);
+    pub fn note_view_change(&mut self, epoch: EpochId) {
+        self.floors.entry(epoch).or_insert(self.announced);
     }
 
-    /// The latest commit announced so far in this epoch or in one before it. Later ones can't count:
-    /// a host may be paused with a line half printed, and be left out of them.
-    fn announced_up_to(&self, plan: &Plan) -> Time {
-        let earlier = self.plans.iter().take_while(|other| other.round != plan.round && !self.amnesia);
-        let rounds = earlier.map(|other| other.round).chain([plan.round]);
-        rounds.filter_map(|round| self.by_epoch.get(&round).copied()).max().unwrap_or(Time::ZERO)
+    pub fn next_position(&mut self) -> u64 {
+        self.positions += 1;
+        self.positions
     }
 
-    fn check_copies(&self, commit: &Commit) {
-        let (seed, time) = (self.seed, commit.time());
-        let plan = self.plans.iter().find(|plan| plan.round == commit.checkpoint.round).unwrap();
-        for rank in 0..plan.crews().count() as u32 {
-            let copies = self.synced.get(&(commit.checkpoint, rank)).map_or(0, BTreeSet::len);
-            assert!(copies >= self.hosts.min(3), "seed {seed}: {time} has {copies} copies");
+    /// Whatever etcd accepts is about to be announced, so it must not be behind anything that has been.
+    pub fn note_etcd(&mut self, state: &RunState) {
+        let Some(commit) = &state.commit else { return };
+        if self.accepted.insert(commit.checkpoint, state.manifest.clone()).is_none() {
+            assert!(commit.time() >= self.announced, "etcd took {} after {}", commit.time(), self.announced);
         }
     }
 
-    /// The commit that a run stops at is as durable as any, but may be announced again and again.
-    pub fn check_stop(&mut self, commit: Commit, until: Option<Time>) {
-        let (seed, time) = (self.seed, commit.time());
-        assert_eq!(Some(time), until.map(|until| until.max(self.announced)), "seed {seed}");
-        assert_eq!(commit.totals, totals(time, 0, 1), "seed {seed}: wrong totals");
-        self.check_copies(&commit);
-        let records = self.recorded.get(&commit.checkpoint).map_or(0, BTreeSet::len);
-        assert!(records >= self.hosts.min(3), "seed {seed}: {time} has {records} records");
-        self.announced = time;
-    }
-
-    pub fn check(&mut self, host: HostId, plan: &Plan, announcement: &Announcement) {
-        let seed = self.seed;
-        let floor = if self.amnesia { Time::ZERO } else { self.floors[&plan.round] };
-        match *announcement {
-            Announcement::Commit(ref commit) => {
-                let time = commit.time();
-                assert_eq!(commit.totals, totals(time, 0, 1), "seed {seed}: wrong totals");
-                assert!(time > floor, "seed {seed}: {host} announced {time} after {floor} was");
-                let before = self.by_host.insert(host, time);
-                assert!(self.amnesia || before < Some(time), "seed {seed}: {host} went back to {time}");
-                self.check_copies(commit);
-                self.announced = self.announced.max(time);
-                let latest = self.by_epoch.entry(plan.round).or_default();
-                *latest = time.max(*latest);
+    pub fn check(&mut self, now: Duration, host: HostId, epoch: Option<EpochId>, announcement: Announcement) {
+        let before = self.by_host.get(&host).copied().unwrap_or_default();
+        match announcement {
+            Announcement::Commit(commit) => {
+                let (time, floor) = (commit.time(), self.floors[&commit.checkpoint.epoch].max(before));
+                assert!(time >= floor, "{host} announced {time} after {floor}");
+                self.check_commit(&commit);
+                self.by_host.insert(host, time);
+                if time > self.announced {
+                    (self.announced, self.announced_at) = (time, now);
+                }
             }
             Announcement::Resumed(time) => {
-                let floor = floor.max(self.announced_up_to(plan));
-                assert!(time >= floor, "seed {seed}: {host} resumed from {time} after {floor} was announced");
+                let floor = self.floors[&epoch.expect("it works")].max(before);
+                assert!(time >= floor, "{host} resumed from {time} after {floor} was announced");
             }
+            Announcement::Notice(text) => self.notices.push(text),
             _ => {}
+        }
+    }
+
+    fn check_commit(&self, commit: &Commit) {
+        let (id, time) = (commit.checkpoint, commit.time());
+        assert_eq!(commit.totals, totals(time, 0, 1), "wrong totals at {time}");
+        assert!(self.locations.len() == 1 || self.accepted.contains_key(&id), "etcd never took {time}");
+        let plan = self.plans.iter().find(|plan| plan.epoch == id.epoch).unwrap();
+        for rank in 0..plan.working().count() {
+            let holders = self.files.get(&(id, rank as u32));
+            assert!(self.is_durable(holders), "a file of {time} is only on {holders:?}");
+            let mut listed =
+                self.accepted.get(&id).and_then(|manifest| manifest.get(rank)).into_iter().flatten();
+            assert!(
+                listed.all(|host| holders.unwrap().contains(&Some(*host))),
+                "the manifest of {time} is wrong"
+            );
+        }
+        assert!(
+            self.is_durable(self.records.get(&id)),
+            "{time} is only recorded on {:?}",
+            self.records.get(&id)
+        );
+    }
+
+    /// In the store, or else on three machines in two racks, as far as the run has so many.
+    fn is_durable(&self, holders: Option<&BTreeSet<Option<HostId>>>) -> bool {
+        let Some(holders) = holders else { return false };
+        let held = Vec::from_iter(holders.iter().flatten().map(|host| self.locations[host.index()]));
+        let spans = |part: fn(&Location) -> HostId, least: usize| {
+            let count = |locations: &[Location]| BTreeSet::from_iter(locations.iter().map(part)).len();
+            count(&held) >= count(&self.locations).min(least)
+        };
+        match self.has_store {
+            true => holders.contains(&None),
+            false => {
+                held.len() >= self.locations.len().min(3)
+                    && spans(|at| at.machine, 3)
+                    && spans(|at| at.rack, 2)
+            }
         }
     }
 }

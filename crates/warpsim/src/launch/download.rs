@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use warpsim_cluster::{Bulletin, Installation, Item, Publication};
+use warpsim_cluster::{Installation, Publication, Status, StatusEvent};
 
 use super::protocol::HostMessage;
 
@@ -21,7 +21,7 @@ impl Download {
     /// Takes the lines that hold files, and gives back any other.
     pub fn filter(&mut self, message: HostMessage) -> io::Result<Option<HostMessage>> {
         let installation = match (message, self.installation.take()) {
-            (HostMessage::Status(Bulletin { item: Item::Files(files), .. }), _) => {
+            (HostMessage::Status(StatusEvent { status: Status::Files(files), .. }), _) => {
                 Installation::begin(files, &self.out)?
             }
             (HostMessage::TableChunk { index, bytes }, Some(mut installation))

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use warpsim_cluster::Dismissal;
+use warpsim_cluster::StopHandle;
 
 use super::protocol::HostMessage;
 use super::subscribers::Subscribers;
@@ -37,11 +37,11 @@ impl GracePeriod {
     }
 
     /// Begins the period if a signal has come, and ends the process when the period is over.
-    pub fn poll(&self, launchers: &Subscribers, dismissal: &Dismissal) {
+    pub fn poll(&self, launchers: &Subscribers, stop_handle: &StopHandle) {
         let Some(signal) = self.signals.strongest() else { return };
         let start = self.start.get_or_init(|| {
             // The checkpoint is begun without asking, since the launcher may have been killed already.
-            dismissal.foretell();
+            stop_handle.hurry();
             launchers.broadcast(&HostMessage::Signalled(signal));
             Instant::now()
         });

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use warpsim_cluster::{Bulletin, Dismissal, Error, Folder, Item, Place, Settings, Voice};
+use warpsim_cluster::{Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle};
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
@@ -84,17 +84,17 @@ fn serve(
     let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
 
     // A launcher needs the result's files, so if the hosts that had them are lost, they are computed again.
-    let place = Place { me, cluster: Some((hosts, secret.clone())), hearsay: None };
-    let on_start = |dismissal: Dismissal| {
-        let handler = RequestHandler { dismissal, grace_period: grace_period.clone() };
+    let place = Place { me, cluster: Some((hosts, secret.clone())), completion: None };
+    let on_start = |stop_handle: StopHandle| {
+        let handler = RequestHandler { stop_handle, grace_period: grace_period.clone() };
         if let Some(Ok(callers)) = callers {
             let (launchers, handler) = (launchers.clone(), handler.clone());
             thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret, &launchers)));
         }
         thread::spawn(move || handler.follow(io::stdin().lock(), is_local));
     };
-    let on_status = |status: Option<Bulletin>, dismissal: &Dismissal| {
-        grace_period.poll(launchers, dismissal);
+    let on_status = |status: Option<StatusEvent>, stop_handle: &StopHandle| {
+        grace_period.poll(launchers, stop_handle);
         if let Some(status) = status.filter(|status| launcher_needs(status, is_local)) {
             launchers.broadcast_status(status, &out);
         }
@@ -103,18 +103,18 @@ fn serve(
 }
 
 /// A follower only repeats its leader, and a local launcher can see the files for itself.
-fn launcher_needs(status: &Bulletin, is_local: bool) -> bool {
-    match status.item {
-        Item::Files(_) => !is_local,
-        Item::Announcement(Announcement::Notice(_)) => true,
-        _ => status.voice != Voice::Follower,
+fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
+    match status.status {
+        Status::Files(_) => !is_local,
+        Status::Announcement(Announcement::Notice(_)) => true,
+        _ => status.source != Source::Follower,
     }
 }
 
 /// Carries out launchers' requests.
 #[derive(Clone)]
 struct RequestHandler {
-    dismissal: Dismissal,
+    stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
 }
 
@@ -124,17 +124,17 @@ impl RequestHandler {
         let mut lines = launcher.lines().map_while(Result::ok).peekable();
         while lines.next_if(|line| line == protocol::CHECKPOINT_REQUEST.trim_end()).is_some() {
             self.grace_period.extend();
-            self.dismissal.foretell();
+            self.stop_handle.hurry();
         }
         if lines.next().is_some() || is_local {
-            self.dismissal.serve();
+            self.stop_handle.stop();
         }
     }
 
     /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
     fn attach(&self, caller: Caller, secret: &Secret, launchers: &Subscribers) {
         if caller.secret != *secret {
-            return self.dismissal.serve();
+            return self.stop_handle.stop();
         }
         launchers.add(caller.output);
         let handler = self.clone();

@@ -32,9 +32,10 @@ use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
 use supervisor::Supervisor;
-use warpsim_cluster::{Bulletin, Error, Item, Publication, Settings, Voice};
+use warpsim_catalog::Commit;
+use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, Commit, Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_transport::Secret;
 
 use crate::directory;
@@ -225,7 +226,7 @@ impl<'a> Launcher<'a> {
                 }
                 return Ok(Some(ending));
             }
-            Err(Error::Dismissed) => return Err(Error::Dismissed),
+            Err(Error::Stopped) => return Err(Error::Stopped),
             Err(error) => {
                 self.display.warn(&format!("{host}: {error}"));
                 supervisor.count_failure(error);
@@ -234,18 +235,18 @@ impl<'a> Launcher<'a> {
         Ok(None)
     }
 
-    fn show_status(&mut self, Bulletin { voice, item }: Bulletin) {
-        self.preemption.observe(&item);
-        if voice == Voice::Leader {
+    fn show_status(&mut self, StatusEvent { source, status }: StatusEvent) {
+        self.preemption.observe(&status);
+        if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }
-        let is_overruled = voice == Voice::Minority
+        let is_overruled = source == Source::MinorityLeader
             && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT);
-        match item {
-            Item::Announcement(Announcement::Commit(commit)) => self.show_commit(commit),
-            Item::Announcement(Announcement::Resumed(time)) if Some(time) < self.last_commit => {}
+        match status {
+            Status::Announcement(Announcement::Commit(commit)) => self.show_commit(commit),
+            Status::Announcement(Announcement::Resumed(time)) if Some(time) < self.last_commit => {}
             _ if is_overruled => {}
-            item => self.display.show(item),
+            status => self.display.show(status),
         }
     }
 

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_cluster::{Bulletin, Error, Settings};
+use warpsim_cluster::{Error, Settings, StatusEvent};
 use warpsim_recovery::Ending;
 use warpsim_transport::{Hosts, Secret};
 
@@ -40,7 +40,7 @@ pub(super) enum HostMessage {
     /// The host is running. It sends this when it starts, and then every [`HEARTBEAT_INTERVAL`].
     Heartbeat,
     /// Something to show to the user.
-    Status(Bulletin),
+    Status(StatusEvent),
     /// A part of the tables of the files that it has just listed. Parts are numbered from zero.
     TableChunk { index: u64, bytes: ByteBuf },
     /// A signal has told it to stop.

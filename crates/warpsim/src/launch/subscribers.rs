@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use warpsim_cluster::{Bulletin, Item, Publication};
+use warpsim_cluster::{Publication, Status, StatusEvent};
 use warpsim_recovery::Announcement;
 
 use super::protocol::{self, HostMessage};
@@ -71,9 +71,9 @@ impl Subscribers {
     }
 
     /// Broadcasts a status event. If it lists published files, their tables in `out` follow it.
-    pub fn broadcast_status(&self, status: Bulletin, out: &Path) {
-        let tables = match &status.item {
-            Item::Files(files) => Some(Output::Tables(out.to_owned(), files.clone())),
+    pub fn broadcast_status(&self, status: StatusEvent, out: &Path) {
+        let tables = match &status.status {
+            Status::Files(files) => Some(Output::Tables(out.to_owned(), files.clone())),
             _ => None,
         };
         self.broadcast(&HostMessage::Status(status));
@@ -88,10 +88,14 @@ impl Subscribers {
         state.queues.retain(|(lines, _)| lines.send(Output::Line(line.clone())).is_ok());
         let place = match message {
             HostMessage::Heartbeat => 0,
-            HostMessage::Status(Bulletin {
-                item: Item::Announcement(Announcement::Started { .. }), ..
+            HostMessage::Status(StatusEvent {
+                status: Status::Announcement(Announcement::Started { .. }),
+                ..
             }) => 1,
-            HostMessage::Status(Bulletin { item: Item::Announcement(Announcement::Commit(_)), .. }) => 2,
+            HostMessage::Status(StatusEvent {
+                status: Status::Announcement(Announcement::Commit(_)),
+                ..
+            }) => 2,
             _ => return,
         };
         state.replay[place] = Some(line);

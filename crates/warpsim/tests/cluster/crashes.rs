@@ -1,11 +1,9 @@
 //! Hosts started by hand, whose processes are killed or paused.
 
-use std::process::{Command, Stdio};
-
 use rustix::process::Signal;
 
-use crate::files::{files_in, parcels_in, records_in};
-use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::files::{checkpoint_files_in, files_in, records_in};
+use crate::site::{Site, signal};
 use crate::wiring::Wiring;
 
 #[test]
@@ -63,33 +61,14 @@ fn a_host_may_die_while_a_checkpoint_is_being_stored() {
     let mut site = Site::under_way(Wiring::loopback(5));
     for (survivors, victim) in [(4, (site.leader() + 1) % 5), (3, site.leader())] {
         site.survive(survivors, |site| {
-            let known = parcels_in(&site.disk(victim));
+            let known = checkpoint_files_in(&site.disk(victim));
             let new_one = |site: &mut Site| {
-                parcels_in(&site.disk(victim)).into_iter().find(|file| !known.contains(file))
+                checkpoint_files_in(&site.disk(victim)).into_iter().find(|file| !known.contains(file))
             };
-            site.wait_until("a parcel is written", new_one);
+            site.wait_until("a checkpoint file is written", new_one);
             site.kill(victim);
         });
     }
-    site.finish();
-}
-
-#[test]
-fn commits_go_on_when_one_etcd_member_is_paused_and_when_all_are_killed() {
-    let mut site = Site::under_way(Wiring::loopback(4));
-    let members =
-        site.wait_until("all members run", |site| Some(site.etcd_members()).filter(|all| all.len() == 3));
-    signal(&members[0].1, Signal::STOP);
-    (0..2).for_each(|_| site.await_commit());
-    site.etcd_members().iter().for_each(|(_, pid)| signal(pid, Signal::KILL));
-    (0..2).for_each(|_| site.await_commit());
-    site.finish();
-}
-
-#[test]
-fn commits_go_on_when_the_machines_of_most_etcd_members_are_destroyed() {
-    let mut site = Site::under_way(Wiring::loopback(5));
-    site.survive(3, |site| site.etcd_members()[..2].iter().for_each(|&(host, _)| site.destroy(host)));
     site.finish();
 }
 
@@ -109,7 +88,7 @@ fn after_a_power_cut_fewer_hosts_resume() {
 fn the_one_survivor_of_two_finishes_but_announces_no_more() {
     let mut site = Site::under_way(Wiring::loopback(2));
     site.destroy(0);
-    site.await_line("resumed", |_| true);
+    site.await_epoch(1, |_| true);
     let before = site.committed();
     site.finish();
     assert_eq!(site.committed(), before);
@@ -124,7 +103,7 @@ fn a_host_that_has_worked_with_others_goes_on_alone_though_it_restarts_with_no_c
         files_in(&site.disk(1)).into_iter().find(|file| file.ends_with("joined"))
     });
     site.cut_power();
-    assert!(parcels_in(&site.disk(1)).is_empty() && records_in(&site.disk(1)).is_empty());
+    assert!(checkpoint_files_in(&site.disk(1)).is_empty() && records_in(&site.disk(1)).is_empty());
     site.start(1);
     site.finish();
 }
@@ -154,39 +133,13 @@ fn a_host_with_another_scenario_takes_no_part_and_says_why() {
 }
 
 #[test]
-fn the_sites_etcd_lists_the_commits_and_no_member_is_started() {
-    let mut site = Site::new(Wiring::loopback(4));
-    let [client, peer] = [2379, 2380].map(|port| format!("http://{}:{}", site.wiring.address(0), port + 100));
-    let flags = [
-        format!("--listen-client-urls={client}"),
-        format!("--advertise-client-urls={client}"),
-        format!("--listen-peer-urls={peer}"),
-    ];
-    let mut etcd =
-        Command::new("etcd").args(flags).current_dir(site.path("")).stderr(Stdio::null()).spawn().unwrap();
-    site.flags = format!("--etcd {client}");
-    site.start_all();
-    site.survive(3, |site| site.destroy(site.leader()));
-    assert_eq!(site.etcd_members(), []);
-    let key = format!("/commits/{:020}", site.committed());
-    let holds_key = |file: &std::path::PathBuf| {
-        String::from_utf8_lossy(&std::fs::read(file).unwrap_or_default()).contains(&key)
-    };
-    assert!(files_in(&site.path("default.etcd")).iter().any(holds_key));
-    etcd.kill().and(etcd.wait()).unwrap();
-    site.finish();
-}
-
-#[test]
-fn a_missing_etcd_gets_an_error_that_says_what_to_install() {
-    let site = Site::new(Wiring::loopback(1));
-    let mut run = Command::new(WARPSIM);
-    let output = run
-        .args(["run", SCENARIO, "--hosts", "2", "--out"])
-        .arg(site.disk(0))
-        .env("PATH", "")
-        .output()
-        .unwrap();
-    assert_eq!(output.status.code(), Some(1));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("etcd-server"));
+fn a_rack_of_a_third_of_the_machines_may_be_lost_with_its_disks() {
+    for lost in [0, 2] {
+        let mut site = Site::new(Wiring::loopback(6));
+        site.list_racks(&["rack=a", "rack=b", "rack=c", "rack=a", "rack=b", "rack=c"]);
+        site.start_all();
+        site.survive(4, |site| [lost, lost + 3].into_iter().for_each(|host| site.destroy(host)));
+        assert!(!site.has_recomputed());
+        site.finish();
+    }
 }

@@ -3,17 +3,17 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::files::{files_in, flip_a_bit, parcels_in, records_in, whole};
+use crate::files::{checkpoint_files_in, files_in, flip_a_bit, records_in, whole};
 use crate::site::{Site, has_root};
 use crate::wiring::{Wiring, shell};
 
-/// How many machines hold each parcel of the commit at this time, by rank.
+/// How many machines hold each file of the commit at this time, by rank.
 fn copies(site: &Site, time: u64) -> Vec<usize> {
-    // A record is named `TIME-ROUND`, and a parcel `TIME-ROUND-RANK-RANKS-…`.
+    // A record is named `TIME-ROUND`, and a checkpoint file `TIME-ROUND-RANK-RANKS-…`.
     let records = whole(records_in(&site.path("")));
     let record = records.iter().find(|name| name.starts_with(&format!("{time:020}-"))).unwrap();
     let mut copies = Vec::new();
-    for parcel in whole(parcels_in(&site.path(""))) {
+    for parcel in whole(checkpoint_files_in(&site.path(""))) {
         if let Some(rest) = parcel.strip_prefix(&format!("{record}-")) {
             let numbers: Vec<usize> = rest.split('-').map(|number| number.parse().unwrap()).collect();
             copies.resize(numbers[1], 0);
@@ -23,7 +23,7 @@ fn copies(site: &Site, time: u64) -> Vec<usize> {
     copies
 }
 
-/// A relieved host stores no parcel. If it is relieved after the first so many `reliefs`, it may still have a
+/// A relieved host stores no file. If it is relieved after the first so many `reliefs`, it may still have a
 /// copy, for which the others make up.
 fn has_three_copies(site: &Site, time: u64, reliefs: usize) -> bool {
     let (copies, relieved) = (copies(site, time), site.relieved());
@@ -38,11 +38,14 @@ fn check_copies(mut site: Site) {
     (0..6).for_each(|_| site.await_commit());
     site.cut_power();
     assert!(has_three_copies(&site, site.committed(), reliefs), "{:?}", copies(&site, site.committed()));
-    assert!(parcels_in(&site.disk(0)).len() <= 3 * 4, "two checkpoints, and two on their way in or out");
+    assert!(
+        checkpoint_files_in(&site.disk(0)).len() <= 3 * 4,
+        "two checkpoints, and two on their way in or out"
+    );
 
     let victim = (1..5).find(|host| !site.relieved().contains(host)).unwrap();
     fs::remove_dir_all(site.disk(victim)).unwrap();
-    let parcels = |site: &Site| whole(parcels_in(&site.path(""))).len();
+    let parcels = |site: &Site| whole(checkpoint_files_in(&site.path(""))).len();
     let survivors = parcels(&site);
     site.checkpoint_every = "1h";
     site.skip_lines();
@@ -117,7 +120,7 @@ fn a_damaged_copy_is_named_and_another_is_used() {
     let mut site = Site::under_way(Wiring::loopback(3));
     site.survive(3, |site| {
         site.cut_power();
-        parcels_in(&site.disk(1)).iter().for_each(flip_a_bit);
+        checkpoint_files_in(&site.disk(1)).iter().for_each(flip_a_bit);
         (0..3).for_each(|host| site.start(host));
     });
     assert!(site.stderr().contains("is damaged"));
@@ -126,12 +129,22 @@ fn a_damaged_copy_is_named_and_another_is_used() {
 }
 
 #[test]
-fn a_parcel_with_no_copy_left_is_computed_again() {
+fn a_file_with_no_copy_left_is_computed_again() {
     let mut site = Site::under_way(Wiring::loopback(5));
     (0..3).for_each(|_| site.await_commit());
     site.survive(5, |site| {
         site.cut_power();
-        (1..4).for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
+        // Every disk that holds the second file of any checkpoint loses all that it has.
+        let holds_one = |host: &usize| {
+            whole(checkpoint_files_in(&site.disk(*host)))
+                .iter()
+                .any(|name| name.split('-').nth(2) == Some("1"))
+        };
+        let mut holders = Vec::from_iter((0..5).filter(holds_one));
+        // If work has been moved, that may be all five. One must keep its records.
+        let spared = holders.split_off(3).into_iter().flat_map(|host| checkpoint_files_in(&site.disk(host)));
+        spared.for_each(|file| fs::remove_file(file).unwrap());
+        holders.into_iter().for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
         (0..5).for_each(|host| site.start(host));
     });
     assert!(site.lines().iter().any(|(_, line)| line["type"] == "recomputing" && line["from_ps"] == 0));
@@ -143,7 +156,7 @@ fn a_shared_store_outlives_every_machine() {
     let mut site = Site::new(Wiring::loopback(3));
     site.flags = format!("--store file://{}", site.path("store").display());
     site.start_all();
-    assert_eq!(parcels_in(&site.disk(0)), [] as [PathBuf; 0]);
+    assert_eq!(checkpoint_files_in(&site.disk(0)), [] as [PathBuf; 0]);
     site.survive(2, |site| {
         site.cut_power();
         (0..3).for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
@@ -152,7 +165,7 @@ fn a_shared_store_outlives_every_machine() {
     });
     assert!(!site.has_recomputed());
     site.finish();
-    assert!(parcels_in(&site.path("store")).len() <= 2 * 4);
+    assert!(checkpoint_files_in(&site.path("store")).len() <= 2 * 4);
 }
 
 /// A file system of its own, which can be filled.

@@ -11,7 +11,7 @@ pub fn files_in(folder: &Path) -> Vec<PathBuf> {
     entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
 
-pub fn parcels_in(folder: &Path) -> Vec<PathBuf> {
+pub fn checkpoint_files_in(folder: &Path) -> Vec<PathBuf> {
     part_of_stores(folder, "parcels")
 }
 

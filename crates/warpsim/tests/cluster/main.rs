@@ -6,6 +6,7 @@
 mod crashes;
 mod disks;
 mod endings;
+mod etcd;
 mod files;
 mod launcher;
 mod moves;

@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 
 use rustix::process::Signal;
 
-use crate::files::{files_in, flip_a_bit, parcels_in, records_in, whole};
+use crate::files::{checkpoint_files_in, files_in, flip_a_bit, records_in, whole};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
@@ -87,10 +87,20 @@ fn a_run_that_is_already_past_its_until_copies_that_commit_to_three_disks_before
         assert!(last["type"] == "commit" && last["time_ps"] == 20_000_000, "{last}");
     }
     for disk in (0..3).map(|host| site.disk(0).join(format!("hosts/{host}"))) {
-        for files in [records_in(&disk), parcels_in(&disk)] {
+        for files in [records_in(&disk), checkpoint_files_in(&disk)] {
             assert!(whole(files).iter().any(|name| name.starts_with("00000000000020000000-")), "{disk:?}");
         }
     }
+}
+
+#[test]
+fn reruns_at_one_until_keep_two_checkpoints_and_no_more() {
+    let mut site = Site::new(Wiring::loopback(1));
+    for _ in 0..4 {
+        site.run(&["--until", "20us", "--workers", "2"]);
+        assert_eq!(site.await_exit(0), Some(0));
+    }
+    assert_eq!(checkpoint_files_in(&site.disk(0)).len(), 2);
 }
 
 #[test]
@@ -118,7 +128,7 @@ fn a_damaged_checkpoint_is_found_by_verify_and_computed_again_by_run() {
     site.await_commit();
     site.kill(0);
     assert!(warpsim(&site, &["verify"]).status.success());
-    parcels_in(&site.disk(0)).iter().for_each(flip_a_bit);
+    checkpoint_files_in(&site.disk(0)).iter().for_each(flip_a_bit);
     assert_eq!(warpsim(&site, &["verify"]).status.code(), Some(1));
     site.survive(1, |site| site.run(&["--workers", "3"]));
     assert!(site.stderr().contains("is damaged"));

@@ -72,7 +72,7 @@ fn halves_that_never_meet_again_announce_nothing_and_publish_the_same_result() {
     }
     let mut site = Site::under_way(Wiring::namespaces(4));
     site.wiring.partition(&[0, 2], &[1, 3]);
-    site.await_line("resumed", |_| true);
+    site.await_epoch(2, |_| true);
     let before = site.committed();
     site.finish();
     assert_eq!(site.committed(), before);

@@ -5,7 +5,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::files::{flip_a_bit, parcels_in, pieces_in};
+use crate::files::{checkpoint_files_in, flip_a_bit, pieces_in};
 use crate::site::Site;
 use crate::wiring::Wiring;
 
@@ -54,7 +54,7 @@ fn checkpoints_do_not_hold_rows() {
         site.checkpoint_every = "1h";
         site.run(&["--workers", "2", "--until", "300us"]);
         site.await_exit(0);
-        largest(parcels_in(&site.disk(0)))
+        largest(checkpoint_files_in(&site.disk(0)))
     };
     let (with, without) = (largest_parcel(recording_site(1)), largest_parcel(Site::new(Wiring::loopback(1))));
     assert!(0 < with && with < without * 11 / 10, "{with} bytes with records, and {without} without");

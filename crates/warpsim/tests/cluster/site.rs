@@ -12,6 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::files::files_in;
 use crate::promises;
 use crate::wiring::Wiring;
 
@@ -19,8 +20,8 @@ pub const WARPSIM: &str = env!("CARGO_BIN_EXE_warpsim");
 pub const SCENARIO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/scenario.toml");
 /// Makes every round of GVT last some milliseconds, and a run a thousand rounds or so.
 const PACE: &str = "--json --optimism 1us --delay-messages 6ms";
-/// A third of the run. Until [`Site::finish`], it goes further only by a few rounds for each commit,
-/// so neither a slow test nor a slow etcd is outrun, and hosts that announce nothing stop here.
+/// A third of the run. Until [`Site::finish`], it goes further only by a few rounds for each checkpoint,
+/// so neither a slow test nor a slow etcd is outrun.
 const LEASH: &str = "300us";
 /// Only a hang takes this long.
 const DEADLINE: Duration = Duration::from_secs(240);
@@ -93,11 +94,14 @@ impl Site {
 
     /// Rewrites the hosts file, with the first so many machines.
     pub fn list_hosts(&self, hosts: usize) {
-        fs::write(
-            self.path("hosts"),
-            (0..hosts).map(|host| self.wiring.address(host) + "\n").collect::<String>(),
-        )
-        .unwrap();
+        self.list_racks(&vec![""; hosts]);
+    }
+
+    /// Likewise, with a machine for each of these words, which end its line.
+    pub fn list_racks(&self, racks: &[&str]) {
+        let lines =
+            racks.iter().enumerate().map(|(host, rack)| format!("{} {rack}\n", self.wiring.address(host)));
+        fs::write(self.path("hosts"), lines.collect::<String>()).unwrap();
     }
 
     pub fn start(&mut self, host: usize) {
@@ -271,12 +275,29 @@ impl Site {
         self.roster()["leader"].as_u64().unwrap() as usize
     }
 
+    /// Waits for the next epoch of so many hosts. Those that a busy machine has starved, and that the run has
+    /// rightly left out and said so, count too.
+    pub fn await_epoch(&mut self, hosts: usize, wanted: impl Fn(&Value) -> bool) {
+        let mut line = self.await_line("started", &wanted);
+        loop {
+            let members = line["hosts"].as_array().unwrap();
+            let is_left_out = |host: &usize| {
+                members.iter().all(|member| member["host"] != *host) && self.relieved().contains(host)
+            };
+            let left_out = (0..self.wiring.hosts()).filter(is_left_out).count();
+            if (members.len()..=members.len() + left_out).contains(&hosts) {
+                return;
+            }
+            line = self.await_line("started", &wanted);
+        }
+    }
+
     /// Does a fault, and waits until so many hosts have gone on from the last commit to a new one.
     pub fn survive(&mut self, hosts: usize, fault: impl FnOnce(&mut Self)) {
         let (before, earlier) = (self.committed(), self.lines());
         fault(self);
         let is_new = |line: &Value| earlier.iter().all(|(_, old)| old != line);
-        self.await_line("started", |line| line["hosts"].as_array().unwrap().len() == hosts && is_new(line));
+        self.await_epoch(hosts, is_new);
         let resumed = self.await_line("resumed", |_| true);
         assert!(resumed["time_ps"].as_u64() >= Some(before), "{resumed} after a commit at {before}");
         self.await_commit();
@@ -342,6 +363,9 @@ impl Drop for Site {
             let name = |out: &Path| out.file_name().unwrap().display().to_string();
             self.lines().iter().for_each(|(out, line)| println!("{}: {line}", name(out)));
             println!("{}", self.stderr());
+            for log in files_in(self.root.path()).into_iter().filter(|file| file.ends_with("log")) {
+                println!("{}:\n{}", log.display(), fs::read_to_string(&log).unwrap_or_default());
+            }
         }
     }
 }

@@ -1,0 +1,95 @@
+//! The names of checkpoints and their files, which the recovery protocol and the store have in common.
+
+mod rows;
+
+use std::ops::Range;
+
+pub use rows::{PieceId, PieceLocation, PieceRange, locate_rows};
+use serde::{Deserialize, Serialize};
+use warpsim_engine::Totals;
+use warpsim_model::Time;
+
+/// Names an epoch. It is random, so it is unique even among hosts that can't reach each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EpochId(pub u64);
+
+/// Names a checkpoint. Two of the same time hold the same state, but may divide it differently among
+/// their files, so the files of different epochs are never mixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId {
+    /// It covers the events earlier than this.
+    pub time: Time,
+    /// The epoch that took it.
+    pub epoch: EpochId,
+}
+
+/// The record that all files of a checkpoint were stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// Which checkpoint.
+    pub checkpoint: CheckpointId,
+    /// The events that it covers.
+    pub totals: Totals,
+    /// The pieces that hold the table rows which those events produced.
+    pub rows: Vec<PieceRange>,
+}
+
+impl Commit {
+    /// It covers the events earlier than this.
+    pub fn time(&self) -> Time {
+        self.checkpoint.time
+    }
+}
+
+/// Names a checkpoint file, which holds the state of one host's LPs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointFileId {
+    /// Which checkpoint.
+    pub checkpoint: CheckpointId,
+    /// Which of its files.
+    pub rank: u32,
+    /// How many files it has.
+    pub of: u32,
+    /// The first LP inside.
+    pub first_lp: u32,
+    /// One past the last.
+    pub end_lp: u32,
+}
+
+impl CheckpointFileId {
+    /// Whether the file holds any of these LPs.
+    pub fn overlaps(&self, lps: &Range<u32>) -> bool {
+        self.first_lp.max(lps.start) < self.end_lp.min(lps.end)
+    }
+}
+
+/// What a disk or a shared store holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Its checkpoint files.
+    pub files: Vec<CheckpointFileId>,
+    /// Its pieces of table rows.
+    pub rows: Vec<PieceRange>,
+    /// Its latest commit record, and those of its checkpoint files.
+    pub commits: Vec<Commit>,
+    /// The latest time that a record is named for, even one that is damaged.
+    pub recorded: Time,
+    /// Whether its host has ever worked in the run, though perhaps not as far as a checkpoint.
+    pub has_joined: bool,
+}
+
+/// Which checkpoints are still wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// All from this time on.
+    pub from: Time,
+    /// And the last two that were recorded.
+    pub last_two: [Option<CheckpointId>; 2],
+}
+
+impl Retention {
+    /// Whether the checkpoint's files must stay.
+    pub fn keeps(&self, checkpoint: CheckpointId) -> bool {
+        checkpoint.time >= self.from || self.last_two.contains(&Some(checkpoint))
+    }
+}

@@ -1,0 +1,109 @@
+//! How the files of a run that is over spread among its hosts.
+//!
+//! A folder with `result.json` has the tables too. But those may be large, and sending them from one
+//! host to a hundred could take longer than the run. So some hosts fetch all the files, and the rest
+//! only learn who does.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use warpsim_recovery::{HostId, Input, Plan};
+
+use crate::bulk::{self, Request};
+use crate::context::{Context, Event, offload};
+use crate::transfer::{self, Failure};
+use crate::{Error, Installation, Publication, Status};
+
+/// How many hosts get the files, however large.
+const KEEPERS: usize = 3;
+/// As many more get them as can for this many bytes.
+const TABLE_BUDGET: u64 = 8 << 20;
+
+/// What every host is told of a run that is over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Completion {
+    /// The hosts that have all the files, or are fetching them. The first has them.
+    pub keepers: Vec<HostId>,
+    /// All the files but the tables.
+    pub summary: Publication,
+    table_bytes: u64,
+}
+
+/// Publishes here with `write`, and then lets the protocol tell all hosts.
+pub(crate) async fn publish(
+    context: Arc<Context>,
+    plan: Arc<Plan>,
+    write: impl FnOnce() -> Result<(), String> + Send + 'static,
+) {
+    let here = context.clone();
+    match offload(move || write().map_err(Error::Other).and_then(|()| show_published(&here))).await {
+        Ok(mut completion) => {
+            let members = plan.members.iter().map(|member| member.host).take(completion.quota());
+            completion.keepers.extend(members.filter(|&host| host != context.me));
+            context.tell(Input::Published(completion.to_bytes()));
+        }
+        Err(error) => context.raise(Event::Fatal(error)),
+    }
+}
+
+/// Shows the files that are published in this host's folder.
+pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
+    let files = Publication::read(&context.settings.out).map_err(Error::other)?;
+    let (summary, table_bytes) = (files.without_tables(), files.table_bytes());
+    context.raise(Event::Show(Status::Files(files)));
+    Ok(Completion { keepers: vec![context.me], summary, table_bytes })
+}
+
+/// A host that has missed the ending may still find it, in a folder that it shares. One that was `told` of it
+/// when it last ran has by now given the keepers a chance to offer the files.
+pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) {
+    let look = move || {
+        show_published(&context).ok().or(told).map(|found| context.tell(Input::Published(found.to_bytes())))
+    };
+    tokio::task::spawn_blocking(look);
+}
+
+impl Completion {
+    /// Reads the bytes of an [`Ending::Published`](warpsim_recovery::Ending::Published).
+    pub fn from_bytes(bytes: &[u8]) -> std::io::Result<Self> {
+        postcard::from_bytes(bytes).map_err(std::io::Error::other)
+    }
+
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("it is plain data")
+    }
+
+    /// How many hosts are to have the files. They are the first, since users look on host 0.
+    fn quota(&self) -> usize {
+        KEEPERS + (TABLE_BUDGET / self.table_bytes.max(1)) as usize
+    }
+
+    /// Publishes here too, if this host is to have the files. The `source` stays up meanwhile.
+    pub(crate) async fn fetch_files(self, context: Arc<Context>, source: HostId) {
+        let (out, summary) = (context.settings.out.clone(), self.summary.clone());
+        let is_keeper = context.me.index() < self.quota() || self.keepers.contains(&context.me);
+        let mut fetched = if is_keeper && !Publication::is_in(&out) { Err(Failure::Sender) } else { Ok(()) };
+        if fetched.is_err() && self.table_bytes == 0 {
+            fetched =
+                offload(move || Installation::begin(summary, &out)?.finish()).await.map_err(Failure::Disk);
+        }
+        let others = self.keepers.iter().filter(|&&keeper| keeper != source && keeper != context.me);
+        for &keeper in [&source].into_iter().chain(others).take(KEEPERS) {
+            if matches!(fetched, Err(Failure::Sender))
+                && let Ok(link) = bulk::open(&context, keeper, Request::Publication).await
+            {
+                fetched = transfer::receive(link, &context.settings.out).await;
+            }
+        }
+        match fetched {
+            Ok(()) => context.tell(Input::Published(self.to_bytes())),
+            Err(Failure::Disk(error)) => {
+                _ = context.fail(format!("writing the result in {}: {error}", context.settings.out.display()))
+            }
+            Err(Failure::Sender) => {
+                context.notice("the run is over, but its files could not be fetched, so this host goes on");
+                context.tell(Input::FetchFailed);
+            }
+        }
+    }
+}

@@ -1,0 +1,308 @@
+//! This host's work in one epoch. It is one task, and dropping it ends the workers and the links.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
+use warpsim_engine::gvt::Grid;
+use warpsim_engine::worker::{Checkpoint, Optimism};
+use warpsim_engine::{Diagnostic, Totals};
+use warpsim_model::Time;
+use warpsim_recovery::{Failure, Input, Pids, Plan, Stored};
+use warpsim_runtime::{Ailment, Assignment, Crew, Ending, Inlet, News, explain_end_of_time};
+use warpsim_store::DataFile;
+use warpsim_transport::{FrameSender, LinkFailure, Mesh};
+
+use crate::context::{Context, Event, offload};
+use crate::rows::{self, Entry};
+use crate::{Status, replication, results};
+
+/// How often the workers are checked for being stopped or stuck.
+const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(crate) struct EpochTask {
+    pub plan: Arc<Plan>,
+    checkpoint_wanted: Arc<Notify>,
+    task: JoinHandle<()>,
+}
+
+impl EpochTask {
+    pub fn start(context: Arc<Context>, plan: Arc<Plan>, link_timeout: Duration) -> Self {
+        let members = Vec::from_iter(plan.members.iter().map(|member| member.host.0));
+        tracing::info!(epoch = plan.epoch.0, from = %plan.start(), ?members, "starting an epoch");
+        let (wanted, rank) =
+            (Arc::new(Notify::new()), plan.working().position(|member| member.host == context.me));
+        let (checkpoint_wanted, epoch) = (wanted.clone(), plan.epoch);
+        let mut work =
+            Work { context, plan: plan.clone(), link_timeout, subtasks: JoinSet::new(), workers: None };
+        let task = work.context.clone().spawn(async move {
+            let Some(rank) = rank else {
+                return work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
+            };
+            let Err(failure) = work.run(rank, &wanted).await;
+            tracing::warn!(?failure);
+            work.context.tell(Input::Failed(epoch, failure));
+            // The links stay up until the leader has heard why, or peers would blame each other.
+            std::future::pending().await
+        });
+        Self { plan, checkpoint_wanted, task }
+    }
+
+    pub fn request_checkpoint(&self) {
+        self.checkpoint_wanted.notify_one();
+    }
+}
+
+impl Drop for EpochTask {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+fn own_pids(workers: Vec<u32>) -> Pids {
+    Pids { host: std::process::id(), workers }
+}
+
+/// What waits for the rows before it to be stored.
+enum Marker {
+    /// With the time that each worker has lately spent on a checkpoint.
+    Checkpoint(Checkpoint, Duration),
+    Done(Box<(Ending, Option<Diagnostic>)>),
+}
+
+struct Work {
+    context: Arc<Context>,
+    plan: Arc<Plan>,
+    link_timeout: Duration,
+    /// Whatever goes on beside the workers. Any of it may end the epoch.
+    subtasks: JoinSet<Result<(), Failure>>,
+    workers: Option<Crew>,
+}
+
+impl Work {
+    /// Links up, loads the checkpoint and starts the workers. Only a failure ends it.
+    async fn run(&mut self, rank: usize, checkpoint_wanted: &Notify) -> Result<Infallible, Failure> {
+        let (inlet, inlet_to_be) = watch::channel(None);
+        let (senders, mut assignment) = (self.link_up(rank, &inlet_to_be), self.assignment(rank));
+        let lps = assignment.plan.lps();
+        if let Some(origin) = &self.plan.origin {
+            assignment.checkpoint = Some(replication::load(&self.context, origin, &lps).await?);
+        }
+        let (tell, news) = mpsc::unbounded_channel();
+        let send_frame = move |peer: usize, frame| senders[&peer].send(frame);
+        let workers =
+            offload(move || Crew::start(assignment, send_frame, move |item| drop(tell.send(item)))).await;
+        let workers =
+            workers.map_err(|error| Failure::Crashed(format!("it can't start workers: {error}")))?;
+        tracing::info!("the workers have started");
+        inlet.send_replace(Some(workers.inlet()));
+        let is_reported = self.report_start(workers.pids());
+        let log = self.start_storing(rank as u32, lps, is_reported.clone());
+        self.workers = Some(workers);
+        self.relay(news, log, is_reported, checkpoint_wanted).await
+    }
+
+    /// Opens the links while the checkpoint loads, and returns their senders by rank.
+    fn link_up(
+        &mut self,
+        rank: usize,
+        inlet: &watch::Receiver<Option<Inlet>>,
+    ) -> HashMap<usize, FrameSender> {
+        let hosts = Vec::from_iter(self.plan.working().map(|member| member.host));
+        let link = |peer: usize| {
+            let (host, mut inlet) = (hosts[peer], inlet.clone());
+            let deliver = async move {
+                let inlet = inlet.wait_for(Option::is_some).await.ok().and_then(|inlet| inlet.clone());
+                move |frame| inlet.as_ref().map_or((), |inlet| inlet.deliver(peer, frame))
+            };
+            let (network, pending) = (self.context.network().clone(), self.context.pending_links.clone());
+            let mesh = Mesh { network, pending, epoch: self.plan.epoch.0, timeout: self.link_timeout };
+            let (sender, carry) = mesh.link(host, deliver);
+            self.subtasks.spawn(async move {
+                Err(match carry.await {
+                    LinkFailure::Closed => Failure::Transient(format!("its link to {host} was closed")),
+                    LinkFailure::Unreachable => Failure::Unreachable(host),
+                })
+            });
+            (peer, sender)
+        };
+        Grid::new(hosts.len()).peers(rank).into_iter().map(link).collect()
+    }
+
+    fn assignment(&self, rank: usize) -> Assignment {
+        let (plan, Context { settings, config, me, .. }) = (&self.plan, &*self.context);
+        let mut options = settings.options.clone();
+        options.until = plan.stop(options.until).into_iter().chain(plan.cautious_until).min();
+        options.cut_at.extend(plan.lost());
+        if plan.cautious_until.is_some() {
+            options.optimism = Optimism::None;
+        }
+        let mut host_plan = plan.partition(&config.layout).plan(rank, options.tuning.block_weight);
+        if plan.cautious_until == Some(plan.start().saturating_add(Time(1))) {
+            // A handler that hangs now ends the run. With no lookahead the events of this picosecond run in
+            // order, so it is not called if the run ends or halts at an earlier one.
+            (host_plan.near, host_plan.far) = (Time::ZERO, Time::ZERO);
+        }
+        let machine = config.locations[me.index()].machine;
+        let on_machine = plan.working().filter(|member| member.location.machine == machine);
+        Assignment {
+            job: settings.job.clone(),
+            plan: host_plan,
+            options,
+            delay: settings.delay,
+            leash: settings.leash.clone().filter(|_| plan.leader == *me),
+            workers_on_machine: on_machine.map(|member| member.workers as usize).sum(),
+            checkpoint: None,
+        }
+    }
+
+    /// A host that is seen to work must remember it after a power cut, to go on alone if need be. So this
+    /// report waits for the disk, and the workers don't. Returns whether it has been made.
+    fn report_start(&mut self, workers: Vec<u32>) -> watch::Receiver<bool> {
+        let (context, epoch, (report, is_reported)) =
+            (self.context.clone(), self.plan.epoch, watch::channel(false));
+        self.subtasks.spawn(async move {
+            if context.network.is_some() {
+                // A disk that can't be written to is dealt with at the first checkpoint.
+                _ = context.disk.note_joining().await;
+            }
+            context.tell(Input::Started(epoch, own_pids(workers)));
+            report.send_replace(true);
+            Ok(())
+        });
+        is_reported
+    }
+
+    /// Starts the tasks that store rows and checkpoints, and send the result. Returns where to send those.
+    fn start_storing(
+        &mut self,
+        rank: u32,
+        lps: Range<u32>,
+        mut is_reported: watch::Receiver<bool>,
+    ) -> mpsc::UnboundedSender<Entry<Marker>> {
+        let (context, plan, timeout) = (self.context.clone(), self.plan.clone(), self.link_timeout);
+        let (log, entries) = mpsc::unbounded_channel();
+        self.subtasks.spawn(async move {
+            let ((checkpoints, to_store), (endings, mut ended)) =
+                (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            let pass_on = move |marker, pieces| match marker {
+                Marker::Checkpoint(checkpoint, pause) => _ = checkpoints.send((checkpoint, pause, pieces)),
+                Marker::Done(ending) => _ = endings.send((*ending, pieces)),
+            };
+            let send_result = async {
+                let Some((ending, pieces)) = ended.recv().await else { return Ok(()) };
+                // A short run is to have its `started` line too, unless the disk hangs.
+                _ = tokio::time::timeout(timeout, is_reported.wait_for(|&is_made| is_made)).await;
+                results::send_to_leader(&context, &plan, ending, pieces).await
+            };
+            let store_rows =
+                rows::write_log(&context, &plan, PieceRange::empty(plan.epoch, rank), entries, pass_on);
+            tokio::try_join!(store_rows, store_checkpoints(&context, &plan, lps, to_store), send_result)
+                .map(drop)
+        });
+        log
+    }
+
+    /// Passes on what the workers say, and what the protocol asks of them, until something fails.
+    async fn relay(
+        &mut self,
+        mut news: mpsc::UnboundedReceiver<News>,
+        log: mpsc::UnboundedSender<Entry<Marker>>,
+        is_reported: watch::Receiver<bool>,
+        checkpoint_wanted: &Notify,
+    ) -> Result<Infallible, Failure> {
+        let Self { context, plan, subtasks, workers: Some(workers), .. } = self else {
+            unreachable!("they have started")
+        };
+        let (mut diagnostic, mut paused) = (None, Duration::ZERO);
+        let mut watchdog = tokio::time::interval(WATCHDOG_INTERVAL);
+        watchdog.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                () = checkpoint_wanted.notified() => workers.request_cut(),
+                _ = watchdog.tick() => if let Some(ailment) = workers.examine(context.settings.limits) {
+                    return Err(diagnose(context, plan, ailment));
+                },
+                Some(ended) = subtasks.join_next() => ended.map_err(|panic| Failure::Crashed(panic.to_string()))??,
+                Some(item) = news.recv() => match item {
+                    News::Progress(_) if !*is_reported.borrow() => {}
+                    News::Progress(progress) => context.raise(Event::Show(Status::Progress(progress))),
+                    News::Loads(loads) => context.tell(Input::Loads(plan.epoch, loads.into())),
+                    News::Starved(it) => context.tell(Input::Starved(plan.epoch, it.is_strained().then_some(it.debt))),
+                    News::Rows(batch) => _ = log.send(Entry::Rows(batch)),
+                    News::Cut(checkpoint) => {
+                        let so_far = workers.effort().time.checkpoints / context.config.workers;
+                        let pause = so_far.saturating_sub(std::mem::replace(&mut paused, so_far));
+                        _ = log.send(Entry::Marker(Marker::Checkpoint(checkpoint, pause)));
+                    }
+                    News::Halted(bug) if bug.is_out_of_time() => return Err(Failure::Fatal(explain_end_of_time(&bug))),
+                    News::Halted(bug) => diagnostic = Some(bug),
+                    News::Done(ending) => _ = log.send(Entry::Marker(Marker::Done(Box::new((ending, diagnostic.take()))))),
+                    News::Failed { worker: Some(worker), .. } => {
+                        return Err(diagnose(context, plan, tokio::task::block_in_place(|| workers.post_mortem(worker))));
+                    }
+                    News::Failed { worker: None, reason } => return Err(Failure::Crashed(reason)),
+                },
+            }
+        }
+    }
+}
+
+impl Drop for Work {
+    fn drop(&mut self) {
+        let Some(workers) = self.workers.take() else { return };
+        _ = self.context.earlier_effort.lock().map(|mut earlier| earlier.append(workers.effort()));
+        // Waiting for workers to die takes as long as freeing their memory.
+        tokio::task::spawn_blocking(move || drop(workers));
+    }
+}
+
+/// Stores each checkpoint in turn, behind the run. First it makes up for lost copies of the origin.
+async fn store_checkpoints(
+    context: &Context,
+    plan: &Plan,
+    lps: Range<u32>,
+    mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange)>,
+) -> Result<(), Failure> {
+    replication::repair(context, plan).await?;
+    let (mut latest, stop) = (plan.start(), plan.stop(context.config.until));
+    while let Some((Checkpoint { time, shards }, pause, rows)) = checkpoints.recv().await {
+        // A checkpoint that gains nothing is dropped, unless the run is to stop at it.
+        if std::mem::replace(&mut latest, time) >= time && stop != Some(time) {
+            continue;
+        }
+        let (checkpoint, of, began) =
+            (CheckpointId { time, epoch: plan.epoch }, plan.working().count() as u32, Instant::now());
+        context.tell(Input::Storing(checkpoint));
+        let id = CheckpointFileId { checkpoint, rank: rows.rank, of, first_lp: lps.start, end_lp: lps.end };
+        let mut totals = Totals::default();
+        shards.iter().for_each(|shard| totals.merge(shard.totals));
+        let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
+        let (file, packing) = (offload(move || DataFile::of_shards(id, &shards)).await, began.elapsed());
+        replication::replicate(context, &file, &replication::holders_for(context, plan, context.me)).await?;
+        let copying = began.elapsed() - packing;
+        tracing::info!(%time, bytes = file.bytes().len(), ?pause, ?packing, ?copying, "stored a checkpoint");
+        // Packing takes the workers' cores, and copying a share of the network.
+        context.tell(Input::Stored(checkpoint, Stored { totals, rows, cost: pause + packing + copying / 4 }));
+    }
+    Ok(())
+}
+
+fn diagnose(context: &Context, plan: &Plan, ailment: Ailment) -> Failure {
+    let why = ailment.explain(&*context.simulation);
+    match ailment {
+        Ailment::Interfered(_) => Failure::Killed(why),
+        Ailment::OutOfMemory(Some(call)) if plan.cautious_until.is_none() => {
+            Failure::Runaway { time: call.key.time(), why }
+        }
+        Ailment::Crashed(_) | Ailment::OutOfMemory(_) => Failure::Crashed(why),
+        Ailment::Looping(call, _) | Ailment::Aborted(call) | Ailment::Growing(call) => {
+            Failure::Runaway { time: call.key.time(), why }
+        }
+    }
+}

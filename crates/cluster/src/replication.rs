@@ -1,0 +1,136 @@
+//! Putting checkpoint files and pieces on the disks that are to hold them, and getting them back from any.
+
+use std::ops::Range;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use warpsim_engine::worker::Checkpoint;
+use warpsim_recovery::{Failure, HostId, Input, Origin, Plan};
+use warpsim_store::{DataFile, Error, FileId, Store};
+
+use crate::bulk::{self, Request};
+use crate::context::{Context, offload};
+
+/// How many files a host fetches at once.
+pub(crate) const FETCHES: usize = 4;
+
+/// The disks on which a host puts its new files. There are none if the run has a shared store.
+pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec<HostId> {
+    let member = plan.member(writer).filter(|_| context.shared.is_none());
+    member.map_or(Vec::new(), |member| [&[writer][..], &member.replicas].concat())
+}
+
+/// Returns once the file is synced to the disks of these hosts, or with none, to the shared store.
+pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[HostId]) -> Result<(), Failure> {
+    let copy = async |holder: HostId| {
+        match context.shared.as_ref().filter(|_| holders.is_empty()) {
+            Some(shared) => put(context, shared, file).await?,
+            None if holder == context.me => put(context, &context.disk, file).await?,
+            None => _ = bulk::ask(context, holder, Request::Put(file.id()), file.bytes()).await?,
+        }
+        if let FileId::Checkpoint(id) = file.id()
+            && (holder != context.me || holders.len() < 2)
+        {
+            context.tell(Input::Copied(id.checkpoint, holder));
+        }
+        Ok(())
+    };
+    let targets = if holders.is_empty() { &[context.me][..] } else { holders };
+    try_join_all(targets.iter().copied().map(copy)).await.map(drop)
+}
+
+/// Syncs a file. A checkpoint counts on the pieces before it, so it fails if any has vanished from the store.
+pub(crate) async fn put(context: &Context, store: &Store, file: &DataFile) -> Result<(), Failure> {
+    context.check_write(store.put(file).await)?;
+    match file.id() {
+        FileId::Checkpoint(_) if store.has_lost_pieces().await.unwrap_or(true) => {
+            Err(Failure::Transient("stored rows have vanished from its disk".into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Reads a file. A damaged one is removed, so that the next view change does not count on it.
+pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
+    let (file, is_own_disk) = (store.get(id).await, std::ptr::eq(store, &context.disk));
+    // A shared store that fails in another way may only be out of reach.
+    if let Some(error) = file.as_ref().err().filter(|error| is_own_disk || matches!(error, Error::Damaged(_)))
+    {
+        context.notice(format!("{error}; another copy is used, or else it is computed again"));
+        store.remove([id]).await;
+    }
+    file.map_err(|error| if is_own_disk { Failure::Transient } else { Failure::Crashed }(error.to_string()))
+}
+
+/// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
+pub(crate) async fn fetch(
+    context: &Context,
+    id: FileId,
+    holders: &[HostId],
+    lps: Option<Range<u32>>,
+) -> Result<DataFile, Failure> {
+    let mut file = Err(Failure::Transient("a file is on no disk".into()));
+    if holders.contains(&context.me) {
+        file = get(context, &context.disk, id).await;
+    }
+    for &holder in holders.iter().filter(|&&holder| holder != context.me) {
+        if file.is_err() {
+            let garbled = |error| Failure::Crashed(format!("a file from {holder}: {error}"));
+            let bytes = bulk::ask(context, holder, Request::Get(id, lps.clone()), &[]).await;
+            file = bytes.and_then(|bytes| DataFile::check(id, bytes.into()).map_err(garbled));
+        }
+    }
+    match &context.shared {
+        Some(shared) if file.is_err() => get(context, shared, id).await,
+        _ => file,
+    }
+}
+
+/// Gathers the shards of these LPs.
+pub(crate) async fn load(
+    context: &Context,
+    origin: &Origin,
+    lps: &Range<u32>,
+) -> Result<Checkpoint, Failure> {
+    let load_file = async |(id, holders): (_, Vec<_>)| {
+        let (file, lps) =
+            (fetch(context, FileId::Checkpoint(id), &holders, Some(lps.clone())).await?, lps.clone());
+        offload(move || file.shards(&lps))
+            .await
+            .map_err(|error| Failure::Crashed(format!("a checkpoint file: {error}")))
+    };
+    let loads =
+        Vec::from_iter(origin.files.iter().filter(|(id, _)| id.overlaps(lps)).cloned().map(load_file));
+    Ok(Checkpoint {
+        time: origin.commit.time(),
+        shards: stream::iter(loads).buffered(FETCHES).try_concat().await?,
+    })
+}
+
+/// Makes up for the lost copies of the origin that fall to this host. Every later checkpoint lists the origin's
+/// pieces, so none is durable until those are copied; its checkpoint files are copied only as far as can be.
+pub(crate) async fn repair(context: &Context, plan: &Plan) -> Result<(), Failure> {
+    let Some(origin) = &plan.origin else { return Ok(()) };
+    let files = origin.files.iter().map(|(id, holders)| (vec![FileId::Checkpoint(*id)], holders, true));
+    let pieces = origin
+        .rows
+        .iter()
+        .map(|at| (at.pieces.ids().map(FileId::Piece).collect(), &at.holders, at.is_in_store));
+    for (ids, holders, is_in_store) in Vec::from_iter(files.chain(pieces)) {
+        // Only hosts with workers report checkpoints, so only they can hold one back until this is done.
+        let has_workers = |&&holder: &&HostId| plan.member(holder).is_some_and(|member| member.workers > 0);
+        let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
+        let is_short = !new_holders.is_empty() || context.shared.is_some() && !is_in_store;
+        if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
+            for id in ids {
+                let copied = async {
+                    replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await
+                };
+                copied
+                    .await
+                    .or_else(|failure| if let FileId::Piece(_) = id { Err(failure) } else { Ok(()) })?;
+            }
+        }
+    }
+    Ok(())
+}

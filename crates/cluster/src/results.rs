@@ -1,0 +1,137 @@
+//! The end of a run: each host sends what its workers have left to the leader, which adds it all up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tokio::task::JoinSet;
+use warpsim_catalog::{EpochId, PieceRange};
+use warpsim_engine::Diagnostic;
+use warpsim_recovery::{Failure, HostId, Input, Plan};
+use warpsim_rows::Sorter;
+use warpsim_runtime::{Effort, Ending, Usage};
+
+use crate::bulk::{self, Request};
+use crate::context::{Context, Event};
+use crate::{replication, rows};
+
+/// Writes the files of an outcome into the run's folder.
+pub type Publisher = dyn Fn(Outcome, RunStatistics) -> Result<(), String> + Send + Sync;
+
+/// How the workers ended.
+pub enum Outcome {
+    /// With the last real event. These are the rows of the tables, and the [`RunStatistics`] have the ledgers.
+    Ended(Sorter),
+    /// With a real bug.
+    Halted(Diagnostic),
+    /// At the time that they were to stop at.
+    Reached,
+}
+
+/// What the last epoch's hosts did and used, in all their epochs.
+pub struct RunStatistics {
+    /// That epoch's plan.
+    pub plan: Arc<Plan>,
+    /// What their workers left. Its processor time includes the hosts' own.
+    pub ending: Ending,
+    /// When the first host started, of all that these have heard of.
+    pub launch: Option<Instant>,
+    /// The checkpoints that the publishing host has seen recorded.
+    pub checkpoints: u64,
+    /// What each host has sent since it started: bytes, and messages.
+    pub traffic: Vec<(HostId, u64, u64)>,
+}
+
+/// What one host's workers have left.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HostResult {
+    ending: Ending,
+    earlier_effort: Effort,
+    diagnostic: Option<Diagnostic>,
+    traffic: (u64, u64),
+    /// The rows that it has stored in this epoch, and those that its workers still held.
+    pieces: PieceRange,
+    last_rows: Option<ByteBuf>,
+}
+
+pub(crate) async fn send_to_leader(
+    context: &Context,
+    plan: &Plan,
+    (mut ending, diagnostic): (Ending, Option<Diagnostic>),
+    pieces: PieceRange,
+) -> Result<(), Failure> {
+    let last_rows = rows::pack(context, std::mem::take(&mut ending.rows)).await;
+    ending.usage.cpu += Usage::own().cpu + Usage::of_past_children();
+    let earlier_effort = context.earlier_effort.lock().map(|effort| *effort).unwrap_or_default();
+    let traffic = context.network.as_ref().map_or((0, 0), |network| network.sent());
+    let result = Box::new(HostResult { ending, earlier_effort, diagnostic, traffic, pieces, last_rows });
+    if plan.leader == context.me {
+        context.raise(Event::HostResult(plan.epoch, context.me, result));
+        return Ok(());
+    }
+    let payload = postcard::to_stdvec(&result).expect("it is plain data");
+    bulk::ask(context, plan.leader, Request::HostResult(plan.epoch), &payload).await.map(drop)
+}
+
+/// Collects the results of this host's latest epoch, which come only if it leads.
+#[derive(Default)]
+pub(crate) struct Collector {
+    pub plan: Option<Arc<Plan>>,
+    pub launch: Option<Instant>,
+    pub checkpoints: u64,
+    /// The events that moves of work have kept since the last failure. An evicted host can't tell its part of them.
+    kept_events: u64,
+    results: BTreeMap<HostId, HostResult>,
+    /// The task that gathers the rows. It ends with the epoch, since a host that it waits for may be lost.
+    gathering: JoinSet<()>,
+}
+
+impl Collector {
+    pub fn begin_epoch(&mut self, plan: &Arc<Plan>) {
+        let events = |plan: &Plan| plan.origin.as_ref().map_or(0, |origin| origin.commit.totals.events());
+        let moved_from = self.plan.replace(plan.clone()).filter(|last| last.recoveries == plan.recoveries);
+        self.kept_events =
+            moved_from.map_or(0, |last| self.kept_events + events(plan).saturating_sub(events(&last)));
+        (self.results, self.gathering) = Default::default();
+    }
+
+    /// Once every host has sent its result, raises the outcome, unless the workers merely stopped at a checkpoint.
+    pub fn add(&mut self, context: &Arc<Context>, epoch: EpochId, host: HostId, result: HostResult) {
+        let Some(plan) = self.plan.as_ref().filter(|plan| plan.epoch == epoch) else { return };
+        self.results.insert(host, result);
+        if self.results.len() < plan.working().count() {
+        } else if let Some(bug) = self.results.values().find_map(|result| result.diagnostic.clone()) {
+            context.raise(Event::Collected(epoch, Outcome::Halted(bug)));
+        } else if self.results.values().any(|result| !result.ending.ledgers.is_empty()) {
+            let inherited = plan.inherited_rows().iter().map(|at| (at.pieces, at.holders.clone()));
+            let new = self
+                .results
+                .iter()
+                .map(|(&host, its)| (its.pieces, replication::holders_for(context, plan, host)));
+            let (stored, context) = (inherited.chain(new).collect(), context.clone());
+            let last_rows = self.results.values_mut().filter_map(|result| result.last_rows.take()).collect();
+            self.gathering.spawn(async move {
+                match rows::gather(&context, stored, last_rows).await {
+                    Ok(sorter) => context.raise(Event::Collected(epoch, Outcome::Ended(sorter))),
+                    Err(failure) => context.tell(Input::Failed(epoch, failure)),
+                }
+            });
+        }
+    }
+
+    /// Takes the results of this epoch out, and adds them up.
+    pub fn take(&mut self, epoch: EpochId) -> Option<RunStatistics> {
+        let plan = self.plan.clone().filter(|plan| plan.epoch == epoch)?;
+        let (mut ending, mut earlier, mut traffic) = (Ending::default(), Effort::default(), Vec::new());
+        for (host, result) in std::mem::take(&mut self.results) {
+            ending.merge(result.ending);
+            earlier.merge(result.earlier_effort);
+            traffic.push((host, result.traffic.0, result.traffic.1));
+        }
+        earlier.activity.processed = earlier.activity.processed.max(self.kept_events);
+        ending.effort.append(earlier);
+        Some(RunStatistics { plan, ending, launch: self.launch, checkpoints: self.checkpoints, traffic })
+    }
+}

@@ -1,0 +1,130 @@
+//! etcd, the one authority: what it holds, the rule by which that changes, and which etcd a run has.
+
+mod founding;
+mod local_member;
+mod membership;
+mod session;
+
+pub(crate) use founding::Founding;
+pub(crate) use local_member::{EtcdStatus, LocalMember, MemberState};
+pub(crate) use membership::Membership;
+use serde::{Deserialize, Serialize};
+pub(crate) use session::Session;
+use warpsim_catalog::{Commit, EpochId};
+use warpsim_model::Time;
+
+use crate::{Config, HostId};
+
+/// Which etcd a run has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EtcdMode {
+    /// None: a lone host has nobody to disagree with.
+    None,
+    /// The site's.
+    Site,
+    /// One that the hosts run themselves. This host can run a member on these ports.
+    Own(Ports),
+}
+
+/// The ports of an etcd member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ports {
+    /// For the leader of the run.
+    pub client: u16,
+    /// For other members.
+    pub peer: u16,
+}
+
+/// A member of the run's own etcd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EtcdMember {
+    /// Tells it from every other member, even one on the same ports.
+    pub id: u64,
+    /// Where it runs.
+    pub host: HostId,
+    /// Where it listens.
+    pub ports: Ports,
+}
+
+/// The etcd that decides for a run, as its hosts remember it. With the site's etcd it names only a key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EtcdCluster {
+    /// A random name.
+    pub id: u64,
+    /// Counts the etcds that the run has had. Hosts heed only the latest.
+    pub generation: u32,
+    /// Counts the changes to this record. It is zero until the hosts have agreed on this etcd.
+    pub version: u32,
+    /// The time of the last commit before this etcd was founded.
+    pub floor: Time,
+    /// The members that vote.
+    pub voters: Vec<EtcdMember>,
+    /// A new member, which has no vote until it has caught up.
+    pub learner: Option<EtcdMember>,
+}
+
+impl EtcdCluster {
+    /// The voters and the learner.
+    pub fn members(&self) -> impl Iterator<Item = &EtcdMember> + Clone {
+        self.voters.iter().chain(&self.learner)
+    }
+
+    pub(crate) fn is_newer_than(&self, other: Option<&Self>) -> bool {
+        Some((self.generation, self.version)) > other.map(|other| (other.generation, other.version))
+    }
+
+    pub(crate) fn is_well_formed(&self, config: &Config) -> bool {
+        self.members().all(|member| member.host.index() < config.host_count())
+            && self.generation.max(self.version) < u32::MAX / 2
+    }
+}
+
+/// Orders the leaders of a run: etcd's generation, and then the epoch's number in that etcd.
+pub(crate) type Term = (u32, u64);
+
+/// The one value that etcd holds for a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunState {
+    /// Counts the epochs that were granted.
+    pub number: u64,
+    /// The only epoch that may commit.
+    pub epoch: EpochId,
+    /// Its hosts, the leader first.
+    pub members: Vec<HostId>,
+    /// The last commit.
+    pub commit: Option<Commit>,
+    /// For each of that commit's files, the hosts that hold it.
+    pub manifest: Vec<Vec<HostId>>,
+}
+
+/// A change to the [`RunState`].
+#[derive(Clone, Debug)]
+pub enum Proposal {
+    /// Grant the right to commit to this epoch of these hosts, and so take it from the last.
+    StartEpoch(EpochId, Vec<HostId>),
+    /// Record this commit, with its manifest.
+    Commit(Commit, Vec<Vec<HostId>>),
+}
+
+impl Proposal {
+    /// What is to replace the `current` state, in one compare-and-swap, unless the proposal is refused.
+    /// Proposing the same thing twice does no harm.
+    pub fn apply(&self, current: &RunState) -> Option<RunState> {
+        match self.clone() {
+            Self::StartEpoch(epoch, members) => (epoch != current.epoch).then(|| RunState {
+                number: current.number + 1,
+                epoch,
+                members,
+                ..current.clone()
+            }),
+            Self::Commit(commit, manifest) => {
+                let is_onward = current.commit.as_ref().is_none_or(|last| last.time() <= commit.time());
+                (commit.checkpoint.epoch == current.epoch && is_onward).then(|| RunState {
+                    commit: Some(commit),
+                    manifest,
+                    ..current.clone()
+                })
+            }
+        }
+    }
+}

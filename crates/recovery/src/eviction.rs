@@ -1,0 +1,176 @@
+//! Which hosts the run is better off without: those that are slow, keep pausing, or make epochs fail.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Measurements, Outbox};
+use crate::view_change::Followers;
+use crate::{Announcement, HostId, Move, timeouts};
+
+/// A host is slow once starving its workers has cost the run this much, which is about what a new epoch costs.
+const STARVATION_LIMIT: Duration = Duration::from_millis(600);
+/// A host's copies are late if they lose so many times what the median copy takes, and this much more.
+const LATE_COPIES: (u32, Duration) = (2, Duration::from_millis(50));
+/// A host is slow if its copies are late at so many checkpoints in a row, or once by this much.
+const LATE_LIMIT: (u32, Duration) = (3, Duration::from_millis(1500));
+
+/// The hosts that have offended lately. Heartbeats carry it, so it outlives the leader, and its times are
+/// therefore ages of the run. A host that restarts has a clean record.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Evictions(BTreeMap<HostId, Record>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Record {
+    incarnation: u64,
+    offences: u32,
+    penalty: Option<Penalty>,
+    /// When the penalty ends, or else when the last offence was.
+    until: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Penalty {
+    /// It is slow, so it gets no work, and keeps copies only if commits need it.
+    Evicted,
+    /// It makes epochs fail, so it takes no part at all.
+    Quarantined,
+}
+
+/// A host, and its incarnation.
+type Offender = (HostId, u64);
+
+/// If more hosts than this are slow, the trouble is not theirs.
+pub(crate) fn few(hosts: usize) -> usize {
+    (hosts / 4).max(1)
+}
+
+impl Evictions {
+    pub fn penalty(&self, host: HostId) -> Option<Penalty> {
+        self.0.get(&host)?.penalty
+    }
+
+    pub fn contains(&self, host: HostId) -> bool {
+        self.penalty(host).is_some()
+    }
+
+    pub fn evicted(&self) -> Vec<HostId> {
+        self.0.keys().copied().filter(|&host| self.penalty(host) == Some(Penalty::Evicted)).collect()
+    }
+
+    pub fn forgive(&mut self, host: HostId) {
+        self.0.remove(&host);
+    }
+
+    /// Ends the penalties that are over, and forgets old offences.
+    pub fn expire(&mut self, age: Duration, followers: &Followers) {
+        self.0.retain(|host, record| {
+            record.penalty.take_if(|_| age >= record.until);
+            age.saturating_sub(record.until) < timeouts::EVICTION
+                && followers.get(host).is_none_or(|follower| follower.incarnation == record.incarnation)
+        });
+    }
+
+    /// Returns the host's record, with one more offence.
+    fn offend(&mut self, (host, incarnation): Offender, age: Duration) -> &mut Record {
+        let record = self.0.entry(host).or_default();
+        let offences = if record.incarnation == incarnation { record.offences.saturating_add(1) } else { 1 };
+        *record = Record { incarnation, offences, penalty: None, until: age };
+        record
+    }
+
+    /// Whether one more host may be evicted from so many that work. Only a few are out at once.
+    pub fn has_room(&self, working: usize) -> bool {
+        self.evicted().len() < few(working + self.evicted().len())
+    }
+
+    /// Leaves a host out, for twice as long as the last time.
+    pub fn evict(&mut self, offender: Offender, why: &str, out: &mut Outbox) {
+        self.offend(offender, out.age).punish(Penalty::Evicted, timeouts::EVICTION, 5);
+        out.announce(Announcement::Moving(Move::Evict(offender.0, why.into())));
+    }
+
+    /// Notes that a host has fallen silent. If it has offended before, it is evicted.
+    pub fn note_silence(&mut self, offender: Offender, working: usize, out: &mut Outbox) {
+        let is_habit = self.0.get(&offender.0).is_some_and(|record| record.incarnation == offender.1);
+        match is_habit && self.has_room(working) {
+            true => self.evict(offender, "it keeps falling silent", out),
+            false => _ = self.offend(offender, out.age),
+        }
+    }
+
+    /// Notes that one of these hosts has made an epoch fail. If failures `are_repeated`, the one that was in
+    /// most of them is quarantined.
+    pub fn blame(&mut self, suspects: impl Iterator<Item = Offender>, are_repeated: bool, age: Duration) {
+        let worst = suspects
+            .map(|suspect| (self.offend(suspect, age).offences, suspect.0))
+            .max_by_key(|(count, _)| *count);
+        if let Some(record) = worst.filter(|_| are_repeated).and_then(|(_, host)| self.0.get_mut(&host)) {
+            record.punish(Penalty::Quarantined, timeouts::QUARANTINE, 3);
+        }
+    }
+}
+
+impl Record {
+    fn punish(&mut self, penalty: Penalty, first_term: Duration, most_doublings: u32) {
+        let term = first_term * (1 << (self.offences - 1).min(most_doublings));
+        (self.penalty, self.until) = (Some(penalty), self.until.saturating_add(term));
+    }
+}
+
+/// Finds the member that holds an epoch up, from the measurements of the working members.
+#[derive(Default)]
+pub(crate) struct SlowHostDetector {
+    /// At how many checkpoints in a row each host's copies were late.
+    late: BTreeMap<HostId, u32>,
+}
+
+impl SlowHostDetector {
+    pub fn note_checkpoint(&mut self, measured: &[(HostId, &Measurements)]) {
+        let count = |host| self.late.get(&host).map_or(1, |count| count + 1);
+        self.late = lateness(measured).into_iter().map(|(host, _)| (host, count(host))).collect();
+    }
+
+    /// Returns a slow host, and what is wrong with it.
+    pub fn find(&self, measured: &[(HostId, &Measurements)]) -> Option<(HostId, &'static str)> {
+        let starved = Vec::from_iter(measured.iter().filter_map(|(host, its)| Some((its.starved?, *host))));
+        let is_exception = measured.len() > 1 && starved.len() <= few(measured.len());
+        if let Some((_, host)) =
+            starved.into_iter().max().filter(|(lost, _)| is_exception && *lost >= STARVATION_LIMIT)
+        {
+            return Some((host, "its workers are kept from running"));
+        }
+        let is_slow = |(host, by): &(HostId, Duration)| {
+            *by >= LATE_LIMIT.1 || self.late.get(host) >= Some(&LATE_LIMIT.0)
+        };
+        let (host, _) = lateness(measured).into_iter().filter(is_slow).max_by_key(|(_, by)| *by)?;
+        Some((host, "its disk or its network is slow"))
+    }
+}
+
+/// The working hosts whose copies of the latest checkpoint are late, and by how much. A host is to blame if
+/// every copy to it took longer than its sender's quickest, or every copy from it longer than its receiver's.
+fn lateness(measured: &[(HostId, &Measurements)]) -> Vec<(HostId, Duration)> {
+    let copies =
+        measured.iter().flat_map(|(from, its)| its.copy_times.iter().map(|&(to, time)| ([*from, to], time)));
+    let least_by_end = |time_of: &dyn Fn([HostId; 2], usize, Duration) -> Duration| {
+        let mut least = BTreeMap::new();
+        for ((ends, time), end) in copies.clone().flat_map(|copy| [(copy, 0), (copy, 1)]) {
+            let known = least.entry((ends[end], end)).or_insert(Duration::MAX);
+            *known = time_of(ends, end, time).min(*known);
+        }
+        least
+    };
+    let quickest = least_by_end(&|_, _, time| time);
+    // A copy to the shared store names one host twice, and has no other to be compared with.
+    let excess = least_by_end(&|ends, end, time| {
+        time - quickest[&(ends[1 - end], 1 - end)] * u32::from(ends[0] != ends[1])
+    });
+    let mut times = Vec::from_iter(copies.clone().map(|(_, time)| time));
+    times.sort();
+    let Some(median) = times.get(times.len() / 2) else { return Vec::new() };
+    let limit = median.saturating_mul(LATE_COPIES.0).saturating_add(LATE_COPIES.1);
+    let worst = |host| excess.get(&(host, 0)).max(excess.get(&(host, 1)));
+    measured.iter().filter_map(|&(host, _)| Some((host, worst(host)?.checked_sub(limit)?))).collect()
+}

@@ -1,0 +1,197 @@
+//! What every host does, the leader too: it follows the heartbeats' orders, and keeps its status up to date.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use warpsim_catalog::{CheckpointId, Commit, EpochId, Retention};
+use warpsim_model::Time;
+
+use crate::etcd::{EtcdStatus, LocalMember};
+use crate::eviction::Evictions;
+use crate::message::{Activity, Heartbeat, Measurements, Outbox, Report, Stage, Status, Work};
+use crate::{Action, Announcement, Config, Input, Plan, timeouts};
+
+#[derive(Default)]
+pub(crate) struct Participant {
+    activity: Activity,
+    measurements: Measurements,
+    pub etcd: LocalMember,
+    /// The plan of this epoch, or else of the last that this host took part in.
+    pub plan: Option<Arc<Plan>>,
+    /// As the last leader had them.
+    pub evictions: Evictions,
+    /// The time of the last commit that this host knows of, once it has listed its disk.
+    floor: Option<Time>,
+    /// The checkpoint that this host has begun to store, and when, until it is to be recorded.
+    pub storing: Option<(CheckpointId, Duration)>,
+    /// The last record that was ordered in this epoch, and the last retention.
+    recording: Option<CheckpointId>,
+    retention: Option<Retention>,
+    resumption: Resumption,
+    announced: Option<Time>,
+    /// How many view changes there have been since the last checkpoint.
+    pub setbacks: u32,
+}
+
+/// How much the user has been told of where this epoch resumes.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Resumption {
+    #[default]
+    Untold,
+    Recomputing(Time),
+    Told,
+}
+
+impl Participant {
+    pub fn status(&self, now: Duration, config: &Config) -> Status {
+        let LocalMember { remembered, member, .. } = &self.etcd;
+        // The floor matters only while an etcd is being founded. Later it would cost a message at each commit.
+        let is_founded = remembered.as_ref().is_some_and(|etcd| etcd.version > 0);
+        let floor = self.floor.map(|floor| if is_founded { Time::ZERO } else { floor });
+        let mut measurements = self.measurements.clone();
+        let me = self.plan.as_ref().and_then(|plan| plan.member(config.me));
+        if let Some((me, (_, since))) = me.zip(self.storing) {
+            let targets = if me.replicas.is_empty() { &[me.host][..] } else { &me.replicas };
+            let is_pending = |to: &&_| self.measurements.copy_times.iter().all(|(done, _)| done != *to);
+            measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
+        }
+        let etcd = EtcdStatus { remembered: remembered.clone(), member: *member, floor };
+        Status { activity: self.activity.clone(), etcd, measurements }
+    }
+
+    /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
+    /// epoch before its first checkpoint.
+    pub fn suspicion(&self, config: &Config) -> Duration {
+        timeouts::suspicion(config.host_count()) * self.setbacks.saturating_sub(2).clamp(1, 12)
+    }
+
+    pub fn stand_down(&mut self, out: &mut Outbox) {
+        (self.measurements, self.storing) = Default::default();
+        if let Activity::Working(..) = std::mem::take(&mut self.activity) {
+            out.act(Action::Stop);
+        }
+    }
+
+    pub fn obey(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
+        let orders = &heartbeat.orders;
+        self.etcd.obey(orders, config, out);
+        self.evictions.clone_from(&orders.evictions);
+        match (&self.activity, &heartbeat.plan) {
+            (Activity::Working(epoch, _), _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
+            (Activity::Listed(epoch, report), Some(plan)) if [*epoch, plan.epoch] == [orders.epoch; 2] => {
+                self.start(plan, &report.clone(), config, out);
+            }
+            (Activity::Listing(epoch) | Activity::Listed(epoch, _), _) if *epoch == orders.epoch => {}
+            _ if orders.stage == Stage::ViewChange => {
+                self.stand_down(out);
+                (self.activity, self.setbacks) = (Activity::Listing(orders.epoch), self.setbacks + 1);
+                out.act(Action::ListDisk(orders.epoch));
+            }
+            _ => self.stand_down(out),
+        }
+    }
+
+    fn start(&mut self, plan: &Arc<Plan>, report: &Report, config: &Config, out: &mut Outbox) {
+        out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
+        // A disk that was lost or away catches up on the records that the others have.
+        let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
+        known.dedup();
+        known.retain(|commit| !report.inventory.commits.contains(commit));
+        known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
+        self.activity = Activity::Working(plan.epoch, Work::default());
+        (self.plan, self.floor) = (Some(plan.clone()), self.floor.max(Some(plan.floor)));
+        (self.recording, self.retention, self.resumption) = Default::default();
+    }
+
+    fn follow_epoch(&mut self, heartbeat: &Heartbeat, out: &mut Outbox) {
+        let (Activity::Working(_, work), Some(plan)) = (&mut self.activity, &self.plan) else { return };
+        let orders = &heartbeat.orders;
+        if let Some(commit) = &orders.to_record
+            && self.recording.replace(commit.checkpoint) != self.recording
+        {
+            self.floor = self.floor.max(Some(commit.time()));
+            work.stored.retain(|&time, _| time > commit.time());
+            if self.storing.take_if(|(id, _)| *id == commit.checkpoint).is_some() {
+                self.measurements.copy_times.clear();
+            }
+            out.act(Action::Record(commit.clone()));
+        }
+        if let Some(retention) = heartbeat.retention
+            && self.retention.replace(retention) != self.retention
+        {
+            self.setbacks = 0;
+            out.act(Action::Prune(retention));
+        }
+        if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
+            work.has_roster = true;
+            out.announce(Announcement::Started { leader: plan.leader, roster });
+        }
+        if work.has_roster && orders.is_up_to_date {
+            self.announce_progress(orders.to_announce.as_ref(), out);
+        }
+    }
+
+    /// Tells the user where the epoch resumes, and only then of its commits.
+    fn announce_progress(&mut self, commit: Option<&Commit>, out: &mut Outbox) {
+        let Some(plan) = &self.plan else { return };
+        if self.resumption == Resumption::Untold {
+            self.resumption = plan.lost().map_or(Resumption::Told, Resumption::Recomputing);
+            if let Some(lost) = plan.lost() {
+                out.announce(Announcement::Recomputing { from: plan.start(), to: lost });
+            } else if plan.origin.is_some() || plan.recoveries > 0 || plan.moves > 0 {
+                out.announce(Announcement::Resumed(plan.start()));
+            }
+        }
+        if let Resumption::Recomputing(lost) = self.resumption
+            && (commit.is_some() || self.retention.is_some_and(|retention| retention.from >= lost))
+        {
+            self.resumption = Resumption::Told;
+            out.announce(Announcement::Resumed(lost));
+        }
+        commit.into_iter().for_each(|commit| self.announce_commit(commit, out));
+    }
+
+    pub fn announce_commit(&mut self, commit: &Commit, out: &mut Outbox) {
+        if self.announced < Some(commit.time()) {
+            self.announced = Some(commit.time());
+            out.announce(Announcement::Commit(commit.clone()));
+        }
+    }
+
+    /// Takes note of what this host's disk, workers and etcd member have done.
+    pub fn handle(&mut self, now: Duration, input: Input, config: &Config, out: &mut Outbox) {
+        let epoch = match self.activity {
+            Activity::Listing(epoch) | Activity::Working(epoch, _) => epoch,
+            _ => EpochId::default(),
+        };
+        match (input, &mut self.activity) {
+            (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
+            (Input::EtcdMemberStopped(member, has_data), _) => {
+                self.etcd.note_stopped(member, has_data, config, out)
+            }
+            (Input::DiskListed(of, mut inventory), Activity::Listing(_)) if of == epoch => {
+                inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
+                self.floor = Some(inventory.recorded);
+                let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
+                self.activity = Activity::Listed(epoch, Arc::new(Report { inventory, workers, history }));
+            }
+            (input, Activity::Working(_, work)) => match input {
+                Input::Started(of, pids) if of == epoch => work.pids = Some(pids),
+                Input::Failed(of, failure) if of == epoch => _ = work.failure.get_or_insert(failure),
+                Input::Loads(of, loads) if of == epoch => self.measurements.loads = Some(loads),
+                Input::Starved(of, lost) if of == epoch => self.measurements.starved = lost,
+                Input::Storing(id) if id.epoch == epoch => {
+                    (self.storing, self.measurements.copy_times) = (Some((id, now)), Vec::new());
+                }
+                Input::Copied(id, to) => {
+                    let since = self.storing.filter(|(storing, _)| *storing == id);
+                    self.measurements.copy_times.extend(since.map(|(_, since)| (to, now - since)));
+                }
+                Input::Stored(id, stored) if id.epoch == epoch => _ = work.stored.insert(id.time, stored),
+                Input::Recorded(id) if id.epoch == epoch => work.recorded = Some(id),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! A host's last moments: it stays up until those it has told of the ending have what they need.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::message::{Body, Outbox};
+use crate::{Ending, HostId, timeouts};
+
+pub(crate) struct Shutdown {
+    ending: Ending,
+    /// The hosts that have been told, and have yet to say goodbye.
+    pub awaited: BTreeSet<HostId>,
+    /// It stays until then, even if nobody is awaited.
+    earliest: Duration,
+    /// And for those who are, until then.
+    latest: Duration,
+}
+
+impl Shutdown {
+    pub fn new(ending: Ending, earliest: Duration) -> Self {
+        Self { ending, awaited: BTreeSet::new(), earliest, latest: earliest }
+    }
+
+    pub fn tell(&mut self, now: Duration, host: HostId, out: &mut Outbox) {
+        // Only the first time counts, or a host that can send but not receive would keep this one for ever.
+        if self.awaited.insert(host) {
+            self.latest = self.latest.max(now + timeouts::LINGER);
+        }
+        out.send(host, Body::Finished(self.ending.clone()));
+    }
+
+    pub fn receive(&mut self, now: Duration, from: HostId, body: Body, out: &mut Outbox) {
+        match body {
+            Body::Goodbye => _ = self.awaited.remove(&from),
+            Body::Finished(_) => out.send(from, Body::Goodbye),
+            Body::Fetching => self.latest = now + timeouts::LINGER,
+            Body::Heartbeat(_) | Body::Status(_) => self.tell(now, from, out),
+        }
+    }
+
+    pub fn repeat(&self, out: &mut Outbox) {
+        self.awaited.iter().for_each(|&host| out.send(host, Body::Finished(self.ending.clone())));
+    }
+
+    pub fn is_over(&self, now: Duration) -> bool {
+        now >= if self.awaited.is_empty() { self.earliest } else { self.latest }
+    }
+}

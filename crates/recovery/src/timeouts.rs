@@ -1,0 +1,60 @@
+//! Every wait of the protocol and of a host. They decide how soon a run goes on, and never what it computes.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// The time between heartbeats. It grows so that a leader sends at most 500 a second.
+pub fn heartbeat(hosts: usize) -> Duration {
+    millis(100).max(millis(2) * hosts as u32)
+}
+
+/// A host that is silent for this long is suspected. It grows while epochs end without a checkpoint.
+pub fn suspicion(hosts: usize) -> Duration {
+    millis(300) + heartbeat(hosts) * 3
+}
+
+/// A link that is silent for so many times the [`suspicion`] timeout is broken.
+pub const LINK_FACTOR: u32 = 4;
+/// When the leader is lost, each host waits this long for each one before it, and then leads.
+pub const SUCCESSION: Duration = millis(40);
+/// How long a view change waits for a host's disk.
+pub const INVENTORY: Duration = millis(3_000);
+/// How long a run that is starting waits for one more host, once most are there.
+pub const START: Duration = millis(5_000);
+/// How long half of the hosts or fewer wait for more, before they go on by themselves.
+pub const MINORITY: Duration = millis(10_000);
+/// Likewise if all of them have just started, so that the others may well be on their way.
+pub const RESTARTED_MINORITY: Duration = millis(30_000);
+/// How long hosts that have never taken part wait for the others, and a host for its port.
+pub const GIVE_UP: Duration = millis(120_000);
+/// A host that arrives waits this long for each that works, by when its share is worth a new epoch.
+pub const ADMISSION: Duration = millis(400);
+/// The least and the most time between checkpoints, unless the user sets it.
+pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(5_000)];
+/// The longest that an epoch works before a checkpoint that is overdue, or whose cost is not yet known.
+pub const FIRST_CHECKPOINT: Duration = millis(1_000);
+/// How long the commit at `--until` may wait for hosts or for etcd.
+pub const LAST_COMMIT: Duration = millis(60_000);
+/// How long a host is first left out for being slow, and how long an offence is remembered.
+pub const EVICTION: Duration = millis(30_000);
+/// How long a host is first left out for making epochs fail.
+pub const QUARANTINE: Duration = millis(5_000);
+/// How long one request to etcd may take. It grows while requests fail.
+pub const ETCD_REQUEST: Duration = millis(700);
+/// The pause after a request to etcd has failed.
+pub const ETCD_RETRY: Duration = millis(40);
+/// The user is told of an etcd that is silent for this long. A leader that it has refused waits as long.
+pub const ETCD_NOTICE: Duration = millis(3_000);
+/// An etcd member whose host is away for this long is replaced.
+pub const ETCD_MEMBER_AWAY: Duration = millis(4_000);
+/// The run's own etcd is given up if it is silent for this long although every host is there.
+pub const ETCD_STUCK: Duration = millis(40_000);
+/// How long a host that is done stays up for another that has yet to hear of it, or to fetch the files.
+pub const LINGER: Duration = millis(10_000);
+/// How long a host waits for a link to copy a file on, and for its last writes when it exits.
+pub const TRANSFER: Duration = millis(10_000);
+/// How long a host waits for the next part of a published table.
+pub const TABLE_CHUNK: Duration = millis(60_000);

@@ -1,0 +1,171 @@
+//! A view change: the leader asks every host what its disk holds, and plans an epoch for those that answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use warpsim_catalog::{Commit, EpochId, Inventory};
+use warpsim_model::Time;
+
+use crate::eviction::{Evictions, Penalty};
+use crate::message::{Activity, Outbox, Report, Status};
+use crate::plan::History;
+use crate::{Action, Config, HostId, Member, Origin, Plan, timeouts};
+
+/// The hosts that follow a leader and are not suspected, itself included.
+pub(crate) type Followers = BTreeMap<HostId, Follower>;
+
+pub(crate) struct Follower {
+    pub incarnation: u64,
+    pub status: Status,
+    pub arrived: Duration,
+    pub heard: Duration,
+}
+
+pub(crate) struct ViewChange {
+    pub epoch: EpochId,
+    began: Duration,
+    /// Whether it is made to move work, and not because of a failure.
+    is_move: bool,
+    /// What the shared store holds, once that is known.
+    pub store: Option<Inventory>,
+    has_complained: bool,
+}
+
+type Reports<'a> = BTreeMap<HostId, &'a Report>;
+
+impl ViewChange {
+    pub fn new(now: Duration, is_move: bool, config: &Config, out: &mut Outbox) -> Self {
+        let epoch = EpochId(out.unique());
+        if config.shared_store {
+            out.act(Action::ListStore(epoch));
+        }
+        let store = (!config.shared_store).then(Inventory::default);
+        Self { epoch, began: now, is_move, store, has_complained: false }
+    }
+
+    /// Returns a plan once no more hosts are worth waiting for, or why the run must end. etcd may know of
+    /// a commit and a floor that no disk here does.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        followers: &Followers,
+        evictions: &Evictions,
+        from_etcd: (Option<&Commit>, Time),
+        config: &Config,
+        out: &mut Outbox,
+    ) -> Result<Option<Plan>, String> {
+        let (mut reports, mut awaited) = (Reports::new(), Vec::new());
+        for (&host, follower) in followers {
+            match &follower.status.activity {
+                _ if evictions.penalty(host) == Some(Penalty::Quarantined) => {}
+                Activity::Listed(epoch, report) if *epoch == self.epoch => _ = reports.insert(host, report),
+                // It sends heartbeats, but its disk may hang for ever.
+                _ if host != config.me && now - self.began.max(follower.arrived) > timeouts::INVENTORY => {}
+                _ => awaited.push(host),
+            }
+        }
+        let is_due = awaited.iter().all(|&host| evictions.contains(host)) && self.store.is_some();
+        if !is_due || !self.has_waited_enough(now, followers, &reports, config, out)? {
+            return Ok(None);
+        }
+        let plan = self.plan(followers, &reports, evictions, from_etcd, config);
+        // Evicted hosts are waited for only if they are needed, and an absent one may be about to return.
+        let is_short = plan.lost().is_some() || !config.has_room_for_copies(reports.keys().copied());
+        let may_return = followers.len() < config.host_count()
+            && now - self.began < timeouts::suspicion(config.host_count()) * 2;
+        let should_wait = is_short && !awaited.is_empty() || plan.lost().is_some() && may_return;
+        Ok((!should_wait).then_some(plan))
+    }
+
+    /// Any group of hosts may work, so these waits only save effort: etcd decides who may commit.
+    fn has_waited_enough(
+        &mut self,
+        now: Duration,
+        followers: &Followers,
+        reports: &Reports,
+        config: &Config,
+        out: &mut Outbox,
+    ) -> Result<bool, String> {
+        let (present, all) = (followers.len(), config.host_count());
+        let quiet = now - followers.values().map(|follower| follower.arrived).max().unwrap_or(now);
+        let took_part = |Report { inventory, .. }: &Report| {
+            inventory.has_joined || !inventory.files.is_empty() || inventory.recorded > Time::ZERO
+        };
+        let (waited, wait) = match (history(reports), present * 2 > all) {
+            _ if present == all => return Ok(true),
+            (Some(last), true) if present + 1 >= last.members => return Ok(true),
+            (Some(_), true) => (quiet, timeouts::heartbeat(all) * 2),
+            (None, true) => (quiet, timeouts::START),
+            (Some(_), false) => (quiet.min(now - self.began), timeouts::MINORITY),
+            (None, false) if reports.values().any(|report| took_part(report)) => {
+                (quiet, timeouts::RESTARTED_MINORITY)
+            }
+            (None, false) if quiet < timeouts::GIVE_UP => (quiet, Duration::MAX),
+            (None, false) => {
+                return Err(format!(
+                    "only {present} of the {all} hosts could be reached in {} s; if the others have finished, \
+                     the result is with them, and if not, see that they run and that their ports are open",
+                    timeouts::GIVE_UP.as_secs()
+                ));
+            }
+        };
+        if (timeouts::START..wait).contains(&waited) && !std::mem::replace(&mut self.has_complained, true) {
+            out.notice(format!("waiting for more hosts: {present} of {all} are here"));
+        }
+        Ok(waited >= wait)
+    }
+
+    fn plan(
+        &self,
+        followers: &Followers,
+        reports: &Reports,
+        evictions: &Evictions,
+        (committed, floor): (Option<&Commit>, Time),
+        config: &Config,
+    ) -> Plan {
+        let disks = reports.iter().map(|(&host, report)| (Some(host), &report.inventory));
+        let inventories = Vec::from_iter(disks.chain(self.store.iter().map(|store| (None, store))));
+        let commits = inventories.iter().flat_map(|(_, inventory)| &inventory.commits);
+        let latest = commits.chain(committed).max_by_key(|commit| commit.checkpoint).cloned();
+        let recorded = inventories.iter().map(|(_, inventory)| inventory.recorded).fold(floor, Time::max);
+
+        let is_fit = |host: &HostId| !evictions.contains(*host);
+        let needs_all = !config.has_room_for_copies(reports.keys().copied().filter(is_fit));
+        let members =
+            reports.iter().filter(|(host, _)| needs_all || is_fit(host)).map(|(&host, report)| Member {
+                host,
+                incarnation: followers[&host].incarnation,
+                location: config.locations[host.index()],
+                workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
+                replicas: Vec::new(),
+            });
+        let last = history(reports);
+        let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
+        let mut plan = Plan {
+            epoch: self.epoch,
+            leader: config.me,
+            members: members.collect(),
+            origin: Origin::latest_whole(&inventories),
+            floor: latest.iter().map(Commit::time).fold(recorded, Time::max),
+            recoveries: last
+                .map_or(latest.is_some().into(), |last| last.recoveries.saturating_add((!is_move).into())),
+            moves: last.map_or(0, |last| last.moves.saturating_add(is_move.into())),
+            latest,
+            cautious_until: None,
+            evicted: evictions.evicted(),
+            profile: None,
+        };
+        for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
+            holders.sort_by_key(|holder| !is_fit(holder));
+        }
+        if !config.shared_store {
+            plan.assign_replicas();
+        }
+        plan
+    }
+}
+
+fn history(reports: &Reports) -> Option<History> {
+    let histories = reports.values().filter_map(|report| report.history);
+    histories.max_by_key(|history| u64::from(history.recoveries) + u64::from(history.moves))
+}

@@ -1,0 +1,144 @@
+//! etcd, reduced to what Raft guarantees and no more. Members keep their logs on the machines' disks, so one
+//! with an old disk has an old log, and any member that a majority would vote for may be the one to lead.
+
+use std::time::Duration;
+
+use warpsim_recovery::{EtcdCluster, EtcdMember, HostId, Input, Proposal, RunState};
+
+use crate::world::{STEP, World};
+
+#[derive(Clone)]
+pub struct MemberData {
+    cluster: u64,
+    pub member: EtcdMember,
+    log: Log,
+}
+
+#[derive(Clone, Default)]
+struct Log {
+    /// Of two logs, the one with the greater position wins a vote.
+    position: u64,
+    voters: Vec<EtcdMember>,
+    learners: Vec<EtcdMember>,
+    state: RunState,
+}
+
+pub enum Request {
+    Propose(u64, EtcdCluster, Proposal, Duration),
+    Reconfigure(u64, EtcdCluster),
+}
+
+impl World {
+    pub fn run_etcd_member(&mut self, host: HostId, member: Option<(EtcdCluster, EtcdMember)>) {
+        let machine = &mut self.machines[host.index()];
+        machine.process.as_mut().unwrap().runs_etcd = member.is_some();
+        machine.disk.etcd_member = member.map(|(cluster, member)| {
+            // A learner knows nothing until it has been sent the log.
+            let voters = if cluster.learner == Some(member) { Vec::new() } else { cluster.voters };
+            let fresh = MemberData { cluster: cluster.id, member, log: Log { voters, ..Log::default() } };
+            machine.disk.etcd_member.take().filter(|data| data.member == member).unwrap_or(fresh)
+        });
+    }
+
+    pub fn serve_etcd(&mut self, from: HostId, request: Request) {
+        let is_answer_lost = self.random.chance(self.loss);
+        let (delay, input) = match request {
+            Request::Propose(id, cluster, proposal, timeout) => {
+                match self.propose(from, &cluster, &proposal).filter(|_| !is_answer_lost) {
+                    Some(state) => (STEP, Input::Proposed(id, Ok(state))),
+                    None => (timeout, Input::Proposed(id, Err("no quorum".into()))),
+                }
+            }
+            Request::Reconfigure(id, wanted) => {
+                let is_done = self.reconfigure(from, &wanted).is_some() && !is_answer_lost;
+                (STEP * 5, Input::Reconfigured(id, is_done.then_some(()).ok_or("refused".into())))
+            }
+        };
+        self.deliver_after(delay, from, input);
+    }
+
+    fn propose(&mut self, from: HostId, cluster: &EtcdCluster, proposal: &Proposal) -> Option<RunState> {
+        let apply = |state: &mut RunState| {
+            *state = proposal.apply(state).unwrap_or(state.clone());
+            state.clone()
+        };
+        let state = match &mut self.site_etcd {
+            _ if self.is_etcd_down => return None,
+            Some(keys) => apply(keys.entry(cluster.id).or_default()),
+            None => self.replicate(from, cluster, |log, _| Some(apply(&mut log.state)))?,
+        };
+        self.promises.note_etcd(&state);
+        Some(state)
+    }
+
+    fn reconfigure(&mut self, from: HostId, wanted: &EtcdCluster) -> Option<()> {
+        // Each change is an entry of its own in the log.
+        for _ in 0..8 {
+            let is_done = self.replicate(from, wanted, |log, running| {
+                let is_unwanted = |member: &EtcdMember| wanted.members().all(|other| other != member);
+                if let Some(index) = log.voters.iter().position(is_unwanted) {
+                    log.voters.remove(index);
+                } else if log.learners.iter().any(is_unwanted) {
+                    log.learners.clear();
+                } else if let Some(ready) = log.learners.pop_if(|learner| wanted.voters.contains(learner)) {
+                    log.voters.push(running.contains(&ready).then_some(ready)?);
+                } else if let Some(new) = wanted.learner.filter(|new| !log.voters.contains(new)) {
+                    log.learners = vec![new];
+                    return Some(true);
+                } else {
+                    return Some(true);
+                }
+                Some(false)
+            })?;
+            if is_done {
+                return Some(());
+            }
+        }
+        None
+    }
+
+    /// Appends to the log, if the member that is asked can reach a quorum.
+    fn replicate<T>(
+        &mut self,
+        from: HostId,
+        cluster: &EtcdCluster,
+        change: impl FnOnce(&mut Log, &[EtcdMember]) -> Option<T>,
+    ) -> Option<T> {
+        let asked = cluster.voters[0];
+        let group = Vec::from_iter(self.hosts().filter_map(|host| {
+            let machine = &self.machines[host.index()];
+            let is_up = machine.process.as_ref()?.runs_etcd && self.reaches(asked.host, host);
+            machine.disk.etcd_member.clone().filter(|data| is_up && data.cluster == cluster.id)
+        }));
+        let running = Vec::from_iter(group.iter().map(|data| data.member));
+        let could_lead = |leader: &&MemberData| {
+            let Log { position, voters, .. } = &leader.log;
+            let votes =
+                group.iter().filter(|data| voters.contains(&data.member) && data.log.position <= *position);
+            voters.contains(&leader.member) && votes.count() * 2 > voters.len()
+        };
+        let leaders = Vec::from_iter(group.iter().filter(could_lead));
+        if leaders.is_empty()
+            || self.is_etcd_down
+            || !self.reaches(from, asked.host)
+            || !running.contains(&asked)
+        {
+            return None;
+        }
+        let mut log = leaders[self.random.below(leaders.len() as u64) as usize].log.clone();
+        let listed = [&log.voters[..], &log.learners].concat();
+        let answer = change(&mut log, &running)?;
+        log.position = self.promises.next_position();
+        for member in running.iter().filter(|member| listed.contains(member)) {
+            self.machines[member.host.index()].disk.etcd_member.as_mut().unwrap().log = log.clone();
+        }
+        Some(answer)
+    }
+
+    /// The hosts on which etcd members run.
+    pub fn etcd_hosts(&self) -> Vec<HostId> {
+        let runs_etcd =
+            |host: &HostId| self.machines[host.index()].process.as_ref().is_some_and(|it| it.runs_etcd);
+        self.hosts().filter(runs_etcd).collect()
+    }
+}

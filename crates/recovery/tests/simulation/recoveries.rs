@@ -1,0 +1,143 @@
+//! What failures cost, and where copies go.
+
+use std::collections::BTreeSet;
+
+use warpsim_model::Time;
+use warpsim_recovery::HostId;
+
+use crate::workers::Runaway;
+use crate::world::{Setup, World};
+use crate::{SECOND, under_way};
+
+#[test]
+fn a_healthy_start_takes_one_epoch_and_so_does_replacing_a_silent_leader() {
+    let mut world = under_way(Setup::of(7));
+    assert_eq!(world.promises.plans.len(), 1);
+    world.pause(HostId(0), 60 * SECOND);
+    assert!(world.run_until(SECOND, |world| world.promises.plans.len() == 2));
+    assert!(world.commits_within(2 * SECOND));
+    assert_eq!((world.promises.plans.len(), world.working().len()), (2, 6));
+}
+
+#[test]
+fn a_host_that_returns_with_an_empty_disk_takes_a_share_and_not_the_lead() {
+    let mut world = under_way(Setup::of(4));
+    world.destroy(HostId(0));
+    world.run_for(3 * SECOND);
+    world.boot(HostId(0));
+    world.run_for(3 * SECOND);
+    assert!(world.working().len() == 4 && world.last_plan().leader != HostId(0));
+}
+
+#[test]
+fn any_rack_of_three_may_be_lost_with_its_disks_even_one_with_most_of_the_hosts() {
+    for racks in [vec![0, 0, 0, 1, 1, 1, 2, 2, 2], vec![0, 1, 2, 0, 1, 2], vec![0, 0, 0, 0, 0, 0, 1, 1, 2]] {
+        for lost in 0..3 {
+            let mut world = under_way(Setup { racks: racks.clone(), ..Setup::of(0) });
+            let committed = world.promises.announced;
+            world.hosts().filter(|host| racks[host.index()] == lost).for_each(|host| world.destroy(host));
+            assert!(world.commits_within(13 * SECOND), "rack {lost} of {racks:?}");
+            assert!(world.promises.plans[1..].iter().all(|plan| plan.start() >= committed));
+        }
+    }
+}
+
+#[test]
+fn without_racks_copies_are_spread_evenly_and_not_on_neighbours() {
+    for count in [6, 7, 8, 16] {
+        let plan = under_way(Setup::of(count)).last_plan();
+        for member in &plan.members {
+            let holders =
+                BTreeSet::from_iter(member.replicas.iter().chain([&member.host]).map(|host| host.index()));
+            assert!(holders.len() == 3 && holders.iter().all(|at| !holders.contains(&((at + 1) % count))));
+            assert_eq!(plan.members.iter().filter(|other| other.replicas.contains(&member.host)).count(), 2);
+        }
+    }
+}
+
+#[test]
+fn two_hosts_of_three_keep_their_work_but_announce_it_only_when_the_third_is_back() {
+    let mut world = under_way(Setup::of(3));
+    world.crash(HostId(2));
+    let before = world.promises.announced;
+    assert!(!world.commits_within(10 * SECOND) && world.has_said("three machines"));
+    world.boot(HostId(2));
+    assert!(world.commits_within(4 * SECOND) && world.promises.announced > before + Time(400));
+}
+
+#[test]
+fn two_hosts_that_cannot_reach_each_other_do_not_stall_the_run() {
+    for pair in [(HostId(1), HostId(2)), (HostId(0), HostId(2))] {
+        let mut world = under_way(Setup::of(4));
+        world.cuts.insert(pair);
+        world.run_for(10 * SECOND);
+        let before = world.promises.announced;
+        world.run_for(100 * SECOND);
+        assert!(world.promises.announced > before + Time(3500));
+    }
+}
+
+#[test]
+fn a_host_that_answers_but_cannot_work_is_left_out() {
+    let mut world = under_way(Setup::of(4));
+    world.machines[2].cannot_start_workers = true;
+    world.kill_worker(HostId(1));
+    assert!(world.commits_within(3 * SECOND));
+    assert_eq!(world.working(), [0, 1, 3]);
+}
+
+#[test]
+fn failures_that_come_more_often_than_checkpoints_do_not_stop_the_run() {
+    let mut world = under_way(Setup { checkpoint_every: Some(2 * SECOND), ..Setup::of(3) });
+    let before = world.promises.announced;
+    for _ in 0..10 {
+        world.kill_worker(HostId(1));
+        world.run_for(3 * SECOND / 2);
+    }
+    assert!(world.promises.announced > before + Time(200));
+}
+
+#[test]
+fn a_machine_that_is_replaced_every_five_seconds_leaves_more_than_half_of_the_speed() {
+    let mut world = under_way(Setup { checkpoint_every: None, ..Setup::of(8) });
+    let before = world.promises.announced;
+    for host in (0..24).map(|turn| HostId(turn * 3 % 8)) {
+        world.pause(host, SECOND);
+        world.run_for(SECOND);
+        world.destroy(host);
+        world.boot(host);
+        world.run_for(4 * SECOND);
+    }
+    assert!(world.promises.announced > before + Time(3600), "{}", world.promises.announced);
+}
+
+#[test]
+fn the_interval_between_checkpoints_follows_their_cost_up_to_five_seconds() {
+    for (cost, commits) in [(SECOND / 10, 14..=16), (SECOND, 4..=4)] {
+        let mut world = World::new(1, Setup { checkpoint_every: None, ..Setup::of(3) });
+        world.checkpoint_cost = cost;
+        world.boot_all();
+        world.run_for(20 * SECOND);
+        assert!(commits.contains(&world.promises.records.len()), "{}", world.promises.records.len());
+    }
+}
+
+#[test]
+fn commits_are_announced_again_only_past_the_last_damaged_record() {
+    let mut world = under_way(Setup::of(1));
+    world.run_for(5 * SECOND);
+    world.cut_power();
+    world.damage_records(100);
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND) && world.last_plan().lost().is_some());
+}
+
+#[test]
+fn a_runaway_handler_ends_the_run_only_if_it_needs_no_speculation() {
+    for is_real in [false, true] {
+        let mut world = under_way(Setup { end: Time(400), ..Setup::of(3) });
+        world.runaway = Some(Runaway { time: Time(200), is_real });
+        assert_eq!(world.publishes_within(20 * SECOND, HostId(0)), !is_real);
+        assert_eq!(world.has_said("it ran away"), is_real);
+    }
+}

@@ -1,0 +1,32 @@
+//! The wrapping of every stored file: a format tag, then a checksum, then the contents.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const TAG: &[u8; 8] = b"warpsim1";
+const HEADER: usize = TAG.len() + blake3::OUT_LEN;
+
+/// Bytes that are not what was written.
+#[derive(Debug, thiserror::Error)]
+#[error("it is damaged: its checksum or its name does not match its contents")]
+pub struct Damaged;
+
+pub(crate) fn wrap(contents: &impl Serialize) -> Bytes {
+    let mut file = TAG.to_vec();
+    file.resize(HEADER, 0);
+    postcard::to_io(contents, &mut file).expect("a vector can always be written");
+    let checksum = blake3::hash(&file[HEADER..]);
+    file[TAG.len()..HEADER].copy_from_slice(checksum.as_bytes());
+    file.into()
+}
+
+pub(crate) fn check(file: &[u8]) -> Result<(), Damaged> {
+    let (header, contents) = file.split_at_checked(HEADER).ok_or(Damaged)?;
+    let intact = header.strip_prefix(TAG) == Some(blake3::hash(contents).as_bytes());
+    intact.then_some(()).ok_or(Damaged)
+}
+
+/// Reads the contents, or the beginning of them, of a file that has been [`check`]ed.
+pub(crate) fn read<'f, T: Deserialize<'f>>(file: &'f [u8]) -> Result<T, Damaged> {
+    postcard::from_bytes(&file[HEADER..]).map_err(|_| Damaged)
+}

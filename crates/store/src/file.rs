@@ -1,0 +1,116 @@
+//! The contents of checkpoint files and of pieces.
+
+use std::ops::Range;
+use std::panic::resume_unwind;
+use std::thread;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use warpsim_catalog::{CheckpointFileId, PieceId};
+
+use crate::checksum::{self, Damaged};
+
+/// Fewer are not worth a thread.
+const SHARDS_PER_THREAD: usize = 4;
+
+/// The name of a [`DataFile`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileId {
+    /// The state of one host's LPs at a checkpoint.
+    Checkpoint(CheckpointFileId),
+    /// Rows of tables.
+    Piece(PieceId),
+}
+
+/// A file that is known to be intact. It is the same on every disk and on the wire.
+#[derive(Clone)]
+pub struct DataFile {
+    id: FileId,
+    bytes: Bytes,
+}
+
+/// Shards are compressed one by one, so that a host unpacks only those it takes over.
+#[derive(Serialize, Deserialize)]
+struct CompressedShard {
+    lps: Range<u32>,
+    bytes: Bytes,
+}
+
+impl DataFile {
+    fn new(id: FileId, contents: &impl Serialize) -> Self {
+        Self { id, bytes: checksum::wrap(&(id, contents)) }
+    }
+
+    /// A checkpoint file of these shards, each with the LPs that it holds.
+    pub fn of_shards<S: Serialize + Sync>(id: CheckpointFileId, shards: &[(Range<u32>, S)]) -> Self {
+        let compress = |(lps, shard): &(Range<u32>, S)| {
+            let plain = postcard::to_stdvec(shard).expect("a shard is plain data");
+            CompressedShard { lps: lps.clone(), bytes: lz4_flex::block::compress_prepend_size(&plain).into() }
+        };
+        Self::new(FileId::Checkpoint(id), &map_in_parallel(shards, compress))
+    }
+
+    /// A piece of these packed rows.
+    pub fn of_rows(id: PieceId, rows: Vec<u8>) -> Self {
+        Self::new(FileId::Piece(id), &Bytes::from(rows))
+    }
+
+    /// Checks that the bytes are intact, and are the file that they are said to be.
+    pub fn check(id: FileId, bytes: Bytes) -> Result<Self, Damaged> {
+        checksum::check(&bytes)?;
+        (checksum::read::<FileId>(&bytes)? == id).then_some(Self { id, bytes }).ok_or(Damaged)
+    }
+
+    /// Its name.
+    pub fn id(&self) -> FileId {
+        self.id
+    }
+
+    /// Its bytes.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The packed rows of a piece.
+    pub fn rows(&self) -> Result<&[u8], Damaged> {
+        checksum::read::<(FileId, &[u8])>(&self.bytes).map(|(_, rows)| rows)
+    }
+
+    /// The shards of a checkpoint file that hold any of these LPs.
+    pub fn shards<S: DeserializeOwned + Send>(&self, lps: &Range<u32>) -> Result<Vec<S>, Damaged> {
+        let decompress = |shard: &CompressedShard| {
+            postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(&shard.bytes).ok()?).ok()
+        };
+        map_in_parallel(&self.compressed_shards(lps)?, decompress)
+            .into_iter()
+            .collect::<Option<_>>()
+            .ok_or(Damaged)
+    }
+
+    /// A checkpoint file of only those shards, to be sent but never stored.
+    pub fn excerpt(&self, lps: &Range<u32>) -> Result<Self, Damaged> {
+        Ok(Self::new(self.id, &self.compressed_shards(lps)?))
+    }
+
+    fn compressed_shards(&self, lps: &Range<u32>) -> Result<Vec<CompressedShard>, Damaged> {
+        let (_, mut shards): (FileId, Vec<CompressedShard>) = checksum::read(&self.bytes)?;
+        // A shard with no LPs goes with the LP at which its empty range begins.
+        shards.retain(|shard| lps.contains(&shard.lps.start) || shard.lps.contains(&lps.start));
+        Ok(shards)
+    }
+}
+
+/// Uses several cores, since a new epoch waits for it.
+fn map_in_parallel<A: Sync, B: Send>(shards: &[A], work: impl Fn(&A) -> B + Sync) -> Vec<B> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let parts = shards.chunks(shards.len().div_ceil(cores).max(SHARDS_PER_THREAD));
+    thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(parts.map(|part| scope.spawn(|| Vec::from_iter(part.iter().map(&work)))));
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            .collect()
+    })
+}

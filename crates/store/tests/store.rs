@@ -1,0 +1,117 @@
+//! A store in a folder.
+
+use std::fs;
+
+use tempfile::{TempDir, tempdir};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceRange, Retention};
+use warpsim_model::Time;
+use warpsim_store::{DataFile, FileId, Store};
+
+const LOG: PieceRange = PieceRange { epoch: EpochId(7), rank: 2, first: 0, end: 3 };
+
+fn id(time: u64) -> CheckpointFileId {
+    let checkpoint = CheckpointId { time: Time(time), epoch: EpochId(7) };
+    CheckpointFileId { checkpoint, rank: 0, of: 1, first_lp: 0, end_lp: 30 }
+}
+
+fn file(time: u64) -> DataFile {
+    DataFile::of_shards(id(time), &[(0..10, "first"), (10..20, "second"), (20..30, "third")])
+}
+
+fn commit(time: u64) -> Commit {
+    Commit { checkpoint: id(time).checkpoint, totals: Default::default(), rows: Vec::new() }
+}
+
+fn new_store() -> (TempDir, Store) {
+    let folder = tempdir().unwrap();
+    let store = Store::folder(folder.path()).unwrap();
+    (folder, store)
+}
+
+#[test]
+fn every_flipped_bit_every_tear_and_a_wrong_name_are_noticed() {
+    for file in [file(1), DataFile::of_rows(LOG.next(), vec![1, 2, 3])] {
+        let (name, bytes) = (file.id(), file.bytes().clone());
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.to_vec();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(DataFile::check(name, flipped.into()).is_err());
+            assert!(DataFile::check(name, bytes.slice(..bit / 8)).is_err());
+        }
+        assert!(DataFile::check(name, bytes.clone()).is_ok());
+        assert!(DataFile::check(FileId::Checkpoint(id(2)), bytes).is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_reader_gets_only_the_shards_of_its_own_lps() {
+    let (_folder, store) = new_store();
+    store.put(&file(1)).await.unwrap();
+    let read = store.get(file(1).id()).await.unwrap();
+    assert_eq!(read.shards::<String>(&(10..21)).unwrap(), ["second", "third"]);
+}
+
+#[test]
+fn a_shard_with_no_lps_goes_to_exactly_one_reader() {
+    let file = DataFile::of_shards(id(1), &[(10..10, "ledger")]);
+    assert_eq!([0..10, 10..20, 20..30].map(|lps| file.shards::<String>(&lps).unwrap().len()), [0, 1, 0]);
+}
+
+#[tokio::test]
+async fn pruning_keeps_the_last_two_checkpoints_and_every_record() {
+    let (_folder, store) = new_store();
+    for time in 1..=4 {
+        store.put(&file(time)).await.unwrap();
+        store.record(&commit(time)).await.unwrap();
+    }
+    let last_two = [2, 4].map(|time| Some(id(time).checkpoint));
+    store.prune(&Retention { from: Time(4), last_two }).await.unwrap();
+    let inventory = store.inventory(|error| panic!("{error}")).await.unwrap();
+    assert_eq!(inventory.files, [id(2), id(4)]);
+    assert_eq!(inventory.commits, [commit(4), commit(2)]);
+    assert_eq!(store.checkpoints().await.unwrap().len(), 4);
+}
+
+#[tokio::test]
+async fn a_host_that_has_joined_has_something_to_show_before_its_first_checkpoint() {
+    let (folder, store) = new_store();
+    store.note_joining().await.unwrap();
+    assert!(Store::folder(folder.path()).unwrap().inventory(drop).await.unwrap().has_joined);
+}
+
+#[test]
+fn no_folder_is_left_for_a_writer_to_make_who_may_die_before_it_is_synced() {
+    let (folder, _) = new_store();
+    assert!(["parcels", "rows", "commits"].iter().all(|part| folder.path().join(part).is_dir()));
+}
+
+#[tokio::test]
+async fn a_damaged_record_is_reported_and_still_gives_its_time() {
+    let ((folder, store), mut reported) = (new_store(), 0);
+    store.record(&commit(1)).await.unwrap();
+    fs::write(folder.path().join(format!("commits/{:020}-7", 2)), "").unwrap();
+    let inventory = store.inventory(|_| reported += 1).await.unwrap();
+    assert_eq!((inventory.commits, inventory.recorded, reported), (vec![commit(1)], Time(2), 1));
+}
+
+#[tokio::test]
+async fn a_folder_that_is_wiped_while_in_use_is_made_again() {
+    let (folder, store) = new_store();
+    fs::remove_dir_all(folder.path()).unwrap();
+    assert_eq!(store.inventory(drop).await.unwrap(), Inventory::default());
+    store.put(&file(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_piece_that_vanishes_is_missed_until_the_next_inventory() {
+    let (folder, store) = new_store();
+    for id in LOG.ids() {
+        store.put(&DataFile::of_rows(id, vec![1])).await.unwrap();
+    }
+    assert_eq!(store.get(FileId::Piece(LOG.ids().next().unwrap())).await.unwrap().rows().unwrap(), [1]);
+    assert!(!store.has_lost_pieces().await.unwrap());
+    fs::remove_file(folder.path().join("rows/7-2-0")).unwrap();
+    assert!(store.has_lost_pieces().await.unwrap());
+    assert_eq!(store.inventory(drop).await.unwrap().rows, [PieceRange { first: 1, ..LOG }]);
+    assert!(!store.has_lost_pieces().await.unwrap());
+}

@@ -1,0 +1,156 @@
+//! etcd decides what is announced. Its members are paused, killed, replaced and lost for good.
+
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::files::{files_in, json_in, records_in};
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::wiring::Wiring;
+
+/// Stops these processes until the run has said why it announces nothing, and has recorded more checkpoints.
+fn assert_no_commit_while_stopped(site: &mut Site, etcd: &[Value]) {
+    etcd.iter().for_each(|pid| signal(pid, Signal::STOP));
+    site.wait_until("the run says why", |site| site.stderr().contains("until etcd answers").then_some(()));
+    let records = |site: &Site| records_in(&site.disk(site.leader())).len();
+    let (committed, recorded) = (site.committed(), records(site));
+    site.wait_until("checkpoints go on", |site| (records(site) >= recorded + 3).then_some(()));
+    assert_eq!(site.committed(), committed);
+    etcd.iter().for_each(|pid| signal(pid, Signal::CONT));
+    site.await_commit();
+}
+
+/// The etcd that a host's disk names.
+fn remembered(site: &Site, host: usize) -> Value {
+    json_in(&site.disk(host).join(format!("hosts/{host}/etcd.json"))).unwrap_or_default()
+}
+
+/// Waits until so many members vote, none of them on these hosts. Returns their hosts.
+fn await_voters(site: &mut Site, count: usize, not_on: &[usize]) -> Vec<usize> {
+    site.wait_until("etcd has its members", |site| {
+        let voters = remembered(site, site.leader())["voters"].as_array()?.clone();
+        let hosts = Vec::from_iter(voters.iter().map(|voter| voter["host"].as_u64().unwrap() as usize));
+        let are_right = hosts.len() == count && hosts.iter().all(|host| !not_on.contains(host));
+        (are_right && site.etcd_members().len() == count).then_some(hosts)
+    })
+}
+
+#[test]
+fn nothing_is_announced_while_most_members_are_stopped_and_the_run_says_why() {
+    let mut site = Site::under_way(Wiring::loopback(3));
+    await_voters(&mut site, 3, &[]);
+    let most = Vec::from_iter(site.etcd_members().into_iter().map(|(_, pid)| pid).skip(1));
+    assert_no_commit_while_stopped(&mut site, &most);
+    site.finish();
+}
+
+#[test]
+fn members_that_are_lost_one_after_another_are_replaced_through_learners() {
+    let mut site = Site::under_way(Wiring::loopback(4));
+    let first = await_voters(&mut site, 3, &[]);
+    let id = remembered(&site, first[0])["id"].clone();
+    for lost in first {
+        site.survive(3, |site| site.destroy(lost));
+        await_voters(&mut site, 3, &[lost]);
+        site.survive(4, |site| site.start(lost));
+    }
+    assert_eq!(remembered(&site, site.leader())["id"], id);
+    site.finish();
+}
+
+#[test]
+fn after_a_power_cut_the_same_etcd_starts_from_its_disks_though_a_machine_stays_away() {
+    let mut site = Site::under_way(Wiring::loopback(5));
+    await_voters(&mut site, 5, &[]);
+    // The last members to start have their logs by then.
+    (0..3).for_each(|_| site.await_commit());
+    let id = remembered(&site, 1)["id"].clone();
+    site.survive(4, |site| {
+        site.cut_power();
+        (1..5).for_each(|host| site.start(host));
+    });
+    assert_eq!(remembered(&site, 1)["id"], id);
+    site.finish();
+}
+
+#[test]
+fn if_every_member_is_lost_for_good_the_same_command_resumes_with_a_new_etcd() {
+    let mut site = Site::under_way(Wiring::loopback(4));
+    let members = await_voters(&mut site, 3, &[]);
+    site.survive(4, |site| {
+        site.cut_power();
+        members.iter().for_each(|&host| std::fs::remove_dir_all(site.disk(host)).unwrap());
+        (0..4).for_each(|host| site.start(host));
+    });
+    site.finish();
+}
+
+#[test]
+fn and_if_their_machines_never_return_the_rest_finish_without_commits() {
+    let mut site = Site::under_way(Wiring::loopback(8));
+    let members = await_voters(&mut site, 5, &[]);
+    members.into_iter().for_each(|host| site.destroy(host));
+    site.wait_until("the run says why", |site| site.stderr().contains("members is in reach").then_some(()));
+    let before = site.committed();
+    site.finish();
+    assert_eq!(site.committed(), before);
+}
+
+#[test]
+fn commits_go_on_when_one_etcd_member_is_paused_and_when_all_are_killed() {
+    let mut site = Site::under_way(Wiring::loopback(4));
+    let members =
+        site.wait_until("all members run", |site| Some(site.etcd_members()).filter(|all| all.len() == 3));
+    signal(&members[0].1, Signal::STOP);
+    (0..2).for_each(|_| site.await_commit());
+    site.etcd_members().iter().for_each(|(_, pid)| signal(pid, Signal::KILL));
+    (0..2).for_each(|_| site.await_commit());
+    site.finish();
+}
+
+#[test]
+fn commits_go_on_when_the_machines_of_two_etcd_members_are_destroyed() {
+    let mut site = Site::under_way(Wiring::loopback(5));
+    site.survive(3, |site| site.etcd_members()[..2].iter().for_each(|&(host, _)| site.destroy(host)));
+    site.finish();
+}
+
+#[test]
+fn the_sites_etcd_holds_each_commit_before_it_is_announced_and_no_member_is_started() {
+    let mut site = Site::new(Wiring::loopback(4));
+    let [client, peer] = [2379, 2380].map(|port| format!("http://{}:{}", site.wiring.address(0), port + 100));
+    let flags = [
+        format!("--listen-client-urls={client}"),
+        format!("--advertise-client-urls={client}"),
+        format!("--listen-peer-urls={peer}"),
+    ];
+    let mut etcd =
+        Command::new("etcd").args(flags).current_dir(site.path("")).stderr(Stdio::null()).spawn().unwrap();
+    site.flags = format!("--etcd {client}");
+    site.start_all();
+    site.survive(3, |site| site.destroy(site.leader()));
+    assert_eq!(site.etcd_members(), []);
+    let key = format!("\"time\":\"{}\"", warpsim_model::Time(site.committed()));
+    let holds_key = |file: &std::path::PathBuf| {
+        String::from_utf8_lossy(&std::fs::read(file).unwrap_or_default()).contains(&key)
+    };
+    assert!(files_in(&site.path("default.etcd")).iter().any(holds_key));
+    assert_no_commit_while_stopped(&mut site, &[etcd.id().into()]);
+    etcd.kill().and(etcd.wait()).unwrap();
+    site.finish();
+}
+
+#[test]
+fn a_missing_etcd_gets_an_error_that_says_what_to_install() {
+    let site = Site::new(Wiring::loopback(1));
+    let mut run = Command::new(WARPSIM);
+    let output = run
+        .args(["run", SCENARIO, "--hosts", "2", "--out"])
+        .arg(site.disk(0))
+        .env("PATH", "")
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("etcd-server"));
+}
