@@ -45,6 +45,9 @@ def parse():
     recording = commands.add_parser("rows", parents=[shared], help="damage or lose the stored rows of tables")
     recording.add_argument("seeds", type=seeds, nargs="+")
 
+    racked = commands.add_parser("racks", parents=[shared], help="lose one rack of three, with its disks")
+    racked.add_argument("seeds", type=seeds, nargs="+")
+
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
@@ -72,7 +75,8 @@ def main():
     if options.command == "amnesia":
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)
-    if draw := {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows}.get(options.command):
+    aimed = {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows, "racks": plan.with_racks}
+    if draw := aimed.get(options.command):
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)
 

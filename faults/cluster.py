@@ -44,6 +44,7 @@ class Cluster:
         self.excuses = []  # Patterns for what a process may say as it gives up.
         self.cold = True  # Nothing is running that a new process could join.
         self.seen_in = {}
+        self.lasting_faults = []  # Tasks that keep machines away until the run is over.
         self.leash = scratch / "leash"
         self.until_ps = plan.until and int(plan.until * moments.last_time_ps)
         self._prepare_folders()
@@ -89,7 +90,7 @@ class Cluster:
         log = self.scratch / f"logs/{name}.jsonl"
         self.read_streams()
         copies = 1 if self.plan.store else min(COPIES, self.hosts)
-        shape = {"seat": seat, "copies": copies, "hosts": self.hosts, "store": self.plan.store}
+        shape = {"seat": seat, "copies": copies, "hosts": self.hosts, "store": self.plan.store, "racks": self.plan.racks}
         self.record.add("launched", stream=name, cold=self.cold and not excuses, **shape)
         process = self.spawn(self.command(seat), log)
         stream = Stream(name, None if excuses else seat, process, log, self.out(seat), self.until_ps, excuses or [])
@@ -149,7 +150,8 @@ class Cluster:
 
     def _prepare_folders(self):
         (self.scratch / "logs").mkdir()
-        (self.scratch / "hosts").write_text("".join(network.address(host) + "\n" for host in range(self.hosts)))
+        racks = [f" rack={rack}" for rack in self.plan.racks] or [""] * self.hosts
+        (self.scratch / "hosts").write_text("".join(f"{network.address(host)}{rack}\n" for host, rack in enumerate(racks)))
         for folder in [*map(self.out, self.seats), self.root / "store"]:
             folder.mkdir(parents=True)
         if self.plan.leash:

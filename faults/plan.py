@@ -54,6 +54,7 @@ class Plan:
     checkpoint_every: str = "200ms"
     leash: float | None = None  # The share of its virtual time at which the run is held, until it has shown commits.
     until: float | None = None  # The share at which `--until` stops it, before it is launched to its end.
+    racks: tuple = ()  # Each host's rack, if the hosts file names any.
 
     @property
     def scenario(self):
@@ -87,6 +88,7 @@ class Plan:
     def __str__(self):
         faults = ", ".join(f"{fault} {moment}" for fault, moment in self.steps)
         options = " store" * self.store + f" every {self.checkpoint_every}" * (self.checkpoint_every != "200ms")
+        options += f" racks {''.join(self.racks)}" * bool(self.racks)
         options += " leashed" * bool(self.leash) + " until" * bool(self.until)
         return f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"
 
@@ -188,6 +190,17 @@ def owing_commits(seed):
     return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), tuple(steps), store, **demand)
 
 
+def with_racks(seed):
+    """One rack of three is lost with its disks, for good or for a while. The run owes commits all the same."""
+    random = Random(f"racks/{seed}")
+    racks = tuple(random.choice(["aabbcc", "abcabc", "aaabbbccc", "abcbcacab", "aaabbcc"]))
+    before = [(random.choice(["kill-worker", "pause-worker"]), "at-work")] * random.randint(0, 1)
+    loss = random.choice(["lose-rack", "lose-rack", "replace-rack"]), random.choice(["under-way", "mid-checkpoint"])
+    steps = (*before, loss)
+    shape = {"store": random.random() < 0.1, "leash": 0.1, "racks": racks}
+    return Plan(seed, random.choice(NETWORKED), len(racks), len(racks), random.choice(DRAWN_LOADS), steps, **shape)
+
+
 SHORT_SET = [
     fixed(1, "single", 1, "uneven", "power-loss mid-checkpoint", "kill-worker mid-recovery", "blackout publishing"),
     fixed(2, "single", 1, "duplicate-ack", "flip-bit under-way", "power-loss last-stretch"),
@@ -204,4 +217,5 @@ SHORT_SET = [
     fixed(13, "by-hand", 4, "traces", "starve-leader at-work", "kill-worker mid-move"),
     replace(fixed(14, "local", 3, "uneven", "kill-supervisor under-way"), leash=0.1),
     replace(fixed(15, "local", 4, "keep-alives"), until=0.5),
+    replace(fixed(16, "by-hand", 6, "uneven", "lose-rack under-way"), leash=0.1, racks=tuple("aabbcc")),
 ]

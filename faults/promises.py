@@ -113,6 +113,21 @@ def commits_are_synced_before_they_are_announced(record, reference):
 
 
 @check
+def no_rack_holds_all_copies(record, _):
+    launches, disks = {}, defaultdict(set)
+    for entry in record.entries:
+        if entry["kind"] == "launched":
+            launches[entry["stream"]] = entry
+        elif entry["kind"] == "synced" and (shard := SHARD.search(entry["path"])) and shard["disk"] != "store":
+            disks[int(shard["time"]), shard["first"], shard["end"]].add(int(shard["disk"].removeprefix("hosts/")))
+        elif entry["kind"] == "commit" and (racks := launches.get(entry["stream"], {}).get("racks")):
+            for (time, first, end), holders in disks.items():
+                # A file with fewer copies is of an epoch that was cut short; the check above covers those.
+                if time == entry["time_ps"] and len(holders) >= COPIES and len({racks[host] for host in holders}) < 2:
+                    yield f"LPs {first} to {end} of {time} ps are only on hosts {sorted(holders)}, in one rack"
+
+
+@check
 def a_commits_record_is_synced_before_it_is_announced(record, _):
     """By a majority of all hosts; and to the store, or by three hosts at least if there is none."""
     if not record.of("watching-disks"):

@@ -121,6 +121,12 @@ class Checker(unittest.TestCase):
             next(launch for launch in record.of("launched") if launch["stream"] == stream).update(shape)
             self.assertEqual(self.caught(), {RECORD_UNSYNCED})
 
+    def test_copies_that_are_all_in_one_rack_are_caught(self):
+        for racks, caught in [("aaab", {"no_rack_holds_all_copies"}), ("aab", set())]:
+            for launch in self.given(CRASHED).of("launched"):
+                launch["racks"] = racks
+            self.assertEqual(self.caught(), caught)
+
     def test_a_host_that_only_names_those_with_a_small_result_is_caught(self):
         record = self.given(CRASHED)
         record.of("done")[-1]["result_hosts"] = [record.of("published")[-1]["host"]]
