@@ -35,7 +35,11 @@ impl PassiveQueue {
         let (first, shift, buckets) = (self.first, self.shift, self.buckets.get_or_insert_with(Buckets::new));
         for envelope in events {
             let bucket = envelope.key.time().0 >> shift;
-            if bucket.wrapping_sub(first) < RING { buckets.push(bucket, envelope) } else { reject(envelope) }
+            if bucket >= first && bucket - first < RING {
+                buckets.push(bucket, envelope)
+            } else {
+                reject(envelope)
+            }
         }
     }
 
