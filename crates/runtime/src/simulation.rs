@@ -136,7 +136,7 @@ struct Reference<'m, M: Model> {
 
 impl<M: Model> Replay for Reference<'_, M> {
     fn run(&mut self, until: Time, budget: u64) -> Result<Pause, Failure> {
-        match &self.checker {
+        match &mut self.checker {
             Some(checker) => checker.run(&mut self.run, until, budget),
             None => self.run.run(until, budget).map_err(Failure::Impossible),
         }

@@ -1,14 +1,18 @@
 //! The check mode: a sequential run in which every event is run, undone and run again.
 //!
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
-//! event that does not come back, and a handler that is not deterministic.
+//! event that does not come back, a handler that is not deterministic, and one that breaks the rules on passive events.
+
+mod deferral;
 
 use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
+use deferral::DeferralCheck;
 use warpsim_model::{Effects, Envelope, Event, Impossible, Model, Time, impossible};
 
 use crate::execution::Process;
+use crate::panics::attempt;
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, Ledger, wire};
 
@@ -31,16 +35,17 @@ pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Failure> {
 /// Drives a sequential run in the check mode.
 pub struct Checker<'m, M: Model> {
     model: &'m M,
+    deferral: Option<DeferralCheck<'m, M>>,
 }
 
 impl<'m, M: Model> Checker<'m, M> {
     /// A checker of `model`'s handlers.
     pub fn new(model: &'m M) -> Self {
-        Self { model }
+        Self { model, deferral: model.defers_passive_events().then(|| DeferralCheck::new(model)) }
     }
 
     /// As [`Sequential::run`], with every event checked.
-    pub fn run(&self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
+    pub fn run(&mut self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
         let mut at_fault = false;
         let result = run.run_with(until, budget, |lp, envelope, effects| {
             self.run_twice(lp, envelope, effects).inspect_err(|_| at_fault = true)?
@@ -50,14 +55,13 @@ impl<'m, M: Model> Checker<'m, M> {
 
     /// The outer error is a broken rule; the inner one is the handler's own.
     fn run_twice(
-        &self,
+        &mut self,
         lp: &mut Process<M>,
         envelope: &Envelope<M::Event>,
         effects: &mut Effects<M>,
     ) -> Result<Result<(), Impossible>, Impossible> {
         let saved = save(lp)?;
-        let mut restored =
-            load(&saved).map_err(|error| impossible!("its state does not come back: {error}"))?;
+        let mut restored = reload(&saved)?;
         if save(&restored)? != saved {
             return Err(impossible!(
                 "its state does not come back: it was saved, and loaded as {:?}",
@@ -76,6 +80,10 @@ impl<'m, M: Model> Checker<'m, M> {
             ));
         }
         effects.sends.iter().try_for_each(|sent| check_travel(&sent.event))?;
+        if let Some(deferral) = &mut self.deferral {
+            effects.sends.iter().try_for_each(|sent| check_passive_form(&sent.event))?;
+            deferral.check(&saved, envelope, &original, &effects.sends)?;
+        }
         Ok(original.verdict)
     }
 
@@ -86,22 +94,33 @@ impl<'m, M: Model> Checker<'m, M> {
         effects: &mut Effects<M>,
     ) -> Result<Behaviour, Impossible> {
         let verdict = lp.handle(self.model, envelope, effects);
-        let mut hasher = DefaultHasher::new();
-        effects.sends.iter().for_each(|sent| (sent.key, sent.to, sent.event).hash(&mut hasher));
-        effects.observations.iter().for_each(|observation| format!("{observation:?}").hash(&mut hasher));
-        Ok(Behaviour { verdict, effects: hasher.finish(), state: save(lp)? })
+        Behaviour::new(verdict, effects, lp)
     }
 }
 
 /// Checkpoints hold an event as serde has it, and batches hold it packed, if it can be.
 fn check_travel<E: Event>(event: &E) -> Result<(), Impossible> {
+    let serialised = postcard::to_stdvec(event).and_then(|bytes| postcard::from_bytes(&bytes));
+    check_comes_back(event, "serialised", serialised.ok())?;
+    event
+        .pack()
+        .map_or(Ok(()), |packed| check_comes_back(event, "packed", E::unpack(&wire::as_received(packed))))
+}
+
+fn check_passive_form<E: Event>(event: &E) -> Result<(), Impossible> {
+    let Some(word) = event.to_passive() else { return Ok(()) };
+    if event.is_maintenance() {
+        return Err(impossible!("{event:?} is a maintenance event, and so it can't be passive"));
+    }
+    check_comes_back(event, "made passive", attempt(|| Some(E::from_passive(word))))
+}
+
+fn check_comes_back<E: Event>(event: &E, how: &str, back: Option<E>) -> Result<(), Impossible> {
     let fingerprint = |event: &E| BuildHasherDefault::<DefaultHasher>::new().hash_one(event);
-    let compare = |how: &str, back: Option<E>| match back {
+    match back {
         Some(back) if fingerprint(&back) == fingerprint(event) => Ok(()),
         back => Err(impossible!("{event:?} does not come back: it was {how}, and read as {back:?}")),
-    };
-    compare("serialised", postcard::to_stdvec(event).and_then(|bytes| postcard::from_bytes(&bytes)).ok())?;
-    event.pack().map_or(Ok(()), |packed| compare("packed", E::unpack(&wire::as_received(packed))))
+    }
 }
 
 /// All that one run of a handler did.
@@ -110,6 +129,23 @@ struct Behaviour {
     verdict: Result<(), Impossible>,
     effects: u64,
     state: Vec<u8>,
+}
+
+impl Behaviour {
+    fn new<M: Model>(
+        verdict: Result<(), Impossible>,
+        effects: &Effects<M>,
+        lp: &Process<M>,
+    ) -> Result<Self, Impossible> {
+        let mut hasher = DefaultHasher::new();
+        effects.sends.iter().for_each(|sent| (sent.key, sent.to, sent.event).hash(&mut hasher));
+        effects.observations.iter().for_each(|observation| format!("{observation:?}").hash(&mut hasher));
+        Ok(Self { verdict, effects: hasher.finish(), state: save(lp)? })
+    }
+}
+
+fn reload<M: Model>(saved: &[u8]) -> Result<Process<M>, Impossible> {
+    load(saved).map_err(|error| impossible!("its state does not come back: {error}"))
 }
 
 fn save<M: Model>(lp: &Process<M>) -> Result<Vec<u8>, Impossible> {
