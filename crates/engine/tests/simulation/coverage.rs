@@ -5,6 +5,8 @@ use std::fmt;
 
 use warpsim_engine::worker::Activity;
 
+use crate::tangle::Witness;
+
 /// Fewer seeds than this, and a situation is reached by luck.
 const ENOUGH: u64 = 20;
 
@@ -43,6 +45,12 @@ pub enum Situation {
     ParkedRound,
     /// A link had only a part of a frame at the end of its turn.
     PartialFrame,
+    AbsorbedCredit,
+    CaughtUp,
+    /// A credit that was deferred had to run after all, because its LP began to wait.
+    PromotedCredit,
+    /// A handler failed while earlier credits for its LP were deferred.
+    FailureWithCreditsDeferred,
     Resume,
 }
 
@@ -63,6 +71,14 @@ impl Coverage {
         self.note(Situation::WokenByStraggler, activity.woken_by_straggler > 0);
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
         self.note(Situation::StolenTask, activity.stolen > 0);
+    }
+
+    pub fn note_witness(&mut self, witness: &Witness) {
+        self.note(Situation::ReplayedAcknowledgement, witness.replayed_acknowledgement);
+        self.note(Situation::AbsorbedCredit, witness.absorbed);
+        self.note(Situation::CaughtUp, witness.caught_up);
+        self.note(Situation::PromotedCredit, witness.promoted);
+        self.note(Situation::FailureWithCreditsDeferred, witness.absorbed_after_failure);
     }
 
     pub fn merge(&mut self, other: Self) {

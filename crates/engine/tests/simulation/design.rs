@@ -39,6 +39,11 @@ pub struct Design {
     pub fuses: Vec<Fuse>,
     /// Whether impossible states are met with a panic.
     pub panics: bool,
+    /// The chance that a token or a greeting makes an LP send credits, and that it makes it spend some.
+    pub earning: f64,
+    pub spending: f64,
+    /// The chance that it makes the LP look at exactly how much it has.
+    pub auditing: f64,
 }
 
 /// An event that is scheduled at the start, and is impossible in any state.
@@ -70,7 +75,7 @@ impl Design {
             time: random.pick(&fuse_times),
             is_maintenance: random.chance(0.6),
         });
-        Self {
+        let design = Self {
             seed,
             fuses: fuses.collect(),
             layout,
@@ -90,7 +95,13 @@ impl Design {
             revival: random.pick(&[0.0, 0.05, 0.3, 1.0]),
             fragility: random.pick(&[0.0, 0.0, 0.0, 0.0, 0.001, 0.005]),
             panics: random.chance(0.2),
-        }
+            earning: random.pick(&[0.0, 0.0, 0.2, 1.0]),
+            spending: random.pick(&[0.0, 0.2, 1.0]),
+            auditing: random.pick(&[0.0, 0.1, 0.5]),
+        };
+        // Few events have credits deferred at their LP, so for some of those to fail, many must.
+        let is_brittle = design.earning == 1.0 && random.chance(0.2);
+        Self { fragility: if is_brittle { 0.03 } else { design.fragility }, ..design }
     }
 
     /// Where `from` sends an event.

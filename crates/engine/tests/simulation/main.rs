@@ -19,12 +19,14 @@ mod progress;
 mod setup;
 mod tangle;
 mod trial;
+mod wallet;
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, panic, thread};
 
 use coverage::Coverage;
+use warpsim_engine::check;
 
 const DEFAULT_SEEDS: u64 = 30_000;
 
@@ -42,6 +44,14 @@ fn time_warp_commits_exactly_what_the_sequential_reference_does() {
     }
     if seeds >= DEFAULT_SEEDS {
         coverage.assert_complete();
+    }
+}
+
+#[test]
+fn the_test_model_keeps_the_rules_of_the_model_api() {
+    for seed in 0..1000 {
+        let ending = check::simulate(&tangle::Tangle::new(seed));
+        assert!(!matches!(ending, Err(check::Failure::Handler(_))), "seed {seed}: {:?}", ending.err());
     }
 }
 

@@ -64,6 +64,12 @@ impl Setup {
         Self { shape, grid, profile: None, options: random_options(end, random), timing }
     }
 
+    /// Makes most events safe ones, since only those send and defer passive events.
+    pub fn restrain_optimism(&mut self, lookahead: Time, random: &mut Random) {
+        let a_little = Optimism::Within(lookahead + Time(random.below(2 * lookahead.0 + 2)));
+        self.options.optimism = random.pick(&[Optimism::None, a_little, a_little]);
+    }
+
     /// Makes up a measured load for so many LPs: none at all, an even one, or a few hot spots.
     pub fn measure_load(&mut self, lps: u32, random: &mut Random) {
         let (busy, most) = (random.pick(&[0.0, 0.1, 1.0]), random.pick(&[2, 1000, 1 << 32]));

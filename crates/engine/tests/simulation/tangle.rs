@@ -2,6 +2,7 @@
 //!
 //! Tokens wander and split. Clients make requests, and find it impossible that an acknowledgement should
 //! be late, which it often seems to be on speculation. Greetings never stop, and may start new tokens.
+//! Tokens earn [credit](crate::wallet) for others, any event may spend some, and a purchase that has to wait starts a token when it is paid.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -15,6 +16,7 @@ use warpsim_model::{
 
 use crate::design::Design;
 use crate::dice::Dice;
+use crate::wallet::{Credit, LARGEST_CREDIT, WALLETS, Wallet};
 
 /// A row for each event: its time, sender, LP and payload, and the state that it left.
 pub const EVENTS: TableId = TableId(0);
@@ -37,6 +39,14 @@ pub struct Witness {
     pub blown_fuses: BTreeSet<(Time, LpId)>,
     /// When a maintenance event last sent a real one.
     pub latest_revival: Time,
+    /// The credits that the engine was told that it could defer.
+    deferrable: BTreeSet<u32>,
+    /// What befell such credits: the engine absorbed one, a handler caught up on one, one had to run after all
+    /// because its LP began to wait, or the engine absorbed one for an LP whose handler had failed.
+    pub absorbed: bool,
+    pub caught_up: bool,
+    pub promoted: bool,
+    pub absorbed_after_failure: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
@@ -48,6 +58,7 @@ pub enum Message {
     Timer,
     Greeting { stamp: u64 },
     Fuse { is_maintenance: bool },
+    Credit(Credit),
 }
 
 impl Event for Message {
@@ -56,8 +67,16 @@ impl Event for Message {
             Self::Timer | Self::Greeting { .. } => true,
             Self::Deadline(request) => request % 2 == 0,
             Self::Fuse { is_maintenance } => is_maintenance,
-            Self::Token { .. } | Self::Request(_) | Self::Acknowledgement { .. } => false,
+            Self::Token { .. } | Self::Request(_) | Self::Acknowledgement { .. } | Self::Credit(_) => false,
         }
+    }
+
+    fn to_passive(&self) -> Option<u32> {
+        if let Self::Credit(Credit(word)) = *self { Some(word) } else { None }
+    }
+
+    fn from_passive(word: u32) -> Self {
+        Self::Credit(Credit(word))
     }
 
     /// Odd and even numbers of fields are packed, and the rest is left to serde, so that batches mix them.
@@ -113,6 +132,9 @@ pub struct Node {
     /// The last request of each client.
     served: BTreeMap<LpId, u32>,
     revivals_left: u8,
+    wallets: [Wallet; WALLETS],
+    /// Its handler has failed, which only a diagnostic may see.
+    has_failed: bool,
 }
 
 impl Tangle {
@@ -127,6 +149,14 @@ impl Tangle {
     fn react(&self, node: &mut Node, message: Message, cx: &mut Context<Self>) -> Result<(), Impossible> {
         let mut dice = Random::new(node.stamp, cx.random().bits());
         match message {
+            Message::Credit(credit) => {
+                let wallet = &mut node.wallets[credit.wallet()];
+                wallet.deposit(credit);
+                if wallet.waiting.is_some_and(|price| wallet.try_pay(price)) {
+                    wallet.waiting = None;
+                    self.send_token(node, 0, &mut dice, cx);
+                }
+            }
             Message::Token { hops: 0, .. } => {}
             Message::Token { hops, .. } => {
                 self.send_token(node, hops - 1, &mut dice, cx);
@@ -167,8 +197,40 @@ impl Tangle {
                 return Err(impossible!("a fuse blew"));
             }
         }
+        if self.design.earning > 0.0 {
+            self.trade(node, message, &mut dice, cx);
+        }
         ensure!(!dice.chance(self.design.fragility), "state {} is unlucky", node.stamp);
         Ok(())
+    }
+
+    fn trade(&self, node: &mut Node, message: Message, dice: &mut Random, cx: &mut Context<Self>) {
+        // The tokens that purchases start have no hops left, and so earn nothing, or the run might never end.
+        if matches!(message, Message::Token { hops: 1.., .. }) && dice.chance(self.design.earning) {
+            for _ in 0..dice.size(4) {
+                let to = self.design.destination(cx.me(), dice);
+                self.send(to, Message::Credit(Credit(dice.bits() as u32)), dice, cx);
+            }
+        }
+        if dice.chance(self.design.auditing) {
+            self.catch_up(node, cx);
+            node.stamp ^= hash(&node.wallets);
+        }
+        let (wallet, price) = (dice.index(WALLETS), dice.below(2 * LARGEST_CREDIT));
+        if dice.chance(self.design.spending) && !node.wallets[wallet].try_pay(price) {
+            self.catch_up(node, cx);
+            let wallet = &mut node.wallets[wallet];
+            if !wallet.try_pay(price) {
+                wallet.waiting.get_or_insert(price);
+            }
+        }
+    }
+
+    fn catch_up(&self, node: &mut Node, cx: &mut Context<Self>) {
+        cx.catch_up(|word| {
+            node.wallets[Credit(word).wallet()].deposit(Credit(word));
+            self.witness().caught_up = true;
+        });
     }
 
     fn request(&self, node: &Node, dice: &mut Random, cx: &mut Context<Self>) {
@@ -230,6 +292,12 @@ impl Model for Tangle {
     }
 
     fn handle(&self, node: &mut Node, message: Message, cx: &mut Context<Self>) -> Result<(), Impossible> {
+        if let Message::Credit(credit) = message
+            && node.wallets[credit.wallet()].waiting.is_none()
+        {
+            node.wallets[credit.wallet()].deposit(credit);
+            return Ok(());
+        }
         let payload = hash(&message);
         node.stamp = mix(node.stamp ^ payload).wrapping_add(cx.now().0);
         if node.ballast.len() < self.design.ballast && node.stamp.is_multiple_of(2) {
@@ -238,7 +306,31 @@ impl Model for Tangle {
             node.stamp ^= node.ballast.pop().unwrap_or(0);
         }
         cx.observe([cx.now().0, cx.sender().0.into(), cx.me().0.into(), payload, node.stamp].map(Cell));
-        self.react(node, message, cx).inspect_err(|reason| assert!(!self.design.panics, "{reason}"))
+        self.react(node, message, cx).inspect_err(|reason| {
+            node.has_failed = true;
+            assert!(!self.design.panics, "{reason}");
+        })
+    }
+
+    fn defers_passive_events(&self) -> bool {
+        self.design.earning > 0.0
+    }
+
+    fn can_defer(&self, node: &Node, word: u32) -> bool {
+        let (can_defer, mut witness) =
+            (node.wallets[Credit(word).wallet()].waiting.is_none(), self.witness());
+        match can_defer {
+            true => _ = witness.deferrable.insert(word),
+            false => witness.promoted |= witness.deferrable.contains(&word),
+        }
+        can_defer
+    }
+
+    fn absorb(&self, node: &mut Node, word: u32) {
+        node.wallets[Credit(word).wallet()].deposit(Credit(word));
+        let mut witness = self.witness();
+        witness.absorbed = true;
+        witness.absorbed_after_failure |= node.has_failed;
     }
 
     fn tally(&self, row: Row, output: &mut Output<()>) {

@@ -52,6 +52,10 @@ impl Trial {
         let mut planned: Vec<_> = planned.collect();
         let (model, reference_model) = (Tangle::new(self.seed), Tangle::new(self.seed));
         let mut reference = Sequential::new(&reference_model);
+        if model.defers_passive_events() && self.random.chance(0.6) {
+            let lookaheads = model.layout().into_iter().map(|segment| segment.lookahead);
+            setup.restrain_optimism(lookaheads.max().unwrap_or_default(), &mut self.random);
+        }
         let load_dice = &mut Random::new(self.seed, LOAD_STREAM + self.checkpoints.len() as u64);
         if from.is_some() && load_dice.chance(0.5) {
             setup.measure_load(count_lps(&model.layout()), load_dice);
@@ -95,7 +99,7 @@ impl Trial {
         assert!(setup.options.optimism != Optimism::None || activity.speculated == 0, "it ran ahead unasked");
         self.coverage.note_activity(&activity);
         cluster.note_situations(&mut self.coverage);
-        self.coverage.note(Situation::ReplayedAcknowledgement, model.witness().replayed_acknowledgement);
+        self.coverage.note_witness(&model.witness());
         is_over
     }
 
