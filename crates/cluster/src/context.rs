@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
 use warpsim_recovery::{Announcement, Config, Failure, HostId, Input};
-use warpsim_runtime::{Effort, Progress, Simulation};
+use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::Store;
 use warpsim_transport::{Network, PendingLinks};
 
@@ -67,7 +67,7 @@ pub(crate) struct Context {
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,
     /// What this host's workers did in the epochs that are over.
-    pub earlier_effort: Mutex<Effort>,
+    pub earlier_stats: Mutex<WorkerStats>,
     pub events: mpsc::Sender<Event>,
 }
 

@@ -14,7 +14,9 @@ use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_engine::{Diagnostic, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored};
-use warpsim_runtime::{Ailment, Assignment, Crew, Ending, Inlet, News, explain_end_of_time};
+use warpsim_runtime::{
+    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, WorkerPool, WorkerResult, explain_end_of_time,
+};
 use warpsim_store::DataFile;
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
@@ -72,7 +74,7 @@ fn own_pids(workers: Vec<u32>) -> Pids {
 enum Marker {
     /// With the time that each worker has lately spent on a checkpoint.
     Checkpoint(Checkpoint, Duration),
-    Done(Box<(Ending, Option<Diagnostic>)>),
+    Done(Box<(WorkerResult, Option<Diagnostic>)>),
 }
 
 struct Work {
@@ -81,44 +83,45 @@ struct Work {
     link_timeout: Duration,
     /// Whatever goes on beside the workers. Any of it may end the epoch.
     subtasks: JoinSet<Result<(), Failure>>,
-    workers: Option<Crew>,
+    workers: Option<WorkerPool>,
 }
 
 impl Work {
     /// Links up, loads the checkpoint and starts the workers. Only a failure ends it.
     async fn run(&mut self, rank: usize, checkpoint_wanted: &Notify) -> Result<Infallible, Failure> {
-        let (inlet, inlet_to_be) = watch::channel(None);
-        let (senders, mut assignment) = (self.link_up(rank, &inlet_to_be), self.assignment(rank));
-        let lps = assignment.plan.lps();
+        let (inbox, inbox_to_be) = watch::channel(None);
+        let (senders, mut pool_config) = (self.link_up(rank, &inbox_to_be), self.pool_config(rank));
+        let lps = pool_config.plan.lps();
         if let Some(origin) = &self.plan.origin {
-            assignment.checkpoint = Some(replication::load(&self.context, origin, &lps).await?);
+            pool_config.checkpoint = Some(replication::load(&self.context, origin, &lps).await?);
         }
-        let (tell, news) = mpsc::unbounded_channel();
+        let (sender, events) = mpsc::unbounded_channel();
         let send_frame = move |peer: usize, frame| senders[&peer].send(frame);
         let workers =
-            offload(move || Crew::start(assignment, send_frame, move |item| drop(tell.send(item)))).await;
+            offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
+                .await;
         let workers =
             workers.map_err(|error| Failure::Crashed(format!("it can't start workers: {error}")))?;
         tracing::info!("the workers have started");
-        inlet.send_replace(Some(workers.inlet()));
+        inbox.send_replace(Some(workers.inbox()));
         let is_reported = self.report_start(workers.pids());
         let log = self.start_storing(rank as u32, lps, is_reported.clone());
         self.workers = Some(workers);
-        self.relay(news, log, is_reported, checkpoint_wanted).await
+        self.relay(events, log, is_reported, checkpoint_wanted).await
     }
 
     /// Opens the links while the checkpoint loads, and returns their senders by rank.
     fn link_up(
         &mut self,
         rank: usize,
-        inlet: &watch::Receiver<Option<Inlet>>,
+        inbox: &watch::Receiver<Option<FrameInbox>>,
     ) -> HashMap<usize, FrameSender> {
         let hosts = Vec::from_iter(self.plan.working().map(|member| member.host));
         let link = |peer: usize| {
-            let (host, mut inlet) = (hosts[peer], inlet.clone());
+            let (host, mut inbox) = (hosts[peer], inbox.clone());
             let deliver = async move {
-                let inlet = inlet.wait_for(Option::is_some).await.ok().and_then(|inlet| inlet.clone());
-                move |frame| inlet.as_ref().map_or((), |inlet| inlet.deliver(peer, frame))
+                let inbox = inbox.wait_for(Option::is_some).await.ok().and_then(|inbox| inbox.clone());
+                move |frame| inbox.as_ref().map_or((), |inbox| inbox.deliver(peer, frame))
             };
             let (network, pending) = (self.context.network().clone(), self.context.pending_links.clone());
             let mesh = Mesh { network, pending, epoch: self.plan.epoch.0, timeout: self.link_timeout };
@@ -134,7 +137,7 @@ impl Work {
         Grid::new(hosts.len()).peers(rank).into_iter().map(link).collect()
     }
 
-    fn assignment(&self, rank: usize) -> Assignment {
+    fn pool_config(&self, rank: usize) -> PoolConfig {
         let (plan, Context { settings, config, me, .. }) = (&self.plan, &*self.context);
         let mut options = settings.options.clone();
         options.until = plan.stop(options.until).into_iter().chain(plan.cautious_until).min();
@@ -150,12 +153,12 @@ impl Work {
         }
         let machine = config.locations[me.index()].machine;
         let on_machine = plan.working().filter(|member| member.location.machine == machine);
-        Assignment {
+        PoolConfig {
             job: settings.job.clone(),
             plan: host_plan,
             options,
             delay: settings.delay,
-            leash: settings.leash.clone().filter(|_| plan.leader == *me),
+            pause_point: settings.pause_point.clone().filter(|_| plan.leader == *me),
             workers_on_machine: on_machine.map(|member| member.workers as usize).sum(),
             checkpoint: None,
         }
@@ -192,13 +195,13 @@ impl Work {
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
             let pass_on = move |marker, pieces| match marker {
                 Marker::Checkpoint(checkpoint, pause) => _ = checkpoints.send((checkpoint, pause, pieces)),
-                Marker::Done(ending) => _ = endings.send((*ending, pieces)),
+                Marker::Done(worker_result) => _ = endings.send((*worker_result, pieces)),
             };
             let send_result = async {
-                let Some((ending, pieces)) = ended.recv().await else { return Ok(()) };
+                let Some((worker_result, pieces)) = ended.recv().await else { return Ok(()) };
                 // A short run is to have its `started` line too, unless the disk hangs.
                 _ = tokio::time::timeout(timeout, is_reported.wait_for(|&is_made| is_made)).await;
-                results::send_to_leader(&context, &plan, ending, pieces).await
+                results::send_to_leader(&context, &plan, worker_result, pieces).await
             };
             let store_rows =
                 rows::write_log(&context, &plan, PieceRange::empty(plan.epoch, rank), entries, pass_on);
@@ -211,7 +214,7 @@ impl Work {
     /// Passes on what the workers say, and what the protocol asks of them, until something fails.
     async fn relay(
         &mut self,
-        mut news: mpsc::UnboundedReceiver<News>,
+        mut events: mpsc::UnboundedReceiver<PoolEvent>,
         log: mpsc::UnboundedSender<Entry<Marker>>,
         is_reported: watch::Receiver<bool>,
         checkpoint_wanted: &Notify,
@@ -224,29 +227,29 @@ impl Work {
         watchdog.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                () = checkpoint_wanted.notified() => workers.request_cut(),
-                _ = watchdog.tick() => if let Some(ailment) = workers.examine(context.settings.limits) {
-                    return Err(diagnose(context, plan, ailment));
+                () = checkpoint_wanted.notified() => workers.request_checkpoint(),
+                _ = watchdog.tick() => if let Some(failure) = workers.check_workers(context.settings.limits) {
+                    return Err(diagnose(context, plan, failure));
                 },
                 Some(ended) = subtasks.join_next() => ended.map_err(|panic| Failure::Crashed(panic.to_string()))??,
-                Some(item) = news.recv() => match item {
-                    News::Progress(_) if !*is_reported.borrow() => {}
-                    News::Progress(progress) => context.raise(Event::Show(Status::Progress(progress))),
-                    News::Loads(loads) => context.tell(Input::Loads(plan.epoch, loads.into())),
-                    News::Starved(it) => context.tell(Input::Starved(plan.epoch, it.is_strained().then_some(it.debt))),
-                    News::Rows(batch) => _ = log.send(Entry::Rows(batch)),
-                    News::Cut(checkpoint) => {
-                        let so_far = workers.effort().time.checkpoints / context.config.workers;
+                Some(item) = events.recv() => match item {
+                    PoolEvent::Progress(_) if !*is_reported.borrow() => {}
+                    PoolEvent::Progress(progress) => context.raise(Event::Show(Status::Progress(progress))),
+                    PoolEvent::Loads(loads) => context.tell(Input::Loads(plan.epoch, loads.into())),
+                    PoolEvent::Starved(it) => context.tell(Input::Starved(plan.epoch, it.is_short_of_cores().then_some(it.lost_time))),
+                    PoolEvent::Rows(batch) => _ = log.send(Entry::Rows(batch)),
+                    PoolEvent::Checkpoint(checkpoint) => {
+                        let so_far = workers.stats().time.checkpoints / context.config.workers;
                         let pause = so_far.saturating_sub(std::mem::replace(&mut paused, so_far));
                         _ = log.send(Entry::Marker(Marker::Checkpoint(checkpoint, pause)));
                     }
-                    News::Halted(bug) if bug.is_out_of_time() => return Err(Failure::Fatal(explain_end_of_time(&bug))),
-                    News::Halted(bug) => diagnostic = Some(bug),
-                    News::Done(ending) => _ = log.send(Entry::Marker(Marker::Done(Box::new((ending, diagnostic.take()))))),
-                    News::Failed { worker: Some(worker), .. } => {
-                        return Err(diagnose(context, plan, tokio::task::block_in_place(|| workers.post_mortem(worker))));
+                    PoolEvent::Halted(bug) if bug.is_out_of_time() => return Err(Failure::Fatal(explain_end_of_time(&bug))),
+                    PoolEvent::Halted(bug) => diagnostic = Some(bug),
+                    PoolEvent::Done(worker_result) => _ = log.send(Entry::Marker(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
+                    PoolEvent::Failed { worker: Some(worker), .. } => {
+                        return Err(diagnose(context, plan, tokio::task::block_in_place(|| workers.cause_of_death(worker))));
                     }
-                    News::Failed { worker: None, reason } => return Err(Failure::Crashed(reason)),
+                    PoolEvent::Failed { worker: None, reason } => return Err(Failure::Crashed(reason)),
                 },
             }
         }
@@ -256,7 +259,7 @@ impl Work {
 impl Drop for Work {
     fn drop(&mut self) {
         let Some(workers) = self.workers.take() else { return };
-        _ = self.context.earlier_effort.lock().map(|mut earlier| earlier.append(workers.effort()));
+        _ = self.context.earlier_stats.lock().map(|mut earlier| earlier.append(workers.stats()));
         // Waiting for workers to die takes as long as freeing their memory.
         tokio::task::spawn_blocking(move || drop(workers));
     }
@@ -293,15 +296,15 @@ async fn store_checkpoints(
     Ok(())
 }
 
-fn diagnose(context: &Context, plan: &Plan, ailment: Ailment) -> Failure {
-    let why = ailment.explain(&*context.simulation);
-    match ailment {
-        Ailment::Interfered(_) => Failure::Killed(why),
-        Ailment::OutOfMemory(Some(call)) if plan.cautious_until.is_none() => {
+fn diagnose(context: &Context, plan: &Plan, failure: ProcessFailure) -> Failure {
+    let why = failure.explain(&*context.simulation);
+    match failure {
+        ProcessFailure::Interfered(_) => Failure::Killed(why),
+        ProcessFailure::OutOfMemory(Some(call)) if plan.cautious_until.is_none() => {
             Failure::Runaway { time: call.key.time(), why }
         }
-        Ailment::Crashed(_) | Ailment::OutOfMemory(_) => Failure::Crashed(why),
-        Ailment::Looping(call, _) | Ailment::Aborted(call) | Ailment::Growing(call) => {
+        ProcessFailure::Crashed(_) | ProcessFailure::OutOfMemory(_) => Failure::Crashed(why),
+        ProcessFailure::Looping(call, _) | ProcessFailure::Aborted(call) | ProcessFailure::Growing(call) => {
             Failure::Runaway { time: call.key.time(), why }
         }
     }

@@ -11,7 +11,7 @@ use warpsim_catalog::{EpochId, PieceRange};
 use warpsim_engine::Diagnostic;
 use warpsim_recovery::{Failure, HostId, Input, Plan};
 use warpsim_rows::Sorter;
-use warpsim_runtime::{Effort, Ending, Usage};
+use warpsim_runtime::{Usage, WorkerResult, WorkerStats};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event};
@@ -35,7 +35,7 @@ pub struct RunStatistics {
     /// That epoch's plan.
     pub plan: Arc<Plan>,
     /// What their workers left. Its processor time includes the hosts' own.
-    pub ending: Ending,
+    pub worker_result: WorkerResult,
     /// When the first host started, of all that these have heard of.
     pub launch: Option<Instant>,
     /// The checkpoints that the publishing host has seen recorded.
@@ -47,8 +47,8 @@ pub struct RunStatistics {
 /// What one host's workers have left.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HostResult {
-    ending: Ending,
-    earlier_effort: Effort,
+    worker_result: WorkerResult,
+    earlier_stats: WorkerStats,
     diagnostic: Option<Diagnostic>,
     traffic: (u64, u64),
     /// The rows that it has stored in this epoch, and those that its workers still held.
@@ -59,14 +59,15 @@ pub(crate) struct HostResult {
 pub(crate) async fn send_to_leader(
     context: &Context,
     plan: &Plan,
-    (mut ending, diagnostic): (Ending, Option<Diagnostic>),
+    (mut worker_result, diagnostic): (WorkerResult, Option<Diagnostic>),
     pieces: PieceRange,
 ) -> Result<(), Failure> {
-    let last_rows = rows::pack(context, std::mem::take(&mut ending.rows)).await;
-    ending.usage.cpu += Usage::own().cpu + Usage::of_past_children();
-    let earlier_effort = context.earlier_effort.lock().map(|effort| *effort).unwrap_or_default();
+    let last_rows = rows::pack(context, std::mem::take(&mut worker_result.rows)).await;
+    worker_result.usage.cpu += Usage::own().cpu + Usage::of_past_children();
+    let earlier_stats = context.earlier_stats.lock().map(|stats| *stats).unwrap_or_default();
     let traffic = context.network.as_ref().map_or((0, 0), |network| network.sent());
-    let result = Box::new(HostResult { ending, earlier_effort, diagnostic, traffic, pieces, last_rows });
+    let result =
+        Box::new(HostResult { worker_result, earlier_stats, diagnostic, traffic, pieces, last_rows });
     if plan.leader == context.me {
         context.raise(Event::HostResult(plan.epoch, context.me, result));
         return Ok(());
@@ -104,7 +105,7 @@ impl Collector {
         if self.results.len() < plan.working().count() {
         } else if let Some(bug) = self.results.values().find_map(|result| result.diagnostic.clone()) {
             context.raise(Event::Collected(epoch, Outcome::Halted(bug)));
-        } else if self.results.values().any(|result| !result.ending.ledgers.is_empty()) {
+        } else if self.results.values().any(|result| !result.worker_result.ledgers.is_empty()) {
             let inherited = plan.inherited_rows().iter().map(|at| (at.pieces, at.holders.clone()));
             let new = self
                 .results
@@ -124,14 +125,21 @@ impl Collector {
     /// Takes the results of this epoch out, and adds them up.
     pub fn take(&mut self, epoch: EpochId) -> Option<RunStatistics> {
         let plan = self.plan.clone().filter(|plan| plan.epoch == epoch)?;
-        let (mut ending, mut earlier, mut traffic) = (Ending::default(), Effort::default(), Vec::new());
+        let (mut worker_result, mut earlier, mut traffic) =
+            (WorkerResult::default(), WorkerStats::default(), Vec::new());
         for (host, result) in std::mem::take(&mut self.results) {
-            ending.merge(result.ending);
-            earlier.merge(result.earlier_effort);
+            worker_result.merge(result.worker_result);
+            earlier.merge(result.earlier_stats);
             traffic.push((host, result.traffic.0, result.traffic.1));
         }
         earlier.activity.processed = earlier.activity.processed.max(self.kept_events);
-        ending.effort.append(earlier);
-        Some(RunStatistics { plan, ending, launch: self.launch, checkpoints: self.checkpoints, traffic })
+        worker_result.stats.append(earlier);
+        Some(RunStatistics {
+            plan,
+            worker_result,
+            launch: self.launch,
+            checkpoints: self.checkpoints,
+            traffic,
+        })
     }
 }

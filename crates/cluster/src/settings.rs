@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Options;
 use warpsim_model::Segment;
 use warpsim_recovery::{Config, EtcdMode, HostId, Location};
-use warpsim_runtime::{Job, Leash, Limits};
+use warpsim_runtime::{Job, PausePoint, WatchdogLimits};
 use warpsim_transport::{Hosts, Identity, Secret};
 
 use crate::Completion;
@@ -29,11 +29,11 @@ pub struct Settings {
     /// For testing: batches between workers are held for a random time up to this.
     pub delay: Duration,
     /// For testing: what keeps the run from ending.
-    pub leash: Option<Leash>,
+    pub pause_point: Option<PausePoint>,
     /// Wall time between checkpoints. With none, it follows from their cost.
     pub checkpoint_every: Option<Duration>,
     /// When a worker is given up.
-    pub limits: Limits,
+    pub limits: WatchdogLimits,
     /// The URL of a store that all hosts reach, in place of their own disks.
     pub store: Option<String>,
     /// The URLs of the site's etcd. With none, the run starts its own.

@@ -7,52 +7,52 @@ use warpsim_engine::worker::{Checkpoint, Shard};
 use warpsim_model::{Rows, Time};
 
 use crate::control::WorkerMessage;
-use crate::{Effort, Ending, News, RowBatch};
+use crate::{PoolEvent, RowBatch, WorkerResult, WorkerStats};
 
-/// All of a crew's threads share one, and it tells one piece of news at a time.
+/// All of a pool's threads share one, and it emits one event at a time.
 pub(crate) struct Aggregator(Mutex<State>);
 
 struct State {
     workers: usize,
-    tell: Box<dyn FnMut(News) + Send>,
-    efforts: Vec<Effort>,
-    /// What has come so far, and from how many workers.
-    cuts: BTreeMap<Time, (usize, Vec<Shard>)>,
-    done: Option<(usize, Ending)>,
-    /// Which workers have handed in their part of a cut that others have yet to.
-    is_past_cut: Vec<bool>,
-    /// Their later rows, which must not be taken for that cut's.
+    emit: Box<dyn FnMut(PoolEvent) + Send>,
+    stats: Vec<WorkerStats>,
+    /// The parts of checkpoints and of the result that have come so far, each with their count.
+    checkpoints: BTreeMap<Time, (usize, Vec<Shard>)>,
+    done: Option<(usize, WorkerResult)>,
+    /// Which workers have handed in their part of a checkpoint that others have yet to.
+    is_past_checkpoint: Vec<bool>,
+    /// Their later rows, which must not be taken for that checkpoint's.
     held_rows: Vec<RowBatch>,
 }
 
 impl Aggregator {
-    pub fn new(workers: usize, tell: impl FnMut(News) + Send + 'static) -> Self {
-        let (tell, efforts) = (Box::new(tell), vec![Effort::default(); workers]);
+    pub fn new(workers: usize, emit: impl FnMut(PoolEvent) + Send + 'static) -> Self {
+        let (emit, stats) = (Box::new(emit), vec![WorkerStats::default(); workers]);
         Self(Mutex::new(State {
             workers,
-            tell,
-            efforts,
-            cuts: BTreeMap::new(),
+            emit,
+            stats,
+            checkpoints: BTreeMap::new(),
             done: None,
-            is_past_cut: vec![false; workers],
+            is_past_checkpoint: vec![false; workers],
             held_rows: Vec::new(),
         }))
     }
 
-    pub fn tell(&self, news: News) {
-        (self.lock().tell)(news);
+    pub fn emit(&self, event: PoolEvent) {
+        (self.lock().emit)(event);
     }
 
-    pub fn take(&self, worker: usize, message: WorkerMessage) {
+    pub fn handle(&self, worker: usize, message: WorkerMessage) {
         match message {
-            WorkerMessage::Progress(progress) => self.tell(News::Progress(progress)),
-            WorkerMessage::Halted(diagnostic) => self.tell(News::Halted(diagnostic)),
-            WorkerMessage::Load(load) => self.tell(News::Loads(vec![load])),
-            WorkerMessage::Failed(reason) => self.tell(News::Failed { worker: None, reason }),
-            WorkerMessage::Effort(effort) => self.lock().efforts[worker] = effort,
+            WorkerMessage::Progress(progress) => self.emit(PoolEvent::Progress(progress)),
+            WorkerMessage::Halted(diagnostic) => self.emit(PoolEvent::Halted(diagnostic)),
+            WorkerMessage::Load(load) => self.emit(PoolEvent::Loads(vec![load])),
+            WorkerMessage::Failed(reason) => self.emit(PoolEvent::Failed { worker: None, reason }),
+            WorkerMessage::WorkerStats(stats) => self.lock().stats[worker] = stats,
             WorkerMessage::Rows(rows) => self.pass_rows_on(worker, rows),
-            WorkerMessage::Cut(part) => self.lock().add_cut(worker, part),
-            WorkerMessage::Done(ending) => self.lock().add_ending(ending),
+            WorkerMessage::Checkpoint(part) => self.lock().add_checkpoint(worker, part),
+            WorkerMessage::Done(result) => self.lock().add_result(result),
         }
     }
 
@@ -63,17 +63,17 @@ impl Aggregator {
         _ = released.recv();
     }
 
-    /// Tells no more news, and releases the threads that wait with rows.
+    /// Emits no more events, and releases the threads that wait with rows.
     pub fn close(&self) {
         let mut state = self.lock();
-        state.tell = Box::new(drop);
-        state.is_past_cut.clear();
+        state.emit = Box::new(drop);
+        state.is_past_checkpoint.clear();
         state.held_rows.clear();
     }
 
-    pub fn effort(&self) -> Effort {
-        let mut all = Effort::default();
-        self.lock().efforts.iter().for_each(|&effort| all.merge(effort));
+    pub fn stats(&self) -> WorkerStats {
+        let mut all = WorkerStats::default();
+        self.lock().stats.iter().for_each(|&stats| all.merge(stats));
         all
     }
 
@@ -88,34 +88,34 @@ impl Aggregator {
 
 impl State {
     fn add_rows(&mut self, worker: usize, batch: RowBatch) {
-        if self.is_past_cut.get(worker) == Some(&true) {
+        if self.is_past_checkpoint.get(worker) == Some(&true) {
             self.held_rows.push(batch);
         } else {
-            (self.tell)(News::Rows(batch));
+            (self.emit)(PoolEvent::Rows(batch));
         }
     }
 
-    fn add_cut(&mut self, worker: usize, Checkpoint { time, shards: part }: Checkpoint) {
-        self.is_past_cut.get_mut(worker).into_iter().for_each(|is_past| *is_past = true);
-        let (parts, shards) = self.cuts.entry(time).or_default();
+    fn add_checkpoint(&mut self, worker: usize, Checkpoint { time, shards: part }: Checkpoint) {
+        self.is_past_checkpoint.get_mut(worker).into_iter().for_each(|is_past| *is_past = true);
+        let (parts, shards) = self.checkpoints.entry(time).or_default();
         *parts += 1;
         shards.extend(part);
         if *parts == self.workers {
             let mut shards = std::mem::take(shards);
             shards.sort_by_key(|shard| shard.lps.start);
-            self.cuts.remove(&time);
-            (self.tell)(News::Cut(Checkpoint { time, shards }));
-            self.is_past_cut.fill(false);
-            self.held_rows.drain(..).for_each(|batch| (self.tell)(News::Rows(batch)));
+            self.checkpoints.remove(&time);
+            (self.emit)(PoolEvent::Checkpoint(Checkpoint { time, shards }));
+            self.is_past_checkpoint.fill(false);
+            self.held_rows.drain(..).for_each(|batch| (self.emit)(PoolEvent::Rows(batch)));
         }
     }
 
-    fn add_ending(&mut self, part: Ending) {
-        let (parts, ending) = self.done.get_or_insert_default();
+    fn add_result(&mut self, part: WorkerResult) {
+        let (parts, result) = self.done.get_or_insert_default();
         *parts += 1;
-        ending.merge(part);
+        result.merge(part);
         if *parts == self.workers {
-            (self.tell)(News::Done(std::mem::take(ending)));
+            (self.emit)(PoolEvent::Done(std::mem::take(result)));
         }
     }
 }

@@ -13,7 +13,7 @@ use warpsim_engine::{Diagnostic, Load};
 use warpsim_model::{Rows, Time};
 
 use crate::waiting::CorePolicy;
-use crate::{Effort, Ending, Job, Leash, Progress};
+use crate::{Job, PausePoint, Progress, WorkerResult, WorkerStats};
 
 const LARGEST_BUFFER: usize = 256 << 10;
 
@@ -25,7 +25,7 @@ pub(crate) struct WorkerConfig {
     pub plan: HostPlan,
     pub options: Options,
     pub delay: Duration,
-    pub leash: Option<Leash>,
+    pub pause_point: Option<PausePoint>,
     pub cores: CorePolicy,
     /// The time of the checkpoint to resume from.
     pub start: Time,
@@ -38,16 +38,16 @@ pub(crate) struct WorkerConfig {
 pub(crate) enum WorkerMessage {
     Progress(Progress),
     Load(Load),
-    /// All that it has done so far. It comes now and then, and before each cut.
-    Effort(Effort),
-    /// Committed rows of tables. All that belong to a cut come before it.
+    /// All that it has done so far. It comes now and then, and before each checkpoint.
+    WorkerStats(WorkerStats),
+    /// Committed rows of tables. All that belong to a checkpoint come before it.
     Rows(Rows),
-    Cut(Checkpoint),
+    Checkpoint(Checkpoint),
     Halted(Diagnostic),
     /// It met input that no sound run makes, and exits.
     Failed(String),
     /// Its last message.
-    Done(Ending),
+    Done(WorkerResult),
 }
 
 /// Writes a message's length and then its bytes. It makes no copy of a large one, such as a checkpoint, since

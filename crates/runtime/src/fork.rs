@@ -22,7 +22,7 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::control::{self, WorkerConfig};
-use crate::{Limits, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog};
+use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
 /// A template that is stopped for so long is killed, and the epoch starts again.
@@ -120,7 +120,7 @@ fn spawn_template() -> io::Result<(Child, UnixStream)> {
 /// Nothing else watches the template, and the host would wait for a stopped one for ever.
 fn kill_if_stopped(template: Pid, is_done: &mpsc::Receiver<()>) {
     let (mut watchdog, limits) =
-        (Watchdog::default(), Limits { handler: Duration::MAX, pause: LONGEST_STOP });
+        (Watchdog::default(), WatchdogLimits { handler: Duration::MAX, pause: LONGEST_STOP });
     while is_done.recv_timeout(LONGEST_STOP / 4) == Err(mpsc::RecvTimeoutError::Timeout) {
         if watchdog.check(template.as_raw_nonzero().get() as u32, None, limits).is_some() {
             _ = process::kill_process(template, Signal::KILL);

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use warpsim_engine::breadcrumb::Breadcrumb;
 
 use crate::procfs::Stat;
-use crate::{Ailment, Limits, Watchdog, memory};
+use crate::{ProcessFailure, Watchdog, WatchdogLimits, memory};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// The kernel kills without a word, so the run stops itself once it can grow by less than one part in this many.
@@ -23,12 +23,12 @@ static ABORTING: AtomicBool = AtomicBool::new(false);
 /// called, perhaps on another thread, and the process ends with the status that it returns.
 pub fn watch_this_thread(
     limit: Duration,
-    report: impl Fn(Ailment) -> u8 + Send + Sync + 'static,
+    report: impl Fn(ProcessFailure) -> u8 + Send + Sync + 'static,
 ) -> io::Result<()> {
     let (breadcrumb, report) = (Breadcrumb(&WORDS), Arc::new(report));
     breadcrumb.install();
     let report_memory = report.clone();
-    memory::on_out_of_memory(move || report_memory(Ailment::OutOfMemory(breadcrumb.read())));
+    memory::on_out_of_memory(move || report_memory(ProcessFailure::OutOfMemory(breadcrumb.read())));
     let hold_the_abort = move || {
         while breadcrumb.read().is_some() {
             ABORTING.store(true, Relaxed);
@@ -37,17 +37,18 @@ pub fn watch_this_thread(
     };
     // SAFETY: the signal handler only touches atomics and sleeps, which are async-signal-safe.
     unsafe { signal_hook::low_level::register(Signal::ABORT.as_raw(), hold_the_abort) }?;
-    let (mut watchdog, limits) = (Watchdog::default(), Limits { handler: limit, pause: Duration::MAX });
+    let (mut watchdog, limits) =
+        (Watchdog::default(), WatchdogLimits { handler: limit, pause: Duration::MAX });
     let mut look = move || match breadcrumb.read() {
-        Some(call) if ABORTING.load(Relaxed) => Some(Ailment::Aborted(call)),
-        call if is_nearly_out_of_memory() => Some(Ailment::OutOfMemory(call)),
+        Some(call) if ABORTING.load(Relaxed) => Some(ProcessFailure::Aborted(call)),
+        call if is_nearly_out_of_memory() => Some(ProcessFailure::OutOfMemory(call)),
         call => watchdog.check(process::id(), call, limits),
     };
     let watch = move || {
         loop {
             thread::sleep(CHECK_EVERY);
-            if let Some(ailment) = look() {
-                process::exit(report(ailment).into());
+            if let Some(failure) = look() {
+                process::exit(report(failure).into());
             }
         }
     };

@@ -34,7 +34,7 @@ pub trait Simulation: Send + Sync {
     /// Does the work of a worker process.
     fn work(&self, template: Template) -> io::Result<()>;
 
-    /// Draws the conclusions from the [ledgers](crate::Ending::ledgers) of all of a run's workers.
+    /// Draws the conclusions from the [ledgers](crate::WorkerResult::ledgers) of all of a run's workers.
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict>;
 }
 

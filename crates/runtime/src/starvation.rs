@@ -8,37 +8,38 @@ use std::time::{Duration, Instant};
 use crate::procfs::ran_and_waited;
 use crate::shared::Region;
 
-/// Odd, so as not to keep step with a quota's period.
+/// The period is an odd one, so that samples do not keep step with that of a CPU quota.
 const SAMPLE_EVERY: Duration = Duration::from_micros(9700);
-/// A sample that is later than this has found the whole host stopped.
+/// If a sample comes later than this, the whole host was stopped, and all workers count as having wanted to run.
 const LATE: Duration = Duration::from_millis(20);
+/// Samples are added up over windows of this length.
 const WINDOW: Duration = Duration::from_millis(200);
-/// Workers starve if they run for less than this share of the time that they want to.
-const STARVED: f64 = 0.5;
-/// And it matters if that costs this share of the wall time.
-const COSTLY: f64 = 1.0 / 3.0;
-/// Starvation that costs only this share is no debt. But it shows that this host is not much better off than one
-/// that has a debt, so it is told for some windows to come.
-const NOTICEABLE: f64 = 0.1;
-const STRAIN_LASTS: u8 = 5;
-/// What one window can add, so that a single pause, however long, is no starvation.
-const MOST_AT_ONCE: Duration = Duration::from_millis(250);
-/// A debt below this is forgiven.
-const TRIFLE: Duration = Duration::from_millis(100);
+/// Workers are starved if they run for less than this share of the time that they want to.
+const STARVED_BELOW: f64 = 0.5;
+/// Starvation is counted as lost time if it costs at least this share of a window.
+const LOST_TIME_THRESHOLD: f64 = 1.0 / 3.0;
+/// If it costs this smaller share, the host is reported as short of cores for [`SHORTAGE_WINDOWS`]. That tells the
+/// leader that another host's starvation is no exception.
+const SHORTAGE_THRESHOLD: f64 = 0.1;
+const SHORTAGE_WINDOWS: u8 = 5;
+/// The most lost time that one window can add, so that a single pause, however long, is not taken for starvation.
+const MOST_PER_WINDOW: Duration = Duration::from_millis(250);
+/// Lost time decays in good windows, and is reset to zero once it is below this.
+const NEGLIGIBLE: Duration = Duration::from_millis(100);
 
-/// How a machine has treated its workers lately.
+/// How far the machine has lately kept the workers from running.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Starvation {
     /// The wall time that it has cost the run.
-    pub debt: Duration,
+    pub lost_time: Duration,
     /// For how many more windows it counts as short of cores.
-    strain: u8,
+    shortage: u8,
 }
 
 impl Starvation {
     /// Whether the workers have been starved, if only a little.
-    pub fn is_strained(self) -> bool {
-        self.strain > 0
+    pub fn is_short_of_cores(self) -> bool {
+        self.shortage > 0
     }
 }
 
@@ -56,21 +57,24 @@ struct Window {
 }
 
 impl Window {
-    fn settle(self, Starvation { debt, strain }: Starvation) -> Starvation {
+    fn apply_to(self, Starvation { lost_time, shortage }: Starvation) -> Starvation {
         let speed = self.ran.div_duration_f64(self.wanted.max(Duration::from_nanos(1))).min(1.0);
-        let lost = if speed < STARVED { self.held.mul_f64(1.0 - speed) } else { Duration::ZERO };
+        let lost = if speed < STARVED_BELOW { self.held.mul_f64(1.0 - speed) } else { Duration::ZERO };
         let queued = if self.waited > self.ran { self.waited } else { Duration::ZERO };
-        let is_strained = lost.max(queued) >= self.span.mul_f64(NOTICEABLE);
-        let debt = match lost >= self.span.mul_f64(COSTLY) {
-            true => debt + lost.min(MOST_AT_ONCE),
-            false => Some(debt * 3 / 4).filter(|&rest| rest >= TRIFLE).unwrap_or_default(),
+        let is_short_of_cores = lost.max(queued) >= self.span.mul_f64(SHORTAGE_THRESHOLD);
+        let lost_time = match lost >= self.span.mul_f64(LOST_TIME_THRESHOLD) {
+            true => lost_time + lost.min(MOST_PER_WINDOW),
+            false => Some(lost_time * 3 / 4).filter(|&rest| rest >= NEGLIGIBLE).unwrap_or_default(),
         };
-        Starvation { debt, strain: if is_strained { STRAIN_LASTS } else { strain.saturating_sub(1) } }
+        Starvation {
+            lost_time,
+            shortage: if is_short_of_cores { SHORTAGE_WINDOWS } else { shortage.saturating_sub(1) },
+        }
     }
 }
 
-/// Samples the workers until `is_over`, and tells of each change.
-pub(crate) fn monitor(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, tell: impl Fn(Starvation)) {
+/// Samples the workers until `is_over`, and reports each change.
+pub(crate) fn monitor(region: &Region, pids: &[u32], is_over: impl Fn() -> bool, emit: impl Fn(Starvation)) {
     let (mut window, mut state) = (Window::default(), Starvation::default());
     let Some((mut ran_before, mut waited_before)) = ran_and_waited(pids) else { return };
     let mut last = Instant::now();
@@ -87,9 +91,9 @@ pub(crate) fn monitor(region: &Region, pids: &[u32], is_over: impl Fn() -> bool,
             let Some((ran, waited)) = ran_and_waited(pids) else { return };
             window.ran = ran.saturating_sub(std::mem::replace(&mut ran_before, ran));
             window.waited = waited.saturating_sub(std::mem::replace(&mut waited_before, waited));
-            let settled = std::mem::take(&mut window).settle(state);
-            if std::mem::replace(&mut state, settled) != settled {
-                tell(state);
+            let next = std::mem::take(&mut window).apply_to(state);
+            if std::mem::replace(&mut state, next) != next {
+                emit(state);
             }
         }
     }
@@ -109,36 +113,36 @@ mod tests {
             waited: wanted - ran,
         };
         let windows = windows.iter().map(|times| window(times.map(Duration::from_millis)));
-        windows.fold(Starvation::default(), |state, window| window.settle(state))
+        windows.fold(Starvation::default(), |state, window| window.apply_to(state))
     }
 
-    fn debt_after(windows: &[[u64; 4]]) -> u128 {
-        after(windows).debt.as_millis()
+    fn lost_time_after(windows: &[[u64; 4]]) -> u128 {
+        after(windows).lost_time.as_millis()
     }
 
     #[test]
     fn a_host_that_waits_for_cores_says_so_for_a_while_even_if_it_holds_nobody_up() {
         let (crowded, calm) = ([200, 20, 40, 5], [200, 50, 300, 290]);
-        assert!(after(&[crowded, calm, calm]).is_strained() && debt_after(&[crowded; 50]) == 0);
-        assert!(!after(&[crowded, calm, calm, calm, calm, calm]).is_strained());
+        assert!(after(&[crowded, calm, calm]).is_short_of_cores() && lost_time_after(&[crowded; 50]) == 0);
+        assert!(!after(&[crowded, calm, calm, calm, calm, calm]).is_short_of_cores());
     }
 
     #[test]
     fn a_quarter_of_the_speed_costs_three_quarters_of_the_time() {
-        assert_eq!(debt_after(&[[200, 200, 1600, 400]; 4]), 600);
+        assert_eq!(lost_time_after(&[[200, 200, 1600, 400]; 4]), 600);
     }
 
     #[test]
     fn hot_lps_and_mild_crowding_and_delays_that_hold_nobody_up_cost_nothing() {
         for window in [[200, 200, 1600, 1590], [200, 200, 1600, 900], [200, 30, 100, 10], [200, 0, 0, 0]] {
-            assert_eq!(debt_after(&[window; 50]), 0);
+            assert_eq!(lost_time_after(&[window; 50]), 0);
         }
     }
 
     #[test]
     fn one_long_pause_counts_for_little_and_is_soon_forgotten() {
         let (pause, calm) = ([5000, 5000, 40_000, 10], [200, 50, 300, 290]);
-        assert_eq!(debt_after(&[pause]), 250);
-        assert_eq!(debt_after(&[pause, calm, calm, calm, calm]), 0);
+        assert_eq!(lost_time_after(&[pause]), 250);
+        assert_eq!(lost_time_after(&[pause, calm, calm, calm, calm]), 0);
     }
 }

@@ -87,26 +87,26 @@ impl<'r> Waiter<'r> {
         self.spin.is_zero()
     }
 
-    /// Waits as long as others get to run their own tasks. Returns true if there is news meanwhile.
-    pub fn wait_before_stealing(&self, now: Instant, is_news: impl Fn() -> bool) -> bool {
-        spin(now, STEAL_AFTER.min(self.spin), is_news)
+    /// Waits as long as others get to run their own tasks. Returns true if it `is_ready` meanwhile.
+    pub fn wait_before_stealing(&self, now: Instant, is_ready: impl Fn() -> bool) -> bool {
+        spin(now, STEAL_AFTER.min(self.spin), is_ready)
     }
 
-    /// Waits for news. It may return early.
-    pub fn wait(&mut self, now: Instant, is_news: impl Fn() -> bool) {
+    /// Waits until it `is_ready`. It may return early.
+    pub fn wait(&mut self, now: Instant, is_ready: impl Fn() -> bool) {
         let longest = match self.region.crowded_workers().load(Relaxed) {
             0 => self.spin,
             few if 2 * few <= self.region.workers() as u64 => self.spin.min(SPIN_WHILE_CROWDED),
             _ => Duration::ZERO,
         };
-        if !spin(now, longest, &is_news) {
-            self.sleep(Sleep::Light, Duration::from_secs(1), is_news);
+        if !spin(now, longest, &is_ready) {
+            self.sleep(Sleep::Light, Duration::from_secs(1), is_ready);
         }
     }
 
-    pub fn sleep(&mut self, depth: Sleep, at_most: Duration, is_news: impl FnOnce() -> bool) {
+    pub fn sleep(&mut self, depth: Sleep, at_most: Duration, is_ready: impl FnOnce() -> bool) {
         let start = Instant::now();
-        self.region.futex(self.me).sleep(depth, at_most, is_news);
+        self.region.futex(self.me).sleep(depth, at_most, is_ready);
         self.slept += start.elapsed();
     }
 
@@ -149,12 +149,12 @@ impl<'r> Waiter<'r> {
     }
 }
 
-/// Returns true if there is news within so long of `start`.
-fn spin(start: Instant, longest: Duration, is_news: impl Fn() -> bool) -> bool {
+/// Returns true if it `is_ready` within so long of `start`.
+fn spin(start: Instant, longest: Duration, is_ready: impl Fn() -> bool) -> bool {
     let mut elapsed = Duration::ZERO;
     while elapsed < longest {
         for _ in 0..8 {
-            if is_news() {
+            if is_ready() {
                 return true;
             }
             std::hint::spin_loop();

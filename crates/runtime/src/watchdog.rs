@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::breadcrumb::Call;
 
-use crate::Ailment;
+use crate::ProcessFailure;
 use crate::procfs::{Stat, ran_and_waited};
 
 /// A speculative call that is seen to take so much memory is stopped, before it takes all of the machine's.
@@ -13,7 +13,7 @@ const GROWTH_LIMIT: u64 = 1 << 30;
 
 /// The limits that a [`Watchdog`] enforces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Limits {
+pub struct WatchdogLimits {
     /// The processor time of one call of a handler.
     pub handler: Duration,
     /// The time for which a process is stopped.
@@ -45,7 +45,7 @@ impl Watchdog {
     }
 
     /// Samples the process, which is in `call`, and says what is wrong with it, if anything.
-    pub fn check(&mut self, pid: u32, call: Option<Call>, limits: Limits) -> Option<Ailment> {
+    pub fn check(&mut self, pid: u32, call: Option<Call>, limits: WatchdogLimits) -> Option<ProcessFailure> {
         let now = Sample::of(pid)?;
         self.stop = now.is_stopped.then(|| {
             // One that has run between two looks was not stopped throughout.
@@ -53,14 +53,15 @@ impl Watchdog {
             self.stop.filter(|&(_, then)| then == ran).unwrap_or((Instant::now(), ran))
         });
         if self.stop.is_some_and(|(since, _)| since.elapsed() >= limits.pause) {
-            return Some(Ailment::Interfered(format!("its worker with pid {pid} is stopped")));
+            return Some(ProcessFailure::Interfered(format!("its worker with pid {pid} is stopped")));
         }
         self.call = call.map(|call| self.call.filter(|(last, _)| *last == call).unwrap_or((call, now)));
         let (call, first) = self.call?;
         if now.cpu.saturating_sub(first.cpu) >= limits.handler {
-            return Some(Ailment::Looping(call, limits.handler));
+            return Some(ProcessFailure::Looping(call, limits.handler));
         }
-        (self.speculates && now.resident > first.resident + GROWTH_LIMIT).then_some(Ailment::Growing(call))
+        (self.speculates && now.resident > first.resident + GROWTH_LIMIT)
+            .then_some(ProcessFailure::Growing(call))
     }
 }
 
@@ -88,7 +89,7 @@ mod tests {
             }
         };
         let mut stopped_since = || {
-            watchdog.check(pid, None, Limits { handler: Duration::MAX, pause: Duration::MAX });
+            watchdog.check(pid, None, WatchdogLimits { handler: Duration::MAX, pause: Duration::MAX });
             watchdog.stop.unwrap().0
         };
         turn(Signal::STOP, true);

@@ -15,16 +15,18 @@ use warpsim_model::{Model, Random};
 use crate::control::{self, WorkerConfig, WorkerMessage};
 use crate::gateway::WorkerTransport;
 use crate::shared::{Region, SharedHeap, Sleep};
-use crate::timesheet::{Stopwatch, Timesheet};
+use crate::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::waiting::Waiter;
-use crate::{Effort, Ending, Job, OUT_OF_MEMORY_STATUS, Progress, Usage, fork, load, on_out_of_memory};
+use crate::{
+    Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, fork, load, on_out_of_memory,
+};
 
 /// The argument with which the program is started to make a host's workers. It should then call
 /// [`Template::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
 pub const WORKER_COMMAND: &str = "worker";
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
-const CHECK_LEASH_EVERY: Duration = Duration::from_millis(2);
+const CHECK_PAUSE_POINT_EVERY: Duration = Duration::from_millis(2);
 /// Rows go to the host once they have this many cells. Such a batch fits in the socket's buffer, so the
 /// worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
@@ -80,9 +82,9 @@ impl Template {
             waiter: Waiter::new(region, me, self.config.cores),
             random: Random::new(std::process::id().into(), me as u64),
             forked,
-            next_effort: forked,
+            next_stats: forked,
             stopwatch,
-            time: Timesheet::default(),
+            time: TimeBreakdown::default(),
         };
         let ledger = worker_loop.run()?;
         // What all workers have in common is counted once among them.
@@ -105,9 +107,9 @@ struct WorkerLoop<'a, M: Model> {
     random: Random,
     /// When the workers were forked, and when this one next tells the host what it has done.
     forked: Instant,
-    next_effort: Instant,
+    next_stats: Instant,
     stopwatch: Stopwatch,
-    time: Timesheet,
+    time: TimeBreakdown,
 }
 
 impl<M: Model> WorkerLoop<'_, M> {
@@ -151,13 +153,13 @@ impl<M: Model> WorkerLoop<'_, M> {
     }
 
     fn send_result(&self, ledger: FinalLedger<M>, memory: u64) -> io::Result<()> {
-        let mut ending = Ending::default();
+        let mut result = WorkerResult::default();
         if let Some(mut ledger) = ledger {
-            ending.rows = ledger.output.take_rows();
-            ending.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
+            result.rows = ledger.output.take_rows();
+            result.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
         }
-        (ending.effort, ending.usage) = (self.effort(), Usage::own().with_memory(memory));
-        control::write(&self.host, &WorkerMessage::Done(ending))
+        (result.stats, result.usage) = (self.stats(), Usage::own().with_memory(memory));
+        control::write(&self.host, &WorkerMessage::Done(result))
     }
 
     fn fail<T>(&self, error: &dyn std::error::Error) -> io::Result<T> {
@@ -185,7 +187,7 @@ impl<M: Model> WorkerLoop<'_, M> {
     fn wait_for_work(&mut self) -> io::Result<bool> {
         self.time.gvt += self.stopwatch.lap();
         let now = self.stopwatch.last();
-        self.send_effort_if_due()?;
+        self.send_stats_if_due()?;
         let Self { worker, waiter, .. } = self;
         let may_steal = worker.could_steal() && !waiter.wait_before_stealing(now, || worker.is_new_round());
         if !may_steal && !waiter.sit_out_if_crowded(now, || worker.is_needed()) {
@@ -204,17 +206,17 @@ impl<M: Model> WorkerLoop<'_, M> {
         }
     }
 
-    fn effort(&self) -> Effort {
-        Effort { activity: self.worker.activity(), time: self.time }
+    fn stats(&self) -> WorkerStats {
+        WorkerStats { activity: self.worker.activity(), time: self.time }
     }
 
-    fn send_effort(&mut self) -> io::Result<()> {
-        self.next_effort = self.stopwatch.last() + 2 * PROGRESS_EVERY;
-        control::write(&self.host, &WorkerMessage::Effort(self.effort()))
+    fn send_stats(&mut self) -> io::Result<()> {
+        self.next_stats = self.stopwatch.last() + 2 * PROGRESS_EVERY;
+        control::write(&self.host, &WorkerMessage::WorkerStats(self.stats()))
     }
 
-    fn send_effort_if_due(&mut self) -> io::Result<()> {
-        if self.stopwatch.last() < self.next_effort { Ok(()) } else { self.send_effort() }
+    fn send_stats_if_due(&mut self) -> io::Result<()> {
+        if self.stopwatch.last() < self.next_stats { Ok(()) } else { self.send_stats() }
     }
 
     fn send_rows(&mut self, least_cells: usize) -> io::Result<()> {
@@ -226,10 +228,10 @@ impl<M: Model> WorkerLoop<'_, M> {
         match outcome {
             Outcome::Cut(checkpoint) => {
                 let is_last = self.config.options.until.is_some_and(|until| checkpoint.time >= until);
-                self.region.cut_request().settle();
-                self.send_effort()?;
+                self.region.checkpoint_request().settle();
+                self.send_stats()?;
                 self.send_rows(1)?;
-                control::write(&self.host, &WorkerMessage::Cut(checkpoint))?;
+                control::write(&self.host, &WorkerMessage::Checkpoint(checkpoint))?;
                 Ok(if is_last { Break(None) } else { Continue(()) })
             }
             Outcome::Ended(ledger) => Ok(Break(Some(ledger))),
@@ -243,15 +245,18 @@ impl<M: Model> WorkerLoop<'_, M> {
 
     /// For the worker that has just found GVT: takes the host's requests, and tells it of progress.
     fn after_gvt(&mut self, run: &Report) -> io::Result<()> {
-        let (WorkerConfig { plan, leash, .. }, region, gvt) = (self.config, self.region, run.gvt().time());
+        let (WorkerConfig { plan, pause_point, .. }, region, gvt) =
+            (self.config, self.region, run.gvt().time());
         // Holding up the worker that is to open the next round holds up every other.
-        while leash.as_ref().is_some_and(|leash| leash.holds(gvt)) && !region.cut_request().is_open() {
+        while pause_point.as_ref().is_some_and(|pause_point| pause_point.holds(gvt))
+            && !region.checkpoint_request().is_open()
+        {
             self.send_progress_if_due(run)?;
             self.time.gvt += self.stopwatch.lap();
-            self.waiter.sleep(Sleep::Deep, CHECK_LEASH_EVERY, || false);
+            self.waiter.sleep(Sleep::Deep, CHECK_PAUSE_POINT_EVERY, || false);
             self.time.idle += self.stopwatch.lap();
         }
-        if region.cut_request().take() {
+        if region.checkpoint_request().take() {
             self.worker.request_cut();
         }
         if plan.has_peers()
@@ -260,8 +265,8 @@ impl<M: Model> WorkerLoop<'_, M> {
         {
             control::write(&self.host, &WorkerMessage::Load(load))?;
         }
-        // A worker that runs every round by itself never waits, which is when the others tell of their effort.
-        self.send_effort_if_due()?;
+        // A worker that runs every round by itself never waits, which is when the others send their stats.
+        self.send_stats_if_due()?;
         self.send_progress_if_due(run)
     }
 

@@ -9,7 +9,7 @@ use clap::{Args, Parser, Subcommand};
 use warpsim_cluster::Settings;
 use warpsim_engine::worker::{Optimism, Options};
 use warpsim_model::{Bytes, Time};
-use warpsim_runtime::{Leash, Limits};
+use warpsim_runtime::{PausePoint, WatchdogLimits};
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
@@ -245,9 +245,15 @@ impl Work {
             cores: Vec::new(),
             options: Options { optimism, memory, until, ..Options::default() },
             delay: self.delay_messages,
-            leash: self.leash.as_ref().map(path::absolute).transpose().while_("finding --leash")?.map(Leash),
+            pause_point: self
+                .leash
+                .as_ref()
+                .map(path::absolute)
+                .transpose()
+                .while_("finding --leash")?
+                .map(PausePoint),
             checkpoint_every: self.checkpoint_every,
-            limits: Limits { handler: self.handler_limit, pause: self.pause_limit },
+            limits: WatchdogLimits { handler: self.handler_limit, pause: self.pause_limit },
             store: self.store.as_ref().map(locate).transpose().while_("finding --store")?,
             etcd: self.etcd.clone(),
         })

@@ -92,7 +92,7 @@ pub(crate) fn outcome(
     launch: Instant,
 ) -> Result<(), Failure> {
     let launch = statistics.launch.map_or(launch, |first| first.min(launch));
-    let (ending, effort) = (&statistics.ending, &statistics.ending.effort);
+    let (worker_result, stats) = (&statistics.worker_result, &statistics.worker_result.stats);
     let sent = |&(host, bytes, messages): &(HostId, u64, u64)| Traffic { host, bytes, messages };
     let network_by_host = Vec::from_iter(statistics.traffic.iter().map(sent));
     let plan = &statistics.plan;
@@ -103,14 +103,14 @@ pub(crate) fn outcome(
         recoveries: plan.recoveries.into(),
         moves: plan.moves.into(),
         relieved_hosts: plan.evicted.clone(),
-        worker_time_s: Spending::new(effort.time, effort.activity),
+        worker_time_s: Spending::new(stats.time, stats.activity),
         network_bytes: network_by_host.iter().map(|host| host.bytes).sum(),
         network_by_host,
-        ..Account::new(workers, effort.activity, ending.usage)
+        ..Account::new(workers, stats.activity, worker_result.usage)
     };
     match outcome {
         Outcome::Ended(rows) => {
-            let ledgers: Vec<_> = ending.ledgers.iter().map(|ledger| ledger.as_slice()).collect();
+            let ledgers: Vec<_> = worker_result.ledgers.iter().map(|ledger| ledger.as_slice()).collect();
             match simulation.conclude(&ledgers).while_("adding up ledgers")? {
                 Ok(conclusion) => result(out, &conclusion, rows, run, launch),
                 Err(bug) => diagnostic(out, &bug, run, launch),

@@ -12,7 +12,7 @@ use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
-use warpsim_runtime::{Ailment, Progress, Simulation, Usage};
+use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
 use crate::arguments;
 use crate::display::{Display, Process};
@@ -68,7 +68,7 @@ pub(crate) fn run(
 /// Has the process exit with status 1 and advice, if a handler does not return or memory runs out.
 pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -> Result<(), Failure> {
     let report =
-        move |ailment: Ailment| Failure::Other(miette!("{}", ailment.explain(&*simulation))).report();
+        move |failure: ProcessFailure| Failure::Other(miette!("{}", failure.explain(&*simulation))).report();
     warpsim_runtime::watch_this_thread(limit, report).while_("starting to watch handlers")
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Activity;
-use warpsim_runtime::Timesheet;
+use warpsim_runtime::TimeBreakdown;
 
 /// A run shorter than this is not worth advice.
 const BRIEF_S: f64 = 1.0;
@@ -26,7 +26,7 @@ pub(crate) struct Spending {
 
 impl Spending {
     /// Speculative time is divided by the share of speculative events that were undone.
-    pub fn new(time: Timesheet, activity: Activity) -> Self {
+    pub fn new(time: TimeBreakdown, activity: Activity) -> Self {
         let undone = (activity.rolled_back as f64 / activity.speculated.max(1) as f64).min(1.0);
         Self {
             start: time.start.as_secs_f64(),

@@ -19,16 +19,16 @@ pub(crate) enum Sleep {
 
 /// A futex that one thread sleeps on. Waking it costs a system call only if the thread is asleep.
 ///
-/// Each side writes, fences, and then reads what the other writes. So either the sleeper sees the news
+/// Each side writes, fences, and then reads what the other writes. So either the sleeper sees what it waits for
 /// or the waker sees the sleeper.
 pub(crate) struct Futex<'a, W = AtomicU32>(pub &'a W);
 
 impl<W: FutexWord> Futex<'_, W> {
-    /// Sleeps until it is woken, unless there `is_news` already. It may wake early.
-    pub fn sleep(&self, depth: Sleep, at_most: Duration, is_news: impl FnOnce() -> bool) {
+    /// Sleeps until it is woken, unless what it waits for `is_ready` already. It may wake early.
+    pub fn sleep(&self, depth: Sleep, at_most: Duration, is_ready: impl FnOnce() -> bool) {
         self.0.set(depth as u32);
         W::fence();
-        if !is_news() {
+        if !is_ready() {
             self.0.wait(depth as u32, at_most);
         }
         self.0.set(AWAKE);
@@ -39,7 +39,7 @@ impl<W: FutexWord> Futex<'_, W> {
         self.0.get() != AWAKE
     }
 
-    /// Wakes the thread, after the news has been written.
+    /// Wakes the thread, after what it waits for has been written.
     pub fn wake(&self) {
         Self::wake_some([self.0].into_iter().map(Futex), Sleep::Deep, 1);
     }

@@ -4,7 +4,7 @@
 //! [`Region`] with them: a [`Futex`] to wake each, a [`Ring`] for the frames of each peer, and a few counters.
 
 mod arena;
-mod cut_request;
+mod checkpoint_request;
 mod futex;
 mod granules;
 pub(crate) mod heap;
@@ -15,7 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
-pub(crate) use cut_request::CutRequest;
+pub(crate) use checkpoint_request::CheckpointRequest;
 pub(crate) use futex::{Futex, Sleep};
 pub(crate) use heap::SharedHeap;
 use mapping::Mapping;
@@ -31,7 +31,7 @@ pub(crate) const CHUNK_BYTES: usize = 32 << 10;
 
 /// The host's counters, each on a line of its own. Then comes a line for each worker, and then the rings.
 enum Line {
-    CutRequest,
+    CheckpointRequest,
     Crowding,
     Receiver,
     Progress,
@@ -98,8 +98,8 @@ impl Region {
         receiver.wake();
     }
 
-    pub fn cut_request(&self) -> CutRequest<'_> {
-        CutRequest(&self.line(Line::CutRequest as usize)[0])
+    pub fn checkpoint_request(&self) -> CheckpointRequest<'_> {
+        CheckpointRequest(&self.line(Line::CheckpointRequest as usize)[0])
     }
 
     /// How many workers are short of cores that other programs hold, and how many more sit out for that reason.

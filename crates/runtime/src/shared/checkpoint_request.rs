@@ -7,10 +7,10 @@ const ASKED: u64 = 1;
 const PASSED_ON: u64 = 2;
 
 #[derive(Clone, Copy)]
-pub(crate) struct CutRequest<'a>(pub &'a AtomicU64);
+pub(crate) struct CheckpointRequest<'a>(pub &'a AtomicU64);
 
-impl CutRequest<'_> {
-    /// For the host.
+impl CheckpointRequest<'_> {
+    /// For the host: asks for a checkpoint.
     pub fn ask(self) {
         self.0.store(ASKED, Relaxed);
     }

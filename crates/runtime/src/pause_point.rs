@@ -5,19 +5,19 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-/// A file that holds a virtual time. Past that time, and for as long as the file is there, the run
+/// The file of `--leash`, which holds a virtual time. Past that time, and for as long as the file is there, the run
 /// goes only as far as it must to cut each checkpoint that it is asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leash(pub PathBuf);
+pub struct PausePoint(pub PathBuf);
 
-impl Leash {
-    /// Where it grows taut, unless it has been taken off.
-    pub fn length(&self) -> Option<Time> {
+impl PausePoint {
+    /// The time in the file, unless that has been removed.
+    fn time(&self) -> Option<Time> {
         std::fs::read_to_string(&self.0).ok()?.trim().parse().ok()
     }
 
     /// Whether a run that has got to `gvt` must wait.
     pub(crate) fn holds(&self, gvt: Time) -> bool {
-        self.length().is_some_and(|length| gvt >= length)
+        self.time().is_some_and(|time| gvt >= time)
     }
 }

@@ -17,10 +17,12 @@ use crate::fork::{self, WorkerProcess};
 use crate::gateway::Gateway;
 use crate::shared::Region;
 use crate::waiting::CorePolicy;
-use crate::{Ailment, Effort, Job, Leash, Limits, News, Watchdog, memory, starvation};
+use crate::{
+    Job, PausePoint, PoolEvent, ProcessFailure, Watchdog, WatchdogLimits, WorkerStats, memory, starvation,
+};
 
-/// What a crew is to do.
-pub struct Assignment {
+/// What a [`WorkerPool`] is started with.
+pub struct PoolConfig {
     /// The scenario.
     pub job: Job,
     /// This host's part of the partition.
@@ -29,8 +31,8 @@ pub struct Assignment {
     pub options: Options,
     /// For testing: mail between workers is held for a random time up to this.
     pub delay: Duration,
-    /// For testing. Only the crew that is asked for checkpoints may have it.
-    pub leash: Option<Leash>,
+    /// For testing. Only the pool that is asked for checkpoints may have it.
+    pub pause_point: Option<PausePoint>,
     /// How many workers run on this machine, those of other hosts on it included.
     pub workers_on_machine: usize,
     /// Where to go on from: at least the shards that overlap this host's LPs.
@@ -38,7 +40,7 @@ pub struct Assignment {
 }
 
 /// The worker processes, which are killed when this is dropped.
-pub struct Crew {
+pub struct WorkerPool {
     workers: Vec<WorkerProcess>,
     watchdogs: Vec<Watchdog>,
     /// The kernel's count of kills for lack of memory, before the workers started.
@@ -47,7 +49,7 @@ pub struct Crew {
     aggregator: Arc<Aggregator>,
 }
 
-/// What a crew shares with its threads.
+/// What a pool shares with its threads.
 struct Shared {
     region: Region,
     gateway: Gateway,
@@ -55,25 +57,26 @@ struct Shared {
 
 /// Where frames from other hosts are handed in, from any thread.
 #[derive(Clone)]
-pub struct Inlet(Arc<Shared>);
+pub struct FrameInbox(Arc<Shared>);
 
-impl Inlet {
+impl FrameInbox {
     /// Hands in the next frame from the host with rank `peer`.
     pub fn deliver(&self, peer: usize, frame: Vec<u8>) {
         self.0.gateway.deliver(&self.0.region, peer, frame);
     }
 }
 
-impl Crew {
+impl WorkerPool {
     /// Starts the workers, and the gateway if there are other hosts. `send_frame` is given the gateway's
-    /// frames with the rank of the host to take them to, in order; `tell` is given the news. Both are
+    /// frames with the rank of the host to take them to, in order; `emit` is given the pool's events. Both are
     /// called from other threads.
     pub fn start(
-        assignment: Assignment,
+        config: PoolConfig,
         send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
-        tell: impl FnMut(News) + Send + 'static,
+        emit: impl FnMut(PoolEvent) + Send + 'static,
     ) -> io::Result<Self> {
-        let Assignment { job, plan, mut options, delay, leash, workers_on_machine, checkpoint } = assignment;
+        let PoolConfig { job, plan, mut options, delay, pause_point, workers_on_machine, checkpoint } =
+            config;
         let (workers, memory_kills) = (plan.workers(), memory::kills());
         let region = Region::create(workers, Grid::new(plan.host_count()).peers(plan.rank))?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
@@ -82,29 +85,38 @@ impl Crew {
         }
         let cores = CorePolicy::new(&plan, workers_on_machine, machine_cores);
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
-        let config =
-            WorkerConfig { job, plan, options, delay, leash, cores, start, host_pid, region: region.path() };
+        let config = WorkerConfig {
+            job,
+            plan,
+            options,
+            delay,
+            pause_point,
+            cores,
+            start,
+            host_pid,
+            region: region.path(),
+        };
         let (processes, sockets): (_, Vec<_>) = fork::start_workers(&config)?.into_iter().unzip();
-        let crew = Self {
+        let pool = Self {
             workers: processes,
             watchdogs: (0..workers)
                 .map(|_| Watchdog::new(config.options.optimism != Optimism::None))
                 .collect(),
             shared: Arc::new(Shared { gateway: Gateway::new(&region), region }),
-            aggregator: Arc::new(Aggregator::new(workers, tell)),
+            aggregator: Arc::new(Aggregator::new(workers, emit)),
             memory_kills,
         };
         let checkpoint = Arc::new(checkpoint);
         for (worker, socket) in sockets.into_iter().enumerate() {
-            crew.start_listener(worker, socket, config.plan.worker_lps(worker), checkpoint.clone())?;
+            pool.start_listener(worker, socket, config.plan.worker_lps(worker), checkpoint.clone())?;
         }
         if config.plan.has_peers() {
-            crew.start_starvation_monitor()?;
-            let shared = crew.shared.clone();
+            pool.start_starvation_monitor()?;
+            let shared = pool.shared.clone();
             let serve = move || shared.gateway.serve(&shared.region, send_frame);
             thread::Builder::new().name("gateway".into()).spawn(serve)?;
         }
-        Ok(crew)
+        Ok(pool)
     }
 
     /// Starts the thread that sends a worker its part of the checkpoint, and listens to it until it is done.
@@ -122,8 +134,10 @@ impl Crew {
             let sent = control::write(&socket, &share);
             drop(share);
             if sent.and_then(|()| listen(&socket, worker, &aggregator)).is_err() {
-                aggregator
-                    .tell(News::Failed { worker: Some(worker), reason: format!("worker {worker} died") });
+                aggregator.emit(PoolEvent::Failed {
+                    worker: Some(worker),
+                    reason: format!("worker {worker} died"),
+                });
             }
         };
         thread::Builder::new().stack_size(256 << 10).spawn(listen).map(drop)
@@ -134,7 +148,7 @@ impl Crew {
         let monitor = move || {
             let is_over = || shared.gateway.is_stopped() || aggregator.is_anyone_done();
             starvation::monitor(&shared.region, &pids, is_over, |state| {
-                aggregator.tell(News::Starved(state))
+                aggregator.emit(PoolEvent::Starved(state))
             });
         };
         thread::Builder::new().name("monitor".into()).spawn(monitor).map(drop)
@@ -145,18 +159,18 @@ impl Crew {
         self.workers.iter().map(WorkerProcess::id).collect()
     }
 
-    /// What the workers had done when they last told of it.
-    pub fn effort(&self) -> Effort {
-        self.aggregator.effort()
+    /// What the workers had done when they last reported it.
+    pub fn stats(&self) -> WorkerStats {
+        self.aggregator.stats()
     }
 
     /// Where to hand in frames.
-    pub fn inlet(&self) -> Inlet {
-        Inlet(self.shared.clone())
+    pub fn inbox(&self) -> FrameInbox {
+        FrameInbox(self.shared.clone())
     }
 
     /// Looks for a worker that is stopped, or stuck in a handler. Call it now and then.
-    pub fn examine(&mut self, limits: Limits) -> Option<Ailment> {
+    pub fn check_workers(&mut self, limits: WatchdogLimits) -> Option<ProcessFailure> {
         let region = &self.shared.region;
         let mut watched = self.workers.iter().zip(&mut self.watchdogs).enumerate();
         watched.find_map(|(worker, (child, watchdog))| {
@@ -164,8 +178,8 @@ impl Crew {
         })
     }
 
-    /// Why the worker that [`News::Failed`] named died.
-    pub fn post_mortem(&mut self, worker: usize) -> Ailment {
+    /// Why the worker that [`PoolEvent::Failed`] named died.
+    pub fn cause_of_death(&mut self, worker: usize) -> ProcessFailure {
         // Its socket may close a moment before it exits, and a kill would hide its own reason.
         let child = &mut self.workers[worker];
         let status = (0..1000).find_map(|_| {
@@ -176,18 +190,20 @@ impl Crew {
         });
         let call = self.shared.region.breadcrumb(worker).read();
         match status {
-            Some(status) => Ailment::of_death(worker, status, call, memory::kills() > self.memory_kills),
-            None => Ailment::Crashed(format!("worker {worker} stopped making sense")),
+            Some(status) => {
+                ProcessFailure::of_death(worker, status, call, memory::kills() > self.memory_kills)
+            }
+            None => ProcessFailure::Crashed(format!("worker {worker} closed its socket but did not exit")),
         }
     }
 
     /// Asks all hosts to cut a checkpoint soon.
-    pub fn request_cut(&self) {
-        self.shared.region.cut_request().ask();
+    pub fn request_checkpoint(&self) {
+        self.shared.region.checkpoint_request().ask();
     }
 }
 
-impl Drop for Crew {
+impl Drop for WorkerPool {
     fn drop(&mut self) {
         self.aggregator.close();
         self.shared.gateway.stop(&self.shared.region);
@@ -205,7 +221,7 @@ fn listen(socket: &UnixStream, worker: usize, aggregator: &Aggregator) -> io::Re
     loop {
         let message = control::read(socket)?;
         let is_last = matches!(message, WorkerMessage::Done(_) | WorkerMessage::Failed(_));
-        aggregator.take(worker, message);
+        aggregator.handle(worker, message);
         if is_last {
             return Ok(());
         }

@@ -1,20 +1,20 @@
-//! What workers have done so far. They tell it as they go, since an epoch may end by killing them.
+//! What workers have done so far. They report it as they go, since an epoch may end by killing them.
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Activity;
 
-use crate::Timesheet;
+use crate::TimeBreakdown;
 
 /// The counts and times of some workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effort {
+pub struct WorkerStats {
     /// What they did.
     pub activity: Activity,
     /// Where their time went.
-    pub time: Timesheet,
+    pub time: TimeBreakdown,
 }
 
-impl Effort {
+impl WorkerStats {
     /// Adds what other workers did at the same time.
     pub fn merge(&mut self, other: Self) {
         self.activity.merge(other.activity);

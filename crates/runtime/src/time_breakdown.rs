@@ -7,7 +7,7 @@ use warpsim_engine::worker::Work;
 
 /// The wall time of some workers, added up by what they were doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Timesheet {
+pub struct TimeBreakdown {
     /// Building their LPs, or loading them from a checkpoint.
     pub start: Duration,
     /// Running safe events.
@@ -26,7 +26,7 @@ pub struct Timesheet {
     pub idle: Duration,
 }
 
-impl Timesheet {
+impl TimeBreakdown {
     /// Adds the time of other workers.
     pub fn merge(&mut self, other: Self) {
         self.start += other.start;

@@ -15,7 +15,7 @@ use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, Simulation};
 
 /// What is wrong with a worker, or with a sequential run.
 #[derive(Debug)]
-pub enum Ailment {
+pub enum ProcessFailure {
     /// It was killed or stopped from outside.
     Interfered(String),
     /// It failed outside any handler.
@@ -30,7 +30,7 @@ pub enum Ailment {
     Growing(Call),
 }
 
-impl Ailment {
+impl ProcessFailure {
     /// Why a worker died, given the call that it was in, and whether the kernel has killed anything for
     /// lack of memory in its lifetime.
     pub(crate) fn of_death(

@@ -1,4 +1,4 @@
-//! What a crew tells its host.
+//! What a worker pool reports to its host.
 
 use std::sync::mpsc;
 
@@ -9,26 +9,26 @@ use warpsim_engine::worker::Checkpoint;
 use warpsim_engine::{Diagnostic, Load};
 use warpsim_model::{Rows, Time};
 
-use crate::{Effort, Starvation, Usage};
+use crate::{Starvation, Usage, WorkerStats};
 
-/// What a crew has to tell.
+/// Something that has happened in a [`WorkerPool`](crate::WorkerPool).
 #[derive(Debug)]
-pub enum News {
+pub enum PoolEvent {
     /// How far the whole run has got.
     Progress(Progress),
-    /// What the host has had to do since the last such news, as one load. Only a host that has peers tells it.
+    /// The host's load since the last such event, as a list of one. Only a host that has peers reports it.
     Loads(Vec<Load>),
     /// This machine has begun or ceased to keep its workers from running.
     Starved(Starvation),
-    /// Rows of tables. Those that come before a cut are exactly those of the events before its time.
+    /// Rows of tables. Those that come before a checkpoint are exactly those of the events before its time.
     Rows(RowBatch),
-    /// This host's shards of a cut that all hosts have taken.
-    Cut(Checkpoint),
+    /// This host's shards of a checkpoint that all hosts have taken.
+    Checkpoint(Checkpoint),
     /// The run has met a real bug, at an LP of this host.
     Halted(Diagnostic),
-    /// The workers are done: the run has ended, halted, or been cut at the time it was to stop at.
+    /// The workers are done: the run has ended, halted, or taken the checkpoint that it was to stop at.
     /// Other hosts may still need the frames that this one has sent.
-    Done(Ending),
+    Done(WorkerResult),
     /// A worker or the gateway has failed, and this epoch can't go on.
     Failed {
         /// Which worker, if it was one.
@@ -66,26 +66,26 @@ impl Progress {
     }
 }
 
-/// What some workers leave behind.
+/// What one or more workers hand in when they are done.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ending {
+pub struct WorkerResult {
     /// Their ledgers, for [`Simulation::conclude`](crate::Simulation::conclude). There are none unless
     /// the run ended well.
     pub ledgers: Vec<ByteBuf>,
     /// The rows of tables that they still held.
     pub rows: Rows,
     /// What they did.
-    pub effort: Effort,
+    pub stats: WorkerStats,
     /// What they used.
     pub usage: Usage,
 }
 
-impl Ending {
-    /// Adds what other workers left.
+impl WorkerResult {
+    /// Adds the result of other workers.
     pub fn merge(&mut self, other: Self) {
         self.ledgers.extend(other.ledgers);
         self.rows.extend(&other.rows);
-        self.effort.merge(other.effort);
+        self.stats.merge(other.stats);
         self.usage.merge(other.usage);
     }
 }
