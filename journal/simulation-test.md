@@ -175,6 +175,43 @@ The steps of this test are too coarse for the scheduler's atomics, which have a 
 opening a round made relaxed, the count of finished tasks made only acquiring or only releasing, that count reset after the round opens, and one
 output for each worker in place of two.
 
+## Passive events
+
+Half of the models now earn and spend credit, which comes by passive events. A purchase pays from what is known to be there, and otherwise catches up,
+and may then wait. Only safe events defer anything, so these models more often get a small window or none. A second test runs 1,000 of the models
+through the check mode, which holds them to the rules on deferring.
+
+| reached by | of 30,000 seeds |
+| --- | --- |
+| a credit that the engine absorbs / that a handler catches up on | 3,380 / 1,129 |
+| a deferred credit that must run after all, because its LP has begun to wait | 532 |
+| a handler that fails while earlier credits for its LP are deferred | 29 |
+
+**It found a bug at once** (87 of 30,000 seeds). Unbounded optimism promotes all passive events, which moves their ring to the end of time. With
+buckets of one picosecond, the test of whether an event lies in the ring then wrapped round, and the event was filed where nothing looked for it.
+
+These were planted one at a time, and seeds 0 to 9,999 were run.
+
+| planted bug | first seed | caught by |
+| --- | --- | --- |
+| catching up takes later events of the same picosecond too | 9 | 2.1% |
+| credits stay deferred although their LP has begun to wait | 9 | 1.5% |
+| a streak runs on past a credit that it has promoted | 9 | 0.52% |
+| a promoted credit is counted twice | 9 | 1.4% |
+| a failed LP's later credits are absorbed | 1,539 | 0.16% |
+| credits are deferred for an LP that has speculated | 425 | 0.47% |
+| a block's floor ignores its passive events | 17 | 2.2% |
+| GVT ignores passive events in the mail | 37 | 6.7% |
+| a cut leaves out passive events | 5 | 4.2% |
+| a passive event for another block does not count as a real one | 126 | 1.0% |
+| passive events stay in their buckets when those change length | 37 | 1.9% |
+| passive events are read before the anti-messages that free their keys | 2,035 | 0.02% |
+
+The last was a real bug, found on the network model before this test had passive events. It is the rarest here.
+
+**The check mode** keeps a second copy of each LP, from which it holds back every event that may be deferred, up to 64 at a time. All other events run on both
+copies, and must do the same once the rest is absorbed in reverse order. `tests/check_deferral.rs` breaks each rule in turn. The network model passed unchanged.
+
 ## What it does not reach
 
 More than 22 hosts, and a model that lies about its lookahead in a parallel run. Infinite lookahead and times near 2⁶⁴ are left to
