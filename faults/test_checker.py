@@ -119,6 +119,8 @@ class Checker(unittest.TestCase):
             record = self.given(CRASHED)
             stream = record.of("commit")[which]["stream"]
             next(launch for launch in record.of("launched") if launch["stream"] == stream).update(shape)
+            for started in record.of("started"):
+                started["hosts"] *= 2 if "hosts" in shape else 1
             self.assertEqual(self.caught(), {RECORD_UNSYNCED})
 
     def test_copies_that_are_all_in_one_rack_are_caught(self):
