@@ -13,11 +13,11 @@ use warpsim_engine::gvt::Grid;
 use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_engine::{Diagnostic, Totals};
 use warpsim_model::Time;
-use warpsim_recovery::{Failure, Input, Pids, Plan, Stored};
+use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
     FrameInbox, PoolConfig, PoolEvent, ProcessFailure, WorkerPool, WorkerResult, explain_end_of_time,
 };
-use warpsim_store::DataFile;
+use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::context::{Context, Event, offload};
@@ -265,16 +265,28 @@ impl Drop for Work {
     }
 }
 
-/// Stores each checkpoint in turn, behind the run. First it makes up for lost copies of the origin.
+/// Stores each checkpoint in turn, behind the run. First it makes up for lost copies of the origin, unless a
+/// checkpoint is about to take its place.
 async fn store_checkpoints(
     context: &Context,
     plan: &Plan,
     lps: Range<u32>,
     mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange)>,
 ) -> Result<(), Failure> {
-    replication::repair(context, plan).await?;
+    // Every checkpoint of this epoch lists the origin's rows, so none is durable until those are.
+    for rows in plan.inherited_rows().iter().filter(|rows| !rows.is_in_store) {
+        replication::repair(context, plan, rows.pieces.ids().map(FileId::Piece), &rows.holders).await?;
+    }
+    let mut next = tokio::time::timeout(timeouts::REPAIR, checkpoints.recv()).await.ok().flatten();
+    for (id, holders) in plan.origin.iter().flat_map(|origin| &origin.files) {
+        if next.is_none() && context.shared.is_none() {
+            _ = replication::repair(context, plan, [FileId::Checkpoint(*id)].into_iter(), holders).await;
+        }
+    }
     let (mut latest, stop) = (plan.start(), plan.stop(context.config.until));
-    while let Some((Checkpoint { time, shards }, pause, rows)) = checkpoints.recv().await {
+    while let Some((Checkpoint { time, shards }, pause, rows)) =
+        if next.is_some() { next.take() } else { checkpoints.recv().await }
+    {
         // A checkpoint that gains nothing is dropped, unless the run is to stop at it.
         if std::mem::replace(&mut latest, time) >= time && stop != Some(time) {
             continue;

@@ -237,9 +237,9 @@ impl Supervisor {
 
     fn show(&self, status: Status) {
         let all = self.context.config.locations.len();
-        let source = match self.collector.plan.as_ref() {
-            _ if !self.node.is_leading() && !self.leads_epoch() => Source::Follower,
-            Some(plan) if plan.members.len() * 2 <= all => Source::MinorityLeader,
+        let source = match self.node.follower_count() {
+            Some(count) if count * 2 <= all => Source::MinorityLeader,
+            None if !self.leads_epoch() => Source::Follower,
             _ => Source::Leader,
         };
         self.host.show(source, status);

@@ -107,29 +107,20 @@ pub(crate) async fn load(
     })
 }
 
-/// Makes up for the lost copies of the origin that fall to this host. Every later checkpoint lists the origin's
-/// pieces, so none is durable until those are copied; its checkpoint files are copied only as far as can be.
-pub(crate) async fn repair(context: &Context, plan: &Plan) -> Result<(), Failure> {
-    let Some(origin) = &plan.origin else { return Ok(()) };
-    let files = origin.files.iter().map(|(id, holders)| (vec![FileId::Checkpoint(*id)], holders, true));
-    let pieces = origin
-        .rows
-        .iter()
-        .map(|at| (at.pieces.ids().map(FileId::Piece).collect(), &at.holders, at.is_in_store));
-    for (ids, holders, is_in_store) in Vec::from_iter(files.chain(pieces)) {
-        // Only hosts with workers report checkpoints, so only they can hold one back until this is done.
-        let has_workers = |&&holder: &&HostId| plan.member(holder).is_some_and(|member| member.workers > 0);
-        let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
-        let is_short = !new_holders.is_empty() || context.shared.is_some() && !is_in_store;
-        if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
-            for id in ids {
-                let copied = async {
-                    replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await
-                };
-                copied
-                    .await
-                    .or_else(|failure| if let FileId::Piece(_) = id { Err(failure) } else { Ok(()) })?;
-            }
+/// Makes up the lost copies of files that these hosts hold, if that falls to this host. It falls to one with
+/// workers, since only those report checkpoints, and so can hold one back until this is done.
+pub(crate) async fn repair(
+    context: &Context,
+    plan: &Plan,
+    ids: impl Iterator<Item = FileId>,
+    holders: &[HostId],
+) -> Result<(), Failure> {
+    let has_workers = |&&holder: &&HostId| plan.member(holder).is_some_and(|member| member.workers > 0);
+    let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
+    let is_short = !new_holders.is_empty() || context.shared.is_some();
+    if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
+        for id in ids {
+            replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await?;
         }
     }
     Ok(())

@@ -79,7 +79,7 @@ pub(crate) async fn send_to_leader(
 /// Collects the results of this host's latest epoch, which come only if it leads.
 #[derive(Default)]
 pub(crate) struct Collector {
-    pub plan: Option<Arc<Plan>>,
+    plan: Option<Arc<Plan>>,
     pub launch: Option<Instant>,
     pub checkpoints: u64,
     /// The events that moves of work have kept since the last failure. An evicted host can't tell its part of them.

@@ -75,9 +75,11 @@ pub(crate) enum Stage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Status {
-    /// These two are sent at once when they change, and measurements wait for the next heartbeat.
+    /// These two are sent at once when they change, and the rest waits for the next heartbeat.
     pub activity: Activity,
     pub etcd: EtcdStatus,
+    /// The time of the last commit that the host knows of, once it has listed its disk.
+    pub floor: Option<Time>,
     pub measurements: Measurements,
 }
 

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use warpsim_catalog::EpochId;
+
 use crate::etcd::{EtcdStatus, Term};
 use crate::leader::{Context, Leader};
 use crate::message::{Activity, Body, Heartbeat, Orders, Outbox, Stage, Status};
@@ -49,6 +51,7 @@ impl Node {
     pub fn new(config: Config, remembered: impl IntoIterator<Item = Input>) -> Self {
         let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
         let (mut participant, now) = (Participant::default(), Duration::ZERO);
+        out.act(Action::ListDisk(EpochId::default()));
         participant.etcd.offer_new_member(&config, &mut out);
         remembered.into_iter().for_each(|input| participant.handle(now, input, &config, &mut out));
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
@@ -83,9 +86,9 @@ impl Node {
         self.out.age
     }
 
-    /// Whether this host leads.
-    pub fn is_leading(&self) -> bool {
-        matches!(self.role, Role::Leading(_))
+    /// How many hosts follow this one, itself included, if it leads.
+    pub fn follower_count(&self) -> Option<usize> {
+        if let Role::Leading(leading) = &self.role { Some(leading.0.followers.len()) } else { None }
     }
 
     /// The next thing to do.

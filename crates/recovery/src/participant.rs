@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointId, Commit, EpochId, Retention};
+use warpsim_catalog::{CheckpointId, Commit, Retention};
 use warpsim_model::Time;
 
 use crate::etcd::{EtcdStatus, LocalMember};
@@ -45,9 +45,6 @@ enum Resumption {
 impl Participant {
     pub fn status(&self, now: Duration, config: &Config) -> Status {
         let LocalMember { remembered, member, .. } = &self.etcd;
-        // The floor matters only while an etcd is being founded. Later it would cost a message at each commit.
-        let is_founded = remembered.as_ref().is_some_and(|etcd| etcd.version > 0);
-        let floor = self.floor.map(|floor| if is_founded { Time::ZERO } else { floor });
         let mut measurements = self.measurements.clone();
         let me = self.plan.as_ref().and_then(|plan| plan.member(config.me));
         if let Some((me, (_, since))) = me.zip(self.storing) {
@@ -55,8 +52,8 @@ impl Participant {
             let is_pending = |to: &&_| self.measurements.copy_times.iter().all(|(done, _)| done != *to);
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
-        let etcd = EtcdStatus { remembered: remembered.clone(), member: *member, floor };
-        Status { activity: self.activity.clone(), etcd, measurements }
+        let etcd = EtcdStatus { remembered: remembered.clone(), member: *member };
+        Status { activity: self.activity.clone(), etcd, floor: self.floor, measurements }
     }
 
     /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
@@ -160,22 +157,20 @@ impl Participant {
 
     /// Takes note of what this host's disk, workers and etcd member have done.
     pub fn handle(&mut self, now: Duration, input: Input, config: &Config, out: &mut Outbox) {
-        let epoch = match self.activity {
-            Activity::Listing(epoch) | Activity::Working(epoch, _) => epoch,
-            _ => EpochId::default(),
-        };
         match (input, &mut self.activity) {
             (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
             (Input::EtcdMemberStopped(member, has_data), _) => {
                 self.etcd.note_stopped(member, has_data, config, out)
             }
-            (Input::DiskListed(of, mut inventory), Activity::Listing(_)) if of == epoch => {
+            (Input::DiskListed(of, mut inventory), activity) => {
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
-                self.activity = Activity::Listed(epoch, Arc::new(Report { inventory, workers, history }));
+                if *activity == Activity::Listing(of) {
+                    *activity = Activity::Listed(of, Arc::new(Report { inventory, workers, history }));
+                }
             }
-            (input, Activity::Working(_, work)) => match input {
+            (input, &mut Activity::Working(epoch, ref mut work)) => match input {
                 Input::Started(of, pids) if of == epoch => work.pids = Some(pids),
                 Input::Failed(of, failure) if of == epoch => _ = work.failure.get_or_insert(failure),
                 Input::Loads(of, loads) if of == epoch => self.measurements.loads = Some(loads),

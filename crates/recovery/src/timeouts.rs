@@ -13,7 +13,7 @@ pub fn heartbeat(hosts: usize) -> Duration {
 
 /// A host that is silent for this long is suspected. It grows while epochs end without a checkpoint.
 pub fn suspicion(hosts: usize) -> Duration {
-    millis(300) + heartbeat(hosts) * 3
+    millis(200) + heartbeat(hosts) * 3
 }
 
 /// A link that is silent for so many times the [`suspicion`] timeout is broken.
@@ -36,6 +36,8 @@ pub const ADMISSION: Duration = millis(400);
 pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(5_000)];
 /// The longest that an epoch works before a checkpoint that is overdue, or whose cost is not yet known.
 pub const FIRST_CHECKPOINT: Duration = millis(1_000);
+/// Lost copies of a checkpoint are made again only if no newer one is taken within this time.
+pub const REPAIR: Duration = millis(2_000);
 /// How long the commit at `--until` may wait for hosts or for etcd.
 pub const LAST_COMMIT: Duration = millis(60_000);
 /// How long a host is first left out for being slow, and how long an offence is remembered.

@@ -21,6 +21,11 @@ pub(crate) struct Follower {
     pub heard: Duration,
 }
 
+/// The time of the last commit that any of them knows of.
+pub(crate) fn latest_floor(followers: &Followers) -> Time {
+    followers.values().filter_map(|follower| follower.status.floor).max().unwrap_or_default()
+}
+
 pub(crate) struct ViewChange {
     pub epoch: EpochId,
     began: Duration,

@@ -7,11 +7,10 @@
 
 use warpsim_model::Time;
 
-use super::EtcdStatus;
 use super::membership::first_members;
 use crate::config::COPIES;
-use crate::message::Outbox;
-use crate::view_change::Followers;
+use crate::message::{Outbox, Status};
+use crate::view_change::{Followers, latest_floor};
 use crate::{Config, EtcdCluster};
 
 #[derive(Default)]
@@ -30,20 +29,21 @@ impl Founding {
         config: &Config,
         out: &mut Outbox,
     ) {
-        let statuses = || followers.values().map(|follower| &follower.status.etcd);
-        let count = |test: &dyn Fn(&EtcdStatus) -> bool| statuses().filter(|status| test(status)).count();
+        let statuses = || followers.values().map(|follower| &follower.status);
+        let count = |test: &dyn Fn(&Status) -> bool| statuses().filter(|status| test(status)).count();
         let (all, most) = (config.host_count(), (config.host_count() + COPIES).div_ceil(2));
         let is_unknown =
-            statuses().all(|status| status.remembered.is_none() && status.floor <= Some(Time::ZERO));
+            statuses().all(|status| status.etcd.remembered.is_none() && status.floor <= Some(Time::ZERO));
         let needed = if is_unknown && etcd.is_none() { most.min(all) } else { all };
         match (etcd.as_mut(), self.proposed) {
             (Some(etcd), _) if etcd.version > 0 && !is_lost => {}
             (Some(etcd), Some((id, needed))) if etcd.id == id && !is_lost => {
-                let has_agreed = |status: &EtcdStatus| {
-                    status.floor.is_some() && status.remembered.as_ref().is_some_and(|known| known.id == id)
+                let has_agreed = |status: &Status| {
+                    status.floor.is_some()
+                        && status.etcd.remembered.as_ref().is_some_and(|known| known.id == id)
                 };
                 if count(&has_agreed) >= needed {
-                    etcd.floor = statuses().filter_map(|status| status.floor).max().unwrap_or_default();
+                    etcd.floor = latest_floor(followers);
                     (etcd.version, etcd.voters) = (1, first_members(followers, config));
                     tracing::info!(?etcd, "founding etcd");
                 }

@@ -1,7 +1,6 @@
 //! Each host's part in keeping etcd: it remembers which one the run has, and runs a member if told to.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Time;
 
 use crate::message::{Orders, Outbox};
 use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode};
@@ -12,8 +11,6 @@ pub(crate) struct EtcdStatus {
     /// The etcd that its disk names.
     pub remembered: Option<EtcdCluster>,
     pub member: Option<(EtcdMember, MemberState)>,
-    /// The time of the last commit that it knows of, once it has listed its disk.
-    pub floor: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,7 +58,8 @@ impl LocalMember {
         }
         let Some((etcd, (member, state))) = self.known.as_ref().zip(self.member) else { return };
         let is_listed = etcd.members().any(|listed| *listed == member);
-        let is_due = state == MemberState::Offered || state == MemberState::Stopped && orders.restart_etcd;
+        let may_restart = orders.restart_etcd && self.remembered == orders.etcd;
+        let is_due = state == MemberState::Offered || state == MemberState::Stopped && may_restart;
         if is_listed && is_due {
             self.member = Some((member, MemberState::Running));
             out.act(Action::RunEtcdMember(Some((etcd.clone(), member))));

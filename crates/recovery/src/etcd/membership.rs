@@ -81,9 +81,12 @@ impl EtcdCluster {
     }
 
     /// Whether to start stopped members from their disks. It takes one more than a quorum, so that one old
-    /// disk can't hide every member that knows of the last commit.
+    /// disk can't hide every host that knows of the last commit.
     pub(crate) fn should_restart(&self, followers: &Followers) -> bool {
-        let with_data = self.voters.iter().filter(|voter| state_of(voter, followers).is_some()).count();
+        let is_ready = |voter: &&EtcdMember| {
+            state_of(voter, followers).is_some() && followers[&voter.host].status.floor.is_some()
+        };
+        let with_data = self.voters.iter().filter(is_ready).count();
         !self.has_quorum(followers) && with_data >= self.voters.len().min(self.voters.len() / 2 + 2)
     }
 }

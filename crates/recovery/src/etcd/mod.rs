@@ -55,7 +55,7 @@ pub struct EtcdCluster {
     pub generation: u32,
     /// Counts the changes to this record. It is zero until the hosts have agreed on this etcd.
     pub version: u32,
-    /// The time of the last commit before this etcd was founded.
+    /// The time of the last commit before this etcd was founded, or last started from its disks.
     pub floor: Time,
     /// The members that vote.
     pub voters: Vec<EtcdMember>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Founding, Membership, Term};
 use crate::eviction::Evictions;
 use crate::message::Outbox;
-use crate::view_change::Followers;
+use crate::view_change::{Followers, latest_floor};
 use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode, Proposal, RunState, timeouts};
 
 #[derive(Default)]
@@ -53,6 +53,12 @@ impl Session {
         let is_dead = founded.is_some_and(|etcd| !etcd.has_quorum(followers)) && !self.restart_members;
         let is_stuck = self.outage.as_ref().is_some_and(|(since, _)| now - *since >= timeouts::ETCD_STUCK);
         let is_lost = is_dead || is_stuck && !self.is_site(config);
+        // Raft may elect a member with an old log if another's disk is old, so the hosts' own records count too.
+        if let Some(etcd) =
+            self.cluster.as_mut().filter(|etcd| self.restart_members && etcd.floor < latest_floor(followers))
+        {
+            (etcd.floor, etcd.version) = (latest_floor(followers), etcd.version + 1);
+        }
         self.founding.advance(&mut self.cluster, is_lost, followers, config, out);
         if self.cluster.as_ref().map(|etcd| etcd.id) != before {
             if self.has_complained {

@@ -85,14 +85,14 @@ impl World {
     /// Strikes again and again. Each run meets only a few kinds of fault, so that rare sequences of them come
     /// often. No more disks are lost than a commit is promised to outlive, and one at most comes back old.
     pub fn suffer(&mut self, span: Duration) {
-        let kinds = Vec::from_iter((0..3 + self.random.below(5)).map(|_| self.random.below(12)));
+        let kinds = Vec::from_iter((0..3 + self.random.below(5)).map(|_| self.random.below(14)));
         let (end, mut losses) = (self.now + span, Losses::default());
         while self.now < end {
             let before = self.promises.announced;
             self.await_moment();
             // After a commit in a whole etcd, those lost disks no longer matter.
             if self.promises.announced > before && self.etcd_hosts().len() >= self.machines.len().min(5) {
-                losses.count = 0;
+                losses = Losses::default();
             }
             let (group, host) = (self.pick_group(), self.pick_host());
             match kinds[self.random.below(kinds.len() as u64) as usize] {
@@ -112,6 +112,8 @@ impl World {
                     self.hosts().for_each(|host| self.stop_etcd_member(host, false));
                     self.heal();
                 }
+                9 => self.restart_without_witnesses(&mut losses),
+                10 => self.split_while_etcd_is_founded(),
                 _ => self.strike_lightly(host, &group),
             }
         }
@@ -120,6 +122,10 @@ impl World {
     /// Waits for a random time, or for the next commit, epoch or change to etcd.
     fn await_moment(&mut self) {
         let kind = self.random.below(7) as usize;
+        self.await_moment_of_kind(kind);
+    }
+
+    fn await_moment_of_kind(&mut self, kind: usize) {
         let marks = |world: &World| {
             let etcds = world.machines.iter().filter_map(|machine| machine.disk.etcd.as_ref());
             let latest = etcds.map(|etcd| u64::from(etcd.generation) << 32 | u64::from(etcd.version)).max();
@@ -143,6 +149,50 @@ impl World {
                 self.machines[host.index()].disk = self.machines[host.index()].backup.clone();
             }
         }
+    }
+
+    /// Some hosts miss commits. Returns them, and the others.
+    fn leave_some_behind(&mut self) -> (Vec<HostId>, Vec<HostId>) {
+        self.heal();
+        self.commits_within(STEP * 300);
+        let mut others = Vec::from_iter(self.hosts());
+        let count = (others.len() / 2).min(others.len().saturating_sub(3));
+        let behind = Vec::from_iter(
+            (0..count).map(|_| others.swap_remove(self.random.below(others.len() as u64) as usize)),
+        );
+        self.cut_off(&behind);
+        for _ in 0..2 {
+            self.commits_within(STEP * 700);
+        }
+        (behind, others)
+    }
+
+    /// After a power cut, only those come back, with one that has lost its disk.
+    fn restart_without_witnesses(&mut self, losses: &mut Losses) {
+        let (behind, others) = self.leave_some_behind();
+        self.cut_power();
+        self.cuts.clear();
+        let count = losses.count;
+        self.lose_disk(others[0], losses);
+        behind
+            .into_iter()
+            .chain((losses.count > count).then_some(others[0]))
+            .for_each(|host| self.boot(host));
+        self.commits_within(STEP * 400);
+    }
+
+    /// etcd is lost, and they are cut off again just as all hosts found another.
+    fn split_while_etcd_is_founded(&mut self) {
+        let (behind, _) = self.leave_some_behind();
+        self.hosts().for_each(|host| self.stop_etcd_member(host, false));
+        if self.random.chance(0.5) {
+            // The leader that founds it may be one that missed the commits.
+            self.cut_power();
+        }
+        self.heal();
+        self.await_moment_of_kind(2);
+        self.cut_off(&behind);
+        self.run_for(STEP * 650);
     }
 
     fn cut_power_and_restart(&mut self, group: &[HostId], losses: &mut Losses) {

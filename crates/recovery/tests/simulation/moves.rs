@@ -74,7 +74,7 @@ fn an_evicted_host_is_called_back_when_commits_need_it_and_tried_again_later() {
     world.run_for(4 * SECOND);
     world.machines[1].is_starved = false;
     world.destroy(HostId(2));
-    assert!(world.commits_within(4 * SECOND) && world.working() == [0, 3]);
+    assert!(world.run_until(SECOND, |world| world.working() == [0, 3]) && world.commits_within(2 * SECOND));
     assert!(world.run_until(35 * SECOND, |world| world.working() == [0, 1, 3]));
 }
 
