@@ -22,6 +22,7 @@ mod shared;
 mod simulation;
 mod starvation;
 mod time_breakdown;
+mod timeline;
 mod usage;
 mod waiting;
 mod watchdog;

@@ -16,6 +16,7 @@ use crate::control::{self, WorkerConfig, WorkerMessage};
 use crate::gateway::WorkerTransport;
 use crate::shared::{Region, SharedHeap, Sleep};
 use crate::time_breakdown::{Stopwatch, TimeBreakdown};
+use crate::timeline::Timeline;
 use crate::waiting::Waiter;
 use crate::{
     Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, fork, load, on_out_of_memory,
@@ -64,6 +65,7 @@ impl Template {
         let heap = SharedHeap::create(workers + 1)?;
         let pool: &Pool<M> = heap.leak(workers, || Pool::new(&layout, plan, grid, options, *start))?;
         drop(layout);
+        let timeline = Timeline::open(plan.rank)?;
         let (inherited, forked) = (Usage::private_bytes(), Instant::now());
         let Some((me, host)) = fork::fork_workers(self.host, workers)? else { return Ok(()) };
 
@@ -85,6 +87,7 @@ impl Template {
             next_stats: forked,
             stopwatch,
             time: TimeBreakdown::default(),
+            timeline,
         };
         let ledger = worker_loop.run()?;
         // What all workers have in common is counted once among them.
@@ -110,6 +113,7 @@ struct WorkerLoop<'a, M: Model> {
     next_stats: Instant,
     stopwatch: Stopwatch,
     time: TimeBreakdown,
+    timeline: Option<Timeline>,
 }
 
 impl<M: Model> WorkerLoop<'_, M> {
@@ -247,6 +251,10 @@ impl<M: Model> WorkerLoop<'_, M> {
     fn after_gvt(&mut self, run: &Report) -> io::Result<()> {
         let (WorkerConfig { plan, pause_point, .. }, region, gvt) =
             (self.config, self.region, run.gvt().time());
+        if let Some(timeline) = &self.timeline {
+            let safe = (0..plan.workers()).map(|worker| region.safe_nanoseconds(worker).load(Relaxed));
+            timeline.record(run, safe.sum())?;
+        }
         // Holding up the worker that is to open the next round holds up every other.
         while pause_point.as_ref().is_some_and(|pause_point| pause_point.holds(gvt))
             && !region.checkpoint_request().is_open()
