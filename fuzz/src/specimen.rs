@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
-use warpsim_engine::Codec;
+use warpsim_engine::{Codec, Dictionary, Entry};
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{
     BadInput, Checkpoint, Optimism, Options, Outcome, Pool, Step, Transport, Tuning, Worker,
 };
-use warpsim_model::{FromScenario, Inputs, Invalid, Model, Time};
+use warpsim_model::{FromScenario, Inputs, Invalid, LpId, Model, Time};
 use warpsim_network::Network;
 
 const SCENARIO: &str = r#"
@@ -20,6 +20,8 @@ const SCENARIO: &str = r#"
     hello = { every = "1us", dead_after = 2 }
     traffic = [{ kind = "uniform", messages = 4, size = "2KiB", load = 0.9 }]
 "#;
+
+pub type Batch = Vec<Entry<<Network as Model>::Event>>;
 
 pub static MODEL: LazyLock<Network> = LazyLock::new(|| build(SCENARIO, "").unwrap());
 
@@ -101,15 +103,48 @@ pub struct Recording {
 }
 
 impl Recording {
-    /// The batches in those frames.
-    pub fn batches(&self) -> Vec<Vec<u8>> {
+    /// The entries in each of those frames, if all are from one sender.
+    pub fn batches(&self) -> Vec<Batch> {
+        let mut dictionary = Dictionary::default();
         let batch_of = |(_, frame): &(usize, Vec<u8>)| {
-            let ((&report_length, rest), mut batch) = (frame.split_last()?, Vec::new());
-            Codec::default().expand(&rest[..rest.len() - usize::from(report_length)], &mut batch).ok()?;
-            Some(batch.into_flattened())
+            let (&report_length, rest) = frame.split_last().unwrap();
+            decode(&rest[..rest.len() - usize::from(report_length)], &mut dictionary)
         };
-        self.frames.iter().filter_map(batch_of).collect()
+        self.frames.iter().map(batch_of).filter(|batch| !batch.is_empty()).collect()
     }
+}
+
+/// The batches in a fuzzer's input, without the entries that no worker could make.
+pub fn parse_batches(input: &[u8]) -> Vec<Batch> {
+    let mut batches: Vec<Batch> = postcard::from_bytes(input).unwrap_or_default();
+    for batch in &mut batches {
+        let mut keys = std::collections::BTreeSet::new();
+        batch.retain(|entry| entry.address().to.0 < LpId::LIMIT && keys.insert(entry.address().key));
+    }
+    batches
+}
+
+/// Inputs for [`parse_batches`].
+pub fn batch_seeds() -> Vec<Vec<u8>> {
+    let batches = recording(2).batches();
+    (1..=batches.len().min(8)).map(|count| postcard::to_stdvec(&batches[..count]).unwrap()).collect()
+}
+
+pub fn encode(batch: &Batch, dictionary: &mut Dictionary) -> Vec<u8> {
+    let (mut codec, mut bytes) = (Codec::default(), Vec::new());
+    batch.iter().for_each(|&entry| codec.push(entry, dictionary, &mut bytes));
+    codec.finish(dictionary, &mut bytes);
+    bytes
+}
+
+pub fn decode(bytes: &[u8], dictionary: &mut Dictionary) -> Batch {
+    let mut batch = Batch::new();
+    let keep = |entry| {
+        batch.push(entry);
+        Ok(())
+    };
+    Codec::default().read(bytes, dictionary, keep).unwrap();
+    batch
 }
 
 /// Records a run on so many hosts, with one worker each.

@@ -2,36 +2,30 @@
 
 #![no_main]
 
-use warpsim_engine::Codec;
+use warpsim_engine::Dictionary;
 use warpsim_engine::gvt::Report;
 use warpsim_engine::partition::Shape;
 use warpsim_engine::worker::Worker;
 use warpsim_fuzz::sow;
-use warpsim_fuzz::specimen::{MODEL, Port, pool, recording};
+use warpsim_fuzz::specimen::{MODEL, Port, batch_seeds, encode, parse_batches, pool};
 use warpsim_model::{Key, Time};
 
-libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
+libfuzzer_sys::fuzz_target!(init: sow(batch_seeds()), |input: &[u8]| run(input));
 
 fn run(input: &[u8]) {
-    let Ok(batches) = postcard::from_bytes::<Vec<&[u8]>>(input) else { return };
     let (pool, mut port) = (pool(&Shape::even(2, 2), 0, Time::ZERO), Port::default());
     let mut worker = Worker::new(&*MODEL, &pool, 0, None);
     let mut frame = postcard::to_stdvec(&Report { floor: Key::ZERO, ..Report::EMPTY }).unwrap();
     frame.push(frame.len() as u8);
     port.deliver(1, frame);
     port.run(&mut worker, 2).unwrap();
-    for batch in batches.into_iter().take(16) {
-        let mut frame = Vec::new();
-        Codec::default().compress(batch, &mut frame);
+    let mut dictionary = Dictionary::default();
+    for batch in parse_batches(input).iter().take(16) {
+        let mut frame = encode(batch, &mut dictionary);
         frame.push(0);
         port.deliver(1, frame);
         if port.run(&mut worker, 4).is_err() {
             return;
         }
     }
-}
-
-fn seeds() -> Vec<Vec<u8>> {
-    let batches = recording(2).batches();
-    (1..=batches.len().min(8)).map(|count| postcard::to_stdvec(&batches[..count]).unwrap()).collect()
 }

@@ -30,4 +30,4 @@ pub use execution::count_lps;
 pub use host_id::HostId;
 pub use ledger::{Digest, Ledger, Totals};
 pub use profile::{Load, Profile};
-pub use wire::{Codec, Malformed};
+pub use wire::{Codec, Dictionary, Entry, Malformed};

@@ -39,13 +39,13 @@ struct Baton {
     habit: Habit,
 }
 
-/// What a baton's `unpack` relies on, besides its own two fields.
+/// What a baton's `unpack` does wrong.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
 enum Habit {
     #[default]
     Nothing,
-    ExactLength,
-    ZeroesBehind,
+    UnknownForm,
+    WrongField,
 }
 
 impl Event for Baton {
@@ -53,11 +53,11 @@ impl Event for Baton {
         Some(Packed::new(self.habit as u8, [self.lap, self.halved]))
     }
 
-    fn unpack(&Packed { form, length, fields: [lap, halved, behind, ..] }: &Packed) -> Option<Self> {
+    fn unpack(&Packed { form, fields: [lap, halved, unused, ..], .. }: &Packed) -> Option<Self> {
         match form {
             0 => Some(Self { lap, halved, habit: Habit::Nothing }),
-            1 => (length == 2).then_some(Self { lap, halved, habit: Habit::ExactLength }),
-            _ => Some(Self { lap: lap ^ behind, halved, habit: Habit::ZeroesBehind }),
+            2 => Some(Self { lap: unused, halved, habit: Habit::WrongField }),
+            _ => None,
         }
     }
 }
@@ -171,7 +171,7 @@ fn an_event_that_a_checkpoint_would_change_is_named() {
 
 #[test]
 fn an_event_that_a_batch_would_change_is_named() {
-    for habit in [Habit::ExactLength, Habit::ZeroesBehind] {
+    for habit in [Habit::UnknownForm, Habit::WrongField] {
         assert_named(Flaw::Unpacking(habit), FLAWED_LAP, "it was packed");
     }
 }

@@ -2,22 +2,16 @@
 
 mod peer;
 
-use peer::{Peer, first_batch, frame_of_batch, frame_of_report};
+use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
-use warpsim_engine::Malformed;
 use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Options, Pool, Shard, Step, Worker};
+use warpsim_engine::{Entry, Malformed};
 use warpsim_model::{
-    Context, Counters, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Segment, Time,
+    Context, Counters, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Packed, Segment,
+    Time,
 };
-
-const ANTI: u8 = 0xf0;
-/// Where the entry's parts begin.
-const TAG: usize = 3;
-const TIME: usize = 8;
-const SENDER: usize = 16;
-const EVENT: usize = 24;
 
 /// Two LPs, of which the second sends the first one event.
 struct Pair;
@@ -26,6 +20,16 @@ struct Pair;
 struct Flag(bool);
 
 impl Event for Flag {}
+
+/// Events of another model: one that is packed, and one that serde can't read as a [`Flag`].
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+struct Foreign(u8);
+
+impl Event for Foreign {
+    fn pack(&self) -> Option<Packed> {
+        (self.0 == 0).then(|| Packed::new(0, [0]))
+    }
+}
 
 impl Model for Pair {
     type Lp = ();
@@ -65,37 +69,31 @@ fn receive(frame: Vec<u8>) -> Result<(), Malformed> {
     })
 }
 
-/// Spoils that event's batch, and returns what its receiver makes of it, and the batch.
-fn deliver(spoil: impl FnOnce(&mut Vec<u8>)) -> (Result<(), Malformed>, Vec<u8>) {
-    let mut batch = first_batch(&Pair);
-    spoil(&mut batch);
-    (receive(frame_of_batch(&batch)), batch)
+fn sound_event() -> Envelope<Flag> {
+    let [Entry::Event(envelope)] = first_entries(&Pair)[..] else { panic!("one event is sent") };
+    envelope
 }
 
-fn key_of(entry: &[u8]) -> Key {
-    Key::from_plain([TIME, SENDER].map(|part| u64::from_le_bytes(*entry[part..].first_chunk().unwrap())))
+/// That event, with another receiver, time or sender.
+fn spoiled(to: u32, time: u64, sender: u64) -> Entry<Flag> {
+    Entry::Event(Envelope { to: LpId(to), key: Key::from_plain([time, sender]), ..sound_event() })
 }
 
-fn assert_refused(why: fn(Key) -> Malformed, spoil: impl FnOnce(&mut Vec<u8>)) {
-    let (outcome, batch) = deliver(spoil);
-    assert_eq!(outcome, Err(why(key_of(&batch))));
+fn assert_refused<E: Event>(why: fn(Key) -> Malformed, entry: Entry<E>) {
+    assert_eq!(receive(Peer::default().frame_of(&[entry])), Err(why(entry.address().key)));
 }
 
 #[test]
 fn a_sound_batch_is_taken() {
-    assert_eq!(deliver(|_| {}).0, Ok(()));
+    assert_eq!(receive(Peer::default().frame_of(&[spoiled(0, 10, 1)])), Ok(()));
 }
 
 #[test]
-fn an_entry_that_is_cut_short_or_claims_to_be_longer_is_refused() {
-    for length in (8..first_batch(&Pair).len()).step_by(8) {
-        assert_eq!(deliver(|batch| batch.truncate(length)).0, Err(Malformed::Framing));
+fn a_batch_that_is_cut_short_is_refused() {
+    let frame = Peer::default().frame_of(&[Entry::Event(sound_event())]);
+    for length in 1..frame.len() - 1 {
+        assert_eq!(receive([&frame[..length], &[0]].concat()), Err(Malformed::Framing));
     }
-    assert_eq!(deliver(|batch| batch[TAG] += 1).0, Err(Malformed::Framing));
-    assert_eq!(
-        deliver(|batch| batch[TAG..TIME].copy_from_slice(&[0xe0, 255, 255, 255, 255])).0,
-        Err(Malformed::Framing)
-    );
 }
 
 #[test]
@@ -110,29 +108,27 @@ fn a_frame_that_is_empty_or_has_only_a_part_of_its_report_is_refused() {
 
 #[test]
 fn an_event_that_does_not_decode_is_refused() {
-    assert_refused(Malformed::Event, |batch| batch[EVENT] = 2);
-    assert_refused(Malformed::Event, |batch| batch[TAG] &= 15);
+    assert_refused(Malformed::Event, Entry::Event(sound_event().map(|_| Foreign(0))));
+    assert_refused(Malformed::Event, Entry::Event(sound_event().map(|_| Foreign(2))));
+    assert_refused::<Flag>(Malformed::Event, Entry::Passive(sound_event().map(|_| 0)));
 }
 
 #[test]
 fn an_event_for_another_lp_or_from_one_of_its_own_is_refused() {
-    assert_refused(Malformed::Route, |batch| batch[0] = 1);
-    assert_refused(Malformed::Route, |batch| batch[2] = 255);
-    assert_refused(Malformed::Route, |batch| batch[SENDER] ^= 1);
+    assert_refused(Malformed::Route, spoiled(1, 10, 1));
+    assert_refused(Malformed::Route, spoiled(255 << 16, 10, 1));
+    assert_refused(Malformed::Route, spoiled(0, 10, 0));
 }
 
 #[test]
 fn an_event_in_the_past_or_at_the_end_of_time_is_refused() {
-    assert_refused(Malformed::Time, |batch| batch[TIME] = 9);
-    assert_refused(Malformed::Time, |batch| batch[TIME..SENDER].fill(255));
+    assert_refused(Malformed::Time, spoiled(0, 9, 1));
+    assert_refused(Malformed::Time, spoiled(0, u64::MAX, 1));
 }
 
 #[test]
 fn an_anti_message_for_no_event_is_refused() {
-    assert_refused(Malformed::Unmatched, |batch| {
-        batch[TAG] = ANTI;
-        batch.truncate(EVENT);
-    });
+    assert_refused::<Flag>(Malformed::Unmatched, Entry::AntiMessage(sound_event().map(drop)));
 }
 
 #[test]

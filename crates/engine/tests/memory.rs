@@ -2,7 +2,7 @@
 
 mod peer;
 
-use peer::{Peer, first_batch, frame_of_batch, frame_of_report};
+use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::{Optimism, Options, Step, Tuning, Worker};
@@ -57,9 +57,9 @@ fn unconfirmed_sends_stay_within_the_limit_while_each_straggler_is_undone_by_the
     caller.inbox.push_back(frame_of_report(&laggard));
     caller.run(&mut wall).unwrap();
 
-    let calls = first_batch(&Canyon);
-    for call in calls.chunks(calls.len() / CALLS as usize) {
-        caller.inbox.push_back(frame_of_batch(call));
+    for call in first_entries(&Canyon) {
+        let frame = caller.frame_of(&[call]);
+        caller.inbox.push_back(frame);
         while !matches!(wall.step(&mut caller, false).unwrap(), Step::Closed(_)) {}
 
         let activity = wall.activity();

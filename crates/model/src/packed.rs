@@ -2,16 +2,15 @@
 
 /// An event as a few numbers; see [`Event::pack`](crate::Event::pack).
 ///
-/// Between machines, events of one form are sent as a table, without the bits that all its rows have in
-/// common. So give a form to each kind of event that is common, and a field to each number that varies widely.
+/// Between machines, events of one form are sent as a table, and each field as its difference from that of an
+/// earlier event. So give a form to each kind of event that is common, and a field to each number that varies widely.
 #[derive(Clone, Copy, Debug)]
 pub struct Packed {
     /// What the fields mean. It is below [`Self::FORMS`].
     pub form: u8,
-    /// How many fields are in use. The rest hold anything. An even number grows by one on the way, so
-    /// [`unpack`](crate::Event::unpack) must go by the form.
-    pub length: u8,
-    /// The numbers.
+    /// See [`Self::on_link`].
+    pub is_on_link: bool,
+    /// The numbers. Those that are not in use are zero.
     pub fields: [u32; Self::FIELDS],
 }
 
@@ -26,7 +25,15 @@ impl Packed {
     pub fn new<const N: usize>(form: u8, used: [u32; N]) -> Self {
         let mut fields = [0; Self::FIELDS];
         fields[..N].copy_from_slice(&used);
-        Self { form, length: N as u8, fields }
+        Self { form, is_on_link: false, fields }
+    }
+
+    /// Says that the event crosses a link: many others have the same sender, receiver, form and first field.
+    /// Hosts then remember the last of those, and send the next in far fewer bits.
+    #[inline]
+    #[must_use]
+    pub fn on_link(self) -> Self {
+        Self { is_on_link: true, ..self }
     }
 
     /// A 64-bit number as two fields.

@@ -121,11 +121,12 @@ impl warpsim_model::Event for Event {
         match *self {
             Self::Arrival(packet) => {
                 let form = u8::from(packet.is_ack()) | u8::from(packet.leg != Leg::Direct) << 1;
-                Some(Packed::new(form, packet.to_fields()?))
+                Some(Packed::new(form, packet.to_fields()?).on_link())
             }
             Self::Credit { port: PortId(port), channel: Channel(channel), bytes } => {
                 let fits = bytes >> 16 == 0 && port >> 10 == 0 && channel >> 6 == 0;
-                fits.then(|| Packed::new(CREDIT, [bytes << 16 | u32::from(channel) << 10 | u32::from(port)]))
+                let all = bytes << 16 | u32::from(channel) << 10 | u32::from(port);
+                fits.then(|| Packed::new(CREDIT, [all]).on_link())
             }
             Self::Manifest(Announcement {
                 source,
@@ -136,7 +137,7 @@ impl warpsim_model::Event for Event {
             }
             Self::Greeting(Greeting { port, sequence }) => {
                 let [low, high] = Packed::split(sequence);
-                Some(Packed::new(GREETING, [port.0.into(), low, high]))
+                Some(Packed::new(GREETING, [port.0.into(), low, high]).on_link())
             }
             _ => None,
         }

@@ -133,7 +133,7 @@ impl Model for Network {
 
     #[inline(always)]
     fn can_defer(&self, device: &Device, credit: u32) -> bool {
-        device.ports()[PassiveCredit(credit).port().index()].can_defer_credit()
+        device.ports().get(PassiveCredit(credit).port().index()).is_some_and(|port| port.can_defer_credit())
     }
 
     #[inline(always)]

@@ -30,8 +30,7 @@ impl Timeline {
     /// Records a round of the whole run, and the time that this host's workers have spent on safe events so far.
     pub fn record(&self, run: &Report, safe_nanoseconds: u64) -> io::Result<()> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let Report { committed, processed, rolled_back, .. } = run;
-        let frame_bytes = 0;
+        let Report { committed, processed, rolled_back, frame_bytes, .. } = run;
         let (gvt, safe) = (run.gvt().time().0, safe_nanoseconds as f64 / 1e9);
         let line = format!("{now:.5},{gvt},{committed},{processed},{rolled_back},{frame_bytes},{safe:.5}\n");
         (&self.0).write_all(line.as_bytes())

@@ -14,7 +14,7 @@ use warpsim_model::{Effects, Envelope, Event, Impossible, Model, Time, impossibl
 use crate::execution::Process;
 use crate::panics::attempt;
 use crate::sequential::{Pause, Sequential};
-use crate::{Diagnostic, Ledger, wire};
+use crate::{Diagnostic, Ledger};
 
 /// Why a checked run stopped short.
 #[derive(Debug)]
@@ -102,9 +102,7 @@ impl<'m, M: Model> Checker<'m, M> {
 fn check_travel<E: Event>(event: &E) -> Result<(), Impossible> {
     let serialised = postcard::to_stdvec(event).and_then(|bytes| postcard::from_bytes(&bytes));
     check_comes_back(event, "serialised", serialised.ok())?;
-    event
-        .pack()
-        .map_or(Ok(()), |packed| check_comes_back(event, "packed", E::unpack(&wire::as_received(packed))))
+    event.pack().map_or(Ok(()), |packed| check_comes_back(event, "packed", E::unpack(&packed)))
 }
 
 fn check_passive_form<E: Event>(event: &E) -> Result<(), Impossible> {

@@ -44,6 +44,8 @@ pub struct Report {
     pub processed: u64,
     /// Events undone so far in this epoch.
     pub rolled_back: u64,
+    /// The bytes of the frames that have been sent so far in this epoch.
+    pub frame_bytes: u64,
 }
 
 impl Report {
@@ -56,6 +58,7 @@ impl Report {
         committed: 0,
         processed: 0,
         rolled_back: 0,
+        frame_bytes: 0,
     };
 
     /// The report of both.
@@ -69,6 +72,7 @@ impl Report {
             committed: self.committed.wrapping_add(other.committed),
             processed: self.processed.wrapping_add(other.processed),
             rolled_back: self.rolled_back.wrapping_add(other.rolled_back),
+            frame_bytes: self.frame_bytes.wrapping_add(other.frame_bytes),
         }
     }
 

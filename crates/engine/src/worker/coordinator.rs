@@ -83,9 +83,10 @@ impl Coordinator {
     /// Makes the plan of the next round.
     pub fn close_round<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Closure {
         let (round, exported) = self.gather(outputs);
-        let Report { committed, processed, rolled_back, .. } = self.counts.merge(round);
-        self.counts = Report { committed, processed, rolled_back, ..Report::EMPTY };
-        let host = Report { wants_cut: self.wants_cut, committed, processed, rolled_back, ..round };
+        let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
+        self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
+        let host =
+            Report { wants_cut: self.wants_cut, committed, processed, rolled_back, frame_bytes, ..round };
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => exchange.advance(&host, exported, &mut self.plan.reports),

@@ -1,16 +1,17 @@
 //! The task that stands for another host: it turns mail into frames, and frames into mail.
 //!
-//! A *frame* is a compressed batch, then perhaps a GVT report, then that report's length in one byte.
+//! A *frame* is any number of [batches](crate::wire), then perhaps a GVT report, then that report's length in one byte.
 
-use warpsim_model::{Event, Key, Model, Time};
+use rustc_hash::FxHashSet;
+use warpsim_model::{Envelope, Event, Key, Model, Time};
 
 use super::mail::{AntiMessage, Mailbox};
 use super::pool::Routes;
 use super::round::{RoundOutput, RoundPlan};
 use crate::gvt::{Grid, Report};
-use crate::wire::{self, Codec, Entry, Malformed, Word};
+use crate::wire::{self, Codec, Dictionary, Entry, Malformed};
 
-/// A batch does not wait for its report once it is this long, so that the network works while the workers do.
+/// A frame does not wait for its report once it is this long, so that the network works while the workers do.
 const FRAME_BYTES: usize = 128 << 10;
 
 /// Carries frames between hosts, each pair's in order. Hosts are named by their ranks.
@@ -48,95 +49,101 @@ pub(super) struct Link {
     step: Option<usize>,
     /// Whether the peer sends reports.
     is_source: bool,
-    /// The batch for the next frame, and what has come of the peer's next.
+    /// The next frame so far, and what has come of the peer's next.
     outgoing: Vec<u8>,
     incoming: Vec<u8>,
-}
-
-/// A worker's room for encoding and decoding.
-#[derive(Default)]
-pub(super) struct Buffers {
-    codec: Codec,
-    frame: Vec<u8>,
-    batch: Vec<Word>,
+    sent: Box<Dictionary>,
+    received: Box<Dictionary>,
 }
 
 impl Link {
     pub fn new(grid: &Grid, me: usize, peer: usize) -> Self {
-        let (step, is_source) = (grid.step_between(me, peer), grid.step_between(peer, me).is_some());
-        Self { peer, step, is_source, outgoing: Vec::new(), incoming: Vec::new() }
+        Self {
+            peer,
+            step: grid.step_between(me, peer),
+            is_source: grid.step_between(peer, me).is_some(),
+            outgoing: Vec::new(),
+            incoming: Vec::new(),
+            sent: Box::default(),
+            received: Box::default(),
+        }
     }
 
-    /// Sends the peer its mail, and then the host's report if one is due.
+    /// Sends the peer its mail, and then the host's reports that are due. Returns how many bytes that took.
     pub fn export<'a, E: Event>(
         &mut self,
         mail: impl Iterator<Item = &'a Mailbox<E>>,
         plan: &RoundPlan,
-        buffers: &mut Buffers,
+        codec: &mut Codec,
         transport: &mut impl Transport,
-    ) {
+    ) -> usize {
+        let mut bytes = 0;
         for mailbox in mail {
-            for (events, anti_message) in mailbox.runs() {
-                for envelope in events {
-                    wire::push_event(&mut self.outgoing, envelope);
-                    self.send_if_full(buffers, transport);
-                }
-                if let Some(AntiMessage { to, key }) = anti_message {
-                    wire::push_anti_message(&mut self.outgoing, to, key);
-                    self.send_if_full(buffers, transport);
-                }
+            if self.outgoing.len() >= FRAME_BYTES {
+                bytes += self.send_frame(None, transport);
             }
-            for passive in mailbox.passive_events() {
-                wire::push_event(&mut self.outgoing, &passive.map(E::from_passive));
-                self.send_if_full(buffers, transport);
-            }
+            self.encode(mailbox, codec);
         }
-        if let Some((_, report)) = plan.reports.iter().find(|&&(step, _)| Some(step) == self.step) {
-            self.send_frame(Some(report), buffers, transport);
+        codec.finish(&mut self.sent, &mut self.outgoing);
+        let own_step = self.step;
+        for (_, report) in plan.reports.iter().filter(|&&(step, _)| Some(step) == own_step) {
+            bytes += self.send_frame(Some(report), transport);
         }
-    }
-
-    #[inline]
-    fn send_if_full(&mut self, buffers: &mut Buffers, transport: &mut impl Transport) {
         if self.outgoing.len() >= FRAME_BYTES {
-            self.send_frame(None, buffers, transport);
+            bytes += self.send_frame(None, transport);
+        }
+        bytes
+    }
+
+    #[inline(never)]
+    fn encode<E: Event>(&mut self, mailbox: &Mailbox<E>, codec: &mut Codec) {
+        let (dictionary, frame) = (&mut *self.sent, &mut self.outgoing);
+        let mut in_this_batch = FxHashSet::default();
+        for (events, anti_message) in mailbox.runs() {
+            events.iter().for_each(|&envelope| codec.push(Entry::Event(envelope), dictionary, frame));
+            let Some(AntiMessage { to, key }) = anti_message else { continue };
+            in_this_batch.extend(events.iter().map(|envelope| envelope.key));
+            // An anti-message comes first in its batch, and so would overtake its own event.
+            if in_this_batch.contains(&key) {
+                codec.finish(dictionary, frame);
+                in_this_batch.clear();
+            }
+            codec.push::<E>(Entry::AntiMessage(Envelope { key, to, event: () }), dictionary, frame);
+        }
+        for &envelope in mailbox.passive_events() {
+            codec.push::<E>(Entry::Passive(envelope), dictionary, frame);
         }
     }
 
-    fn send_frame(&mut self, report: Option<&Report>, buffers: &mut Buffers, transport: &mut impl Transport) {
-        let Buffers { codec, frame, .. } = buffers;
-        frame.clear();
-        if !self.outgoing.is_empty() {
-            codec.compress(&self.outgoing, frame);
-            self.outgoing.clear();
-        }
-        let compressed = frame.len();
+    fn send_frame(&mut self, report: Option<&Report>, transport: &mut impl Transport) -> usize {
+        let (batches, frame) = (self.outgoing.len(), &mut self.outgoing);
         report.inspect(|report| wire::append(report, frame));
-        frame.push(u8::try_from(frame.len() - compressed).expect("a report's length fits in a byte"));
+        frame.push(u8::try_from(frame.len() - batches).expect("a report's length fits in a byte"));
         transport.send(self.peer, frame);
+        frame.drain(..).len()
     }
 
     /// Turns the frames that have come into mail, for this host's blocks or for the links that relay it.
+    #[inline(never)]
     pub fn import<M: Model>(
         &mut self,
-        own_task: usize,
-        routes: &Routes,
-        horizon: Key,
-        output: &mut RoundOutput<M>,
-        buffers: &mut Buffers,
+        mut inbound: Inbound<M>,
+        codec: &mut Codec,
         transport: &mut impl Transport,
     ) -> Result<(), Malformed> {
         while transport.receive(self.peer, &mut self.incoming) {
             let (&length, rest) = self.incoming.split_last().ok_or(Malformed::Framing)?;
-            let (compressed, report) =
+            let (batches, report) =
                 rest.split_at(rest.len().checked_sub(length.into()).ok_or(Malformed::Framing)?);
-            if !compressed.is_empty() {
-                buffers.codec.expand(compressed, &mut buffers.batch)?;
-                import_batch(buffers.batch.as_flattened(), own_task, routes, horizon, output)?;
-            }
+            codec.read(
+                batches,
+                &mut self.received,
+                #[inline(always)]
+                |entry| inbound.post(entry),
+            )?;
             if !report.is_empty() {
                 let report = postcard::from_bytes(report).ok().filter(|_| self.is_source);
-                output.received.push((self.peer, report.ok_or(Malformed::Framing)?));
+                inbound.output.received.push((self.peer, report.ok_or(Malformed::Framing)?));
             }
             self.incoming.clear();
         }
@@ -144,32 +151,36 @@ impl Link {
     }
 }
 
-fn import_batch<M: Model>(
-    mut batch: &[u8],
-    own_task: usize,
-    routes: &Routes,
-    horizon: Key,
-    output: &mut RoundOutput<M>,
-) -> Result<(), Malformed> {
-    while !batch.is_empty() {
-        let entry @ Entry { key, to, .. } = wire::take_entry(&mut batch)?;
-        let is_relayed = !routes.host.holds(to);
-        if to.0 >= routes.all_lps || routes.host.holds(key.sender()) || routes.task_of(to) == own_task {
-            return Err(Malformed::Route(key));
-        }
-        if (key < horizon && !is_relayed) || key.time() == Time::MAX {
+/// Checks the entries that a link receives, and puts them in the mail.
+pub(super) struct Inbound<'a, M: Model> {
+    pub link_task: usize,
+    pub routes: &'a Routes,
+    pub horizon: Key,
+    /// Whether the model sends passive events as such.
+    pub takes_passive: bool,
+    pub output: &'a mut RoundOutput<M>,
+}
+
+impl<M: Model> Inbound<'_, M> {
+    #[inline(always)]
+    fn post(&mut self, entry: Entry<M::Event>) -> Result<(), Malformed> {
+        let (Envelope { key, to, .. }, routes, output) = (entry.address(), self.routes, &mut *self.output);
+        let task = (to.0 < routes.all_lps).then(|| routes.task_of(to));
+        let task = task.filter(|&task| task != self.link_task && !routes.host.holds(key.sender()));
+        let mailbox = &mut output.mail[task.ok_or(Malformed::Route(key))?];
+        // What is only relayed is covered by its sender's report, which follows it on the same route.
+        let own_key = if routes.host.holds(to) { key } else { Key::MAX };
+        if own_key < self.horizon || key.time() == Time::MAX {
             return Err(Malformed::Time(key));
         }
-        let mailbox = &mut output.mail[routes.task_of(to)];
-        match entry.open()? {
-            Some(envelope) => mailbox.push_event(&envelope),
-            None => mailbox.push_anti_message(AntiMessage { to, key }),
+        match entry {
+            Entry::Event(envelope) => mailbox.push_event(&envelope),
+            Entry::Passive(envelope) if self.takes_passive => mailbox.push_passive(&envelope),
+            Entry::Passive(_) => return Err(Malformed::Event(key)),
+            Entry::AntiMessage(_) => mailbox.push_anti_message(AntiMessage { to, key }),
         }
         output.has_mail = true;
-        // What is only relayed is covered by its sender's report, which follows it on the same route.
-        if !is_relayed {
-            output.report.floor = output.report.floor.min(key);
-        }
+        output.report.floor = output.report.floor.min(own_key);
+        Ok(())
     }
-    Ok(())
 }

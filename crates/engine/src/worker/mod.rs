@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 pub use activity::Activity;
 use coordinator::Coordinator;
-use link::Buffers;
+use link::Inbound;
 pub use link::{NoPeers, Transport};
 pub(crate) use mail::{AntiMessage, Mailbox};
 pub use options::{Optimism, Options, Tuning};
@@ -41,7 +41,7 @@ pub use crate::block::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
 use crate::gvt::{Decision, Report};
 use crate::panics::silence_model_panics;
-use crate::{Diagnostic, Ledger, Malformed, Profile};
+use crate::{Codec, Diagnostic, Ledger, Malformed, Profile};
 
 /// One of a host's workers. It does nothing by itself: call [`Self::step`] until it gives its last [`Outcome`].
 pub struct Worker<'p, M: Model> {
@@ -50,7 +50,7 @@ pub struct Worker<'p, M: Model> {
     participant: Participant<'p, Coordinator, Task<M>, RoundOutput<M>>,
     phase: Phase,
     workspace: Workspace<M>,
-    buffers: Buffers,
+    codec: Box<Codec>,
     /// What its own blocks are loaded from, in the first round.
     origin: Option<Checkpoint>,
     /// What it has gathered in a round that cuts a checkpoint or halts the run.
@@ -141,7 +141,7 @@ impl<'p, M: Model> Worker<'p, M> {
             participant: pool.scheduler.join(me),
             phase: Phase::Claiming,
             workspace: Workspace::new(model, pool),
-            buffers: Buffers::default(),
+            codec: Box::default(),
             origin,
             shards: Vec::new(),
             diagnostic: None,
@@ -200,8 +200,12 @@ impl<'p, M: Model> Worker<'p, M> {
         let block = match task.expect("it has a task") {
             Task::Block(block) => block,
             Task::Link(task, link) => {
-                link.export(mail_for(*task), plan, &mut self.buffers, transport);
-                link.import(*task, &pool.routes, plan.horizon, output, &mut self.buffers, transport)?;
+                output.report.frame_bytes +=
+                    link.export(mail_for(*task), plan, &mut self.codec, transport) as u64;
+                let (routes, takes_passive) = (&pool.routes, model.defers_passive_events());
+                let inbound =
+                    Inbound { link_task: *task, routes, horizon: plan.horizon, takes_passive, output };
+                link.import(inbound, &mut self.codec, transport)?;
                 worker.work += pool.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }

@@ -2,17 +2,18 @@
 
 use std::collections::VecDeque;
 
-use warpsim_engine::Codec;
 use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{BadInput, Options, Pool, Step, Transport, Worker};
-use warpsim_model::{Model, Time};
+use warpsim_engine::{Codec, Dictionary, Entry};
+use warpsim_model::{Event, Model, Time};
 
 /// The frames to and from the host that the test plays.
 #[derive(Default)]
 pub struct Peer {
     pub inbox: VecDeque<Vec<u8>>,
     sent: Vec<Vec<u8>>,
+    dictionary: Dictionary,
 }
 
 impl Transport for Peer {
@@ -30,6 +31,15 @@ impl Transport for Peer {
 }
 
 impl Peer {
+    /// The next frame for the worker, if it is to hold these entries.
+    pub fn frame_of<E: Event>(&mut self, entries: &[Entry<E>]) -> Vec<u8> {
+        let (mut codec, mut frame) = (Codec::default(), Vec::new());
+        entries.iter().for_each(|&entry| codec.push(entry, &mut self.dictionary, &mut frame));
+        codec.finish(&mut self.dictionary, &mut frame);
+        frame.push(0);
+        frame
+    }
+
     /// Lets the worker go on until it needs another frame.
     pub fn run<M: Model>(&mut self, worker: &mut Worker<M>) -> Result<(), BadInput> {
         while !matches!(worker.step(self, false)?, Step::AwaitsFrames) {}
@@ -43,21 +53,18 @@ pub fn pool<M: Model>(model: &M, rank: usize, options: &Options) -> Pool<M> {
 }
 
 /// The events that the second host sends the first at the start of the run.
-pub fn first_batch<M: Model>(model: &M) -> Vec<u8> {
+pub fn first_entries<M: Model>(model: &M) -> Vec<Entry<M::Event>> {
     let (pool, mut peer) = (pool(model, 1, &Options::default()), Peer::default());
     peer.run(&mut Worker::new(model, &pool, 0, None)).unwrap();
     let [frame] = &peer.sent[..] else { panic!("the batch and the report should be one frame") };
     let (&report_length, rest) = frame.split_last().unwrap();
-    let mut batch = Vec::new();
-    Codec::default().expand(&rest[..rest.len() - usize::from(report_length)], &mut batch).unwrap();
-    batch.into_flattened()
-}
-
-pub fn frame_of_batch(batch: &[u8]) -> Vec<u8> {
-    let mut frame = Vec::new();
-    Codec::default().compress(batch, &mut frame);
-    frame.push(0);
-    frame
+    let (batches, mut entries) = (&rest[..rest.len() - usize::from(report_length)], Vec::new());
+    let keep = |entry| {
+        entries.push(entry);
+        Ok(())
+    };
+    Codec::default().read(batches, &mut Dictionary::default(), keep).unwrap();
+    entries
 }
 
 pub fn frame_of_report(report: &Report) -> Vec<u8> {

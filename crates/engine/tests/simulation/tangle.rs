@@ -82,11 +82,11 @@ impl Event for Message {
     /// Odd and even numbers of fields are packed, and the rest is left to serde, so that batches mix them.
     fn pack(&self) -> Option<Packed> {
         match *self {
-            Self::Request(request) => Some(Packed::new(0, [request])),
+            Self::Request(request) => Some(Packed::new(0, [request]).on_link()),
             Self::Greeting { stamp } => Some(Packed::new(1, Packed::split(stamp))),
             Self::Token { hops, stamp, padding: Padding(0) } if hops % 2 == 0 => {
                 let [low, high] = Packed::split(stamp);
-                Some(Packed::new(2, [hops.into(), low, high]))
+                Some(Packed::new(2, [hops.into(), low, high]).on_link())
             }
             _ => None,
         }

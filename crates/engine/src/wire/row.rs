@@ -1,0 +1,59 @@
+//! An entry as a row of numbers.
+//!
+//! ```text
+//! receiver | sender | first field | time, low | time, high | the sender's count | the other fields
+//! ```
+//!
+//! The first three name the entry's *link*. A key's depth is nearly always zero, and goes above the two LPs.
+
+use warpsim_model::{Envelope, Key, LpId, Packed};
+
+/// The columns that name the link, and those that all rows have.
+pub(super) const LINK_COLUMNS: usize = 3;
+const HEAD: usize = 6;
+
+/// The widths of rows with one field, and of those with a [`Packed`] event's.
+pub(super) const NARROW: usize = 8;
+pub(super) const WIDE: usize = HEAD + Packed::FIELDS - 1;
+
+const LP_BITS: u32 = LpId::LIMIT.ilog2();
+
+#[inline(always)]
+pub(super) fn from_fields<const N: usize, const F: usize>(key: Key, to: LpId, fields: [u32; F]) -> [u32; N] {
+    // The order has the sender in its low bits, then 12 bits of depth, and then the count.
+    let [time, order] = key.to_plain();
+    let receiver = to.0 | ((order >> 32) as u32 % 16) << LP_BITS;
+    let head = [receiver, order as u32, fields[0], time as u32, (time >> 32) as u32, (order >> 36) as u32];
+    let mut row = [0; N];
+    row[..HEAD].copy_from_slice(&head);
+    row[HEAD..][..F - 1].copy_from_slice(&fields[1..]);
+    row
+}
+
+#[inline(always)]
+pub(super) fn to_fields<const N: usize, const F: usize>(row: &[u32; N]) -> Envelope<[u32; F]> {
+    let [receiver, sender, first, low, high, count] = *row.first_chunk().expect("every row has a head");
+    let order = u64::from(count) << 36 | u64::from((receiver >> LP_BITS) % 16) << 32 | u64::from(sender);
+    let mut fields = [first; F];
+    fields[1..].copy_from_slice(&row[HEAD..][..F - 1]);
+    let key = Key::from_plain([Packed::join(low, high), order]);
+    Envelope { key, to: LpId(receiver % LpId::LIMIT), event: fields }
+}
+
+/// How `row` differs from `last`, with the sign in the lowest bit so that small differences are small numbers.
+#[inline(always)]
+pub(super) fn difference<const N: usize>(row: &[u32; N], last: &[u32; N]) -> [u32; N] {
+    std::array::from_fn(|column| {
+        let signed = row[column].wrapping_sub(last[column]) as i32;
+        (signed << 1 ^ signed >> 31) as u32
+    })
+}
+
+/// The inverse of [`difference`].
+#[inline(always)]
+pub(super) fn sum<const N: usize>(last: &[u32; N], difference: &[u32; N]) -> [u32; N] {
+    std::array::from_fn(|column| {
+        let folded = difference[column];
+        last[column].wrapping_add(folded >> 1 ^ (folded & 1).wrapping_neg())
+    })
+}

@@ -1,0 +1,121 @@
+//! Batches come back as they were sent, in few bytes.
+
+use serde::{Deserialize, Serialize};
+use warpsim_engine::{Codec, Dictionary, Entry, Malformed};
+use warpsim_model::{Envelope, Event, Key, LpId, Packed, mix};
+
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+enum Sample {
+    Serialised([u64; 5]),
+    OnLink([u32; 2]),
+    Widest([u32; Packed::FIELDS]),
+}
+
+impl Event for Sample {
+    fn pack(&self) -> Option<Packed> {
+        match *self {
+            Self::Serialised(_) => None,
+            Self::OnLink(fields) => Some(Packed::new(0, fields).on_link()),
+            Self::Widest(fields) => Some(Packed::new(Packed::FORMS - 1, fields)),
+        }
+    }
+
+    fn unpack(&Packed { form, fields, .. }: &Packed) -> Option<Self> {
+        Some(if form == 0 { Self::OnLink([fields[0], fields[1]]) } else { Self::Widest(fields) })
+    }
+}
+
+#[derive(Default)]
+struct Connection {
+    codec: Codec,
+    sent: Dictionary,
+    received: Dictionary,
+}
+
+impl Connection {
+    fn write(&mut self, entries: &[Entry<Sample>]) -> Vec<u8> {
+        let mut frame = Vec::new();
+        entries.iter().for_each(|&entry| self.codec.push(entry, &mut self.sent, &mut frame));
+        self.codec.finish(&mut self.sent, &mut frame);
+        frame
+    }
+
+    fn read(&mut self, frame: &[u8]) -> Result<Vec<Entry<Sample>>, Malformed> {
+        let mut entries = Vec::new();
+        self.codec.read(frame, &mut self.received, |entry| {
+            entries.push(entry);
+            Ok(())
+        })?;
+        Ok(entries)
+    }
+
+    /// Checks that the entries come back, and says how many bytes they took.
+    fn carry(&mut self, entries: &[Entry<Sample>]) -> usize {
+        let as_set = |entries: &[Entry<Sample>]| {
+            let mut all = Vec::from_iter(entries.iter().map(|entry| postcard::to_stdvec(entry).unwrap()));
+            all.sort_unstable();
+            all
+        };
+        let frame = self.write(entries);
+        assert!(as_set(&self.read(&frame).unwrap()) == as_set(entries));
+        frame.len()
+    }
+}
+
+/// An entry of any kind, on one of so many links, with numbers of any size.
+fn assorted(number: u64, links: u64) -> Entry<Sample> {
+    let link = mix(mix(number) % links);
+    let key = Key::from_plain([mix(!number) >> (number % 64), mix(number) << 36 | link >> 28]);
+    let (envelope, field) =
+        (Envelope { key, to: LpId(link as u32 % LpId::LIMIT), event: () }, mix(number) as u32);
+    match mix(number + 1) % 5 {
+        0 => Entry::AntiMessage(envelope),
+        1 => Entry::Passive(envelope.map(|()| link as u32)),
+        2 => Entry::Event(envelope.map(|()| Sample::Serialised([!number >> (number % 64); 5]))),
+        3 => Entry::Event(envelope.map(|()| Sample::OnLink([link as u32, field]))),
+        _ => Entry::Event(envelope.map(|()| Sample::Widest(std::array::from_fn(|shift| field >> shift)))),
+    }
+}
+
+#[test]
+fn entries_of_all_kinds_come_back_in_batch_after_batch() {
+    let (mut connection, mut numbers) = (Connection::default(), 0..);
+    for entries in (0..40).chain([700, 20_000, 3]) {
+        connection.carry(&Vec::from_iter(numbers.by_ref().take(entries).map(|number| assorted(number, 900))));
+    }
+}
+
+#[test]
+fn both_ends_forget_their_links_together_when_there_are_too_many() {
+    let credit = |link| Entry::Passive(Envelope { key: Key::ZERO, to: LpId(link), event: 7 });
+    let mut connection = Connection::default();
+    for links in [0..200_000, 190_000..300_000, 100_000..310_000] {
+        connection.carry(&Vec::from_iter(links.map(credit)));
+    }
+}
+
+#[test]
+fn an_event_on_a_known_link_takes_little_more_than_what_is_new_in_it() {
+    // Each of a thousand links carries an event in each round, with twelve bits of news in its time.
+    let round = |round: u64| {
+        let event = |link: u64| {
+            let key = Key::from_plain([(round << 12) + mix(link ^ round << 20) % 4096, mix(link) >> 40]);
+            Entry::Event(Envelope { key, to: LpId(mix(!link) as u32 >> 8), event: Sample::OnLink([3, 4]) })
+        };
+        Vec::from_iter((0..1000).map(event))
+    };
+    let mut connection = Connection::default();
+    assert!(connection.carry(&round(0)) > 7000);
+    assert!(connection.carry(&round(1)) < 1900);
+}
+
+#[test]
+fn a_batch_that_is_cut_short_or_garbled_causes_no_panic() {
+    let frame = Connection::default().write(&Vec::from_iter((0..40).map(|number| assorted(number, 3))));
+    for at in 1..frame.len() {
+        assert_eq!(Connection::default().read(&frame[..at]).err(), Some(Malformed::Framing));
+        let mut garbled = frame.clone();
+        garbled[at] ^= mix(at as u64) as u8;
+        _ = Connection::default().read(&garbled);
+    }
+}
