@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
-use warpsim_engine::{Codec, Dictionary, Entry};
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{
     BadInput, Checkpoint, Optimism, Options, Outcome, Pool, Step, Transport, Tuning, Worker,
 };
+use warpsim_engine::{Codec, Dictionary, Entry};
 use warpsim_model::{FromScenario, Inputs, Invalid, LpId, Model, Time};
 use warpsim_network::Network;
 
@@ -70,8 +70,8 @@ impl Transport for Port {
         self.inboxes.entry(peer).or_default().pop_front().map(|next| frame.extend(next)).is_some()
     }
 
-    fn has_input(&self) -> bool {
-        self.inboxes.values().any(|frames| !frames.is_empty())
+    fn has_input(&self, peer: usize) -> bool {
+        self.inboxes.get(&peer).is_some_and(|frames| !frames.is_empty())
     }
 }
 

@@ -62,8 +62,8 @@ impl Transport for WorkerTransport<'_> {
         std::iter::from_fn(|| ring.pop(|_| &mut *frame)).any(|found| found == tag(peer, true))
     }
 
-    fn has_input(&self) -> bool {
-        self.region.peers().iter().any(|&peer| !self.region.incoming(peer).is_empty())
+    fn has_input(&self, peer: usize) -> bool {
+        !self.region.incoming(peer).is_empty()
     }
 }
 

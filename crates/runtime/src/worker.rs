@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use warpsim_engine::Ledger;
 use warpsim_engine::gvt::{Grid, Report};
-use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Transport, Work, Worker};
+use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Work, Worker};
 use warpsim_model::{Model, Random};
 
 use crate::control::{self, WorkerConfig, WorkerMessage};
@@ -134,7 +134,7 @@ impl<M: Model> WorkerLoop<'_, M> {
                 Step::AwaitsFrames => {
                     self.time.gvt += self.stopwatch.lap();
                     self.region.receiver().store(self.me as u64, Relaxed);
-                    self.waiter.wait(self.stopwatch.last(), || transport.has_input());
+                    self.waiter.wait(self.stopwatch.last(), || self.worker.has_awaited_frames(&transport));
                     self.record_wait();
                 }
                 Step::Opened(demand) => {

@@ -96,7 +96,7 @@ impl<M: Model> Turn<'_, M> {
     fn note_mail(&mut self, earliest: Key, earliest_exported: Key) {
         self.output.has_mail = true;
         self.output.report.floor = self.output.report.floor.min(earliest);
-        self.output.exported = self.output.exported.min(earliest_exported);
+        self.output.report.exported = self.output.report.exported.min(earliest_exported);
     }
 }
 

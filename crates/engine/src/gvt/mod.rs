@@ -4,11 +4,14 @@
 //! of a [round](crate::worker). Mail is always read in the next round, so nothing else is in flight.
 //!
 //! Between hosts, GVT is found in slower rounds, during which each host's own rounds go on. Every host sends a
-//! [`Report`] down the same first-in, first-out routes as its events. A report's floor is the least of the
-//! host's pending events and of all that it has sent since its last report. A host reports again only after it
-//! has taken in everything that was sent before the others' last reports. So every message is counted by its
-//! sender in one round and by its receiver in the next, and what is sent later can only come from an event at
-//! or above the least floor. One exchange a round is enough: there are no acknowledgements and no message counts.
+//! [`Report`] down the same first-in, first-out routes as its events. It has the least of the host's pending
+//! events, and the least of all that it has sent since its last report. A host that has finished a round has
+//! taken in everything that was sent before the others' reports in it. So every message is counted by its sender in
+//! one round and by its receiver in the next, and what is sent later can only come from an event at or above the
+//! least of those. One exchange a round is enough: there are no acknowledgements and no message counts.
+//!
+//! A host may begin a round before it has finished earlier ones, and its report then says how many. What any
+//! host sent in those rounds counts in this one too.
 //!
 //! # Replacing the algorithm
 //!
@@ -18,10 +21,12 @@
 
 mod exchange;
 mod grid;
+mod pipeline;
 mod termination;
 
 pub(crate) use exchange::Exchange;
 pub use grid::Grid;
+pub(crate) use pipeline::Pipeline;
 use serde::{Deserialize, Serialize};
 pub(crate) use termination::{Decision, Termination};
 use warpsim_model::{Key, Time};
@@ -29,8 +34,12 @@ use warpsim_model::{Key, Time};
 /// What some workers have to say in a round. Reports merge in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// The earliest event that is pending, or was sent or cancelled since the last report.
+    /// The earliest event that is pending, or event or anti-message that may still be on its way.
     pub floor: Key,
+    /// The earliest event or anti-message that was sent to another host since the last report.
+    pub exported: Key,
+    /// How many earlier rounds a host had not finished when it began this one.
+    pub lag: u8,
     /// The earliest event at which an LP is suspended. It is kept apart from the floor, which must be
     /// able to pass it.
     pub trigger: Key,
@@ -52,6 +61,8 @@ impl Report {
     /// The report of nobody.
     pub const EMPTY: Report = Report {
         floor: Key::MAX,
+        exported: Key::MAX,
+        lag: 0,
         trigger: Key::MAX,
         last_real: Key::ZERO,
         wants_cut: false,
@@ -66,6 +77,8 @@ impl Report {
     pub fn merge(self, other: Report) -> Report {
         Report {
             floor: self.floor.min(other.floor),
+            exported: self.exported.min(other.exported),
+            lag: self.lag.max(other.lag),
             trigger: self.trigger.min(other.trigger),
             last_real: self.last_real.max(other.last_real),
             wants_cut: self.wants_cut || other.wants_cut,

@@ -5,6 +5,7 @@
 use warpsim_model::{Key, Time};
 
 use super::Report;
+use super::pipeline::MOST_IN_FLIGHT;
 
 /// The conclusion from one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,11 +24,12 @@ pub(crate) enum Decision {
 
 /// The conclusions so far.
 pub(crate) struct Termination {
-    gvt: Key,
+    /// The GVT of the last few rounds, the latest first.
+    gvts: [Key; MOST_IN_FLIGHT],
     lookahead: Time,
     /// The times of the cuts to come, the next one last. Nothing runs at or after the next.
     cuts: Vec<Time>,
-    /// The next cut was taken in the last round. It stays in force for one more, so that nobody
+    /// The next cut has been taken. It stays in force for a round more, so that nobody
     /// sends anything to a host that has yet to save its state.
     cut_taken: bool,
 }
@@ -37,11 +39,11 @@ impl Termination {
     pub fn new(lookahead: Time, mut cuts: Vec<Time>) -> Self {
         cuts.sort_by(|a, b| b.cmp(a));
         cuts.dedup();
-        Self { gvt: Key::ZERO, lookahead, cuts, cut_taken: false }
+        Self { gvts: [Key::ZERO; MOST_IN_FLIGHT], lookahead, cuts, cut_taken: false }
     }
 
     pub fn gvt(&self) -> Key {
-        self.gvt
+        self.gvts[0]
     }
 
     /// No event at or after this key may run.
@@ -49,30 +51,44 @@ impl Termination {
         self.cuts.last().map_or(Key::MAX, |&time| Key::at(time))
     }
 
-    pub fn decide(&mut self, run: &Report) -> Decision {
-        let previous = std::mem::replace(&mut self.gvt, run.gvt());
-        assert!(self.gvt >= previous, "GVT went back from {previous:?} to {:?}", self.gvt);
+    /// A round with lag may have begun before a cut was planned. What it found beyond the cut may have been undone.
+    pub fn qualify(&self, run: Report) -> Report {
+        let most = if run.lag == 0 { Key::MAX } else { self.barrier().max(self.gvt()) };
+        Report { floor: run.floor.min(most), ..run }
+    }
 
-        // Workers learn of real events as they commit the events that sent them, so `last_real`
-        // accounts for everything below the previous GVT, and not yet for this one.
-        if run.last_real < previous {
+    pub fn decide(&mut self, run: &Report) -> Decision {
+        let (gvt, previous) = (run.gvt(), self.gvt());
+        assert!(gvt >= previous, "GVT went back from {previous:?} to {gvt:?}");
+        let known_to_all = self.gvts.get(usize::from(run.lag)).copied().unwrap_or(Key::ZERO);
+        self.gvts.rotate_right(1);
+        self.gvts[0] = gvt;
+
+        // Workers learn of real events as they commit the events that sent them, so `last_real` accounts
+        // for everything below the GVT that they all knew when they began the round, and not yet for this one.
+        if run.last_real < known_to_all {
             return Decision::End(run.last_real);
         }
         if run.trigger < run.floor && run.trigger <= run.last_real {
             return Decision::Halt(run.trigger);
         }
-        if std::mem::take(&mut self.cut_taken) {
-            self.cuts.pop();
+        // Only a round with no lag shows that every host has acted on the decisions before it.
+        let is_up_to_date = run.lag == 0;
+        if self.cut_taken {
+            if is_up_to_date {
+                self.cut_taken = false;
+                self.cuts.pop();
+            }
             return Decision::Continue;
         }
         let barrier = self.barrier();
         // No event has the key `ZERO`, so that stands for a run with no real events, which has no cuts.
         let goes_on = run.last_real >= barrier && run.last_real > Key::ZERO;
-        if !self.cuts.is_empty() && self.gvt >= barrier && goes_on {
+        if !self.cuts.is_empty() && gvt >= barrier && goes_on && is_up_to_date {
             self.cut_taken = true;
             return Decision::Cut(barrier.time());
         }
-        let soonest = self.gvt.time().saturating_add(self.lookahead.max(Time(1)));
+        let soonest = gvt.time().saturating_add(self.lookahead.max(Time(1)));
         if run.wants_cut && soonest < barrier.time() {
             self.cuts.push(soonest);
             return Decision::Prepare(soonest);

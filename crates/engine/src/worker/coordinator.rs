@@ -8,7 +8,7 @@ use super::Options;
 use super::round::{RoundOutput, RoundPlan};
 use super::scheduler::{Demand, Outputs};
 use super::window::{Feedback, Window};
-use crate::gvt::{Decision, Exchange, Grid, Report, Termination, horizon};
+use crate::gvt::{Decision, Exchange, Grid, Pipeline, Report, Termination, horizon};
 use crate::partition::HostPlan;
 
 /// Rounds of at least so many events a worker are long enough to pay for sorting the queues now and then.
@@ -16,6 +16,8 @@ const LONG_ROUND: u64 = 1024;
 const SORT_EVERY: u64 = 4;
 /// About how many rounds make up the moving average of their work.
 const RECENT: u64 = 8;
+/// With so many bytes in a round's frames, it pays to wake all workers to read them.
+const WORTH_SHARING: usize = 32 << 10;
 
 pub(super) struct Coordinator {
     pub plan: RoundPlan,
@@ -27,6 +29,7 @@ pub(super) struct Coordinator {
     far: Time,
     /// This host's part in the rounds between hosts, if there are others.
     exchange: Option<Exchange>,
+    peers: usize,
     termination: Termination,
     window: Window,
     /// The host's counts so far.
@@ -42,7 +45,8 @@ pub(super) struct Coordinator {
 pub(super) struct Closure {
     /// The report of the whole run, if GVT has just been computed.
     pub run: Option<Report>,
-    /// Who is wanted in the next round. If nobody is, it must not open until a frame has come.
+    /// Who is wanted in the next round. If nobody is, it must not open until the [awaited](Coordinator::awaited)
+    /// peers have sent something.
     pub demand: Option<Demand>,
     pub should_sort_queues: bool,
 }
@@ -54,6 +58,8 @@ impl Coordinator {
         let until = options.until.map(|until| until.max(start));
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > start).chain(until).collect();
         let termination = Termination::new(host.far, cuts);
+        let peers = grid.peers(host.rank).len();
+        let pipeline = Pipeline::new(host.far, peers * host.host_count(), options.tuning.least_frame);
         Self {
             plan: RoundPlan {
                 decision: None,
@@ -69,7 +75,8 @@ impl Coordinator {
             workers: host.workers(),
             near: host.near,
             far: host.far,
-            exchange: host.has_peers().then(|| Exchange::new(grid, host.rank, host.far)),
+            exchange: host.has_peers().then(|| Exchange::new(grid, host.rank, pipeline)),
+            peers,
             termination,
             window: Window::new(options.optimism, options.tuning, host.far, host.workers()),
             counts: Report::EMPTY,
@@ -82,14 +89,16 @@ impl Coordinator {
 
     /// Makes the plan of the next round.
     pub fn close_round<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Closure {
-        let (round, exported) = self.gather(outputs);
+        let round = self.gather(outputs);
         let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
         self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
         let host =
             Report { wants_cut: self.wants_cut, committed, processed, rolled_back, frame_bytes, ..round };
         self.plan.reports.clear();
         let run = match &mut self.exchange {
-            Some(exchange) => exchange.advance(&host, exported, &mut self.plan.reports),
+            Some(exchange) => {
+                exchange.advance(&host, &mut self.plan.reports).map(|run| self.termination.qualify(run))
+            }
             None => Some(host),
         };
         let before = (self.plan.horizon, self.plan.limit, self.plan.last_real);
@@ -108,12 +117,12 @@ impl Coordinator {
         }
     }
 
-    /// Merges the workers' reports. Returns the earliest key that was sent to another host too.
-    fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> (Report, Key) {
-        let (mut report, mut exported, mut feedback) = (Report::EMPTY, Key::MAX, Feedback::default());
+    /// Merges the workers' reports.
+    fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
+        let (mut report, mut feedback) = (Report::EMPTY, Feedback::default());
         self.plan.senders.clear();
         for (worker, output) in outputs.iter() {
-            (report, exported) = (report.merge(output.report), exported.min(output.exported));
+            report = report.merge(output.report);
             feedback.merge(&output.feedback);
             self.plan.senders.extend(output.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
@@ -121,7 +130,7 @@ impl Coordinator {
             }
         }
         self.window.note_round(&feedback);
-        (report, exported)
+        report
     }
 
     fn decide(&mut self, run: &Report) -> Decision {
@@ -139,8 +148,9 @@ impl Coordinator {
         }
         let (plan, gvt) = (&mut self.plan, self.termination.gvt());
         plan.barrier = self.termination.barrier();
-        let safe = horizon(host_gvt, self.near).min(horizon(gvt, self.far));
-        plan.horizon = plan.horizon.max(safe.min(plan.barrier).min(self.window.ceiling(gvt)));
+        let safe = horizon(gvt, self.far).min(plan.barrier).min(self.window.ceiling(gvt));
+        let goal = self.exchange.as_mut().map_or(safe, |exchange| exchange.goal(gvt, safe));
+        plan.horizon = plan.horizon.max(goal.min(horizon(host_gvt, self.near)));
         plan.limit = self.window.limit(gvt, plan.horizon).min(plan.barrier);
     }
 
@@ -154,6 +164,19 @@ impl Coordinator {
             return Some(if is_thin { Demand::Solo } else { Demand::Many });
         }
         let was_active = round.processed + round.rolled_back > 0 || !self.plan.senders.is_empty();
-        was_active.then_some(if self.plan.limit > self.plan.horizon { Demand::Many } else { Demand::Solo })
+        was_active.then(|| self.demand_while_waiting())
+    }
+
+    /// Who is wanted in a round that only reads frames and mail, or runs ahead.
+    pub fn demand_while_waiting(&self) -> Demand {
+        let frame_bytes = self.exchange.as_ref().map_or(0, |exchange| exchange.pipeline.frame_bytes());
+        let is_much =
+            self.plan.limit > self.plan.horizon || frame_bytes.saturating_mul(self.peers) >= WORTH_SHARING;
+        if is_much { Demand::Many } else { Demand::Solo }
+    }
+
+    /// The peers that hold up the next GVT.
+    pub fn awaited(&self) -> impl Iterator<Item = usize> {
+        self.exchange.iter().flat_map(Exchange::awaited)
     }
 }

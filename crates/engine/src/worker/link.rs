@@ -22,8 +22,8 @@ pub trait Transport {
     /// Appends what has come of the peer's next frame to `frame`. Returns true if that completes it.
     fn receive(&mut self, peer: usize, frame: &mut Vec<u8>) -> bool;
 
-    /// Whether there is anything to receive from any peer.
-    fn has_input(&self) -> bool;
+    /// Whether there is anything to receive from the peer.
+    fn has_input(&self, peer: usize) -> bool;
 }
 
 /// The transport of a run that has only one host.
@@ -38,7 +38,7 @@ impl Transport for NoPeers {
         false
     }
 
-    fn has_input(&self) -> bool {
+    fn has_input(&self, _: usize) -> bool {
         false
     }
 }

@@ -62,6 +62,8 @@ pub struct Worker<'p, M: Model> {
     reported: Report,
     waited: Duration,
     wants_cut: bool,
+    /// The peers that held up GVT when it last closed a round.
+    awaited: Vec<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,7 +74,7 @@ enum Phase {
     Running(Work),
     /// It has given its outcome of this round, and has yet to report.
     Reporting,
-    /// It has closed a round, and is to open the next for these workers, or else when a frame has come.
+    /// It has closed a round, and is to open the next for these workers, or else when frames have come.
     Opening(Option<Demand>),
 }
 
@@ -102,7 +104,7 @@ pub enum Step<S> {
     /// It closed the round, and has the report of the whole run if that has just been computed. Its next
     /// step opens another, so until then the whole host stands still.
     Closed(Option<Report>),
-    /// Nothing: the host has no work until a frame comes.
+    /// Nothing: the host has no work until it [has the frames](Worker::has_awaited_frames) that it waits for.
     AwaitsFrames,
     /// It opened a round. Sleeping workers should be woken for it.
     Opened(Demand),
@@ -149,6 +151,7 @@ impl<'p, M: Model> Worker<'p, M> {
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
+            awaited: Vec::new(),
         }
     }
 
@@ -174,8 +177,8 @@ impl<'p, M: Model> Worker<'p, M> {
                     }
                 }
                 Phase::Reporting => return Ok(self.report()),
-                Phase::Opening(None) if !transport.has_input() => return Ok(Step::AwaitsFrames),
-                Phase::Opening(demand) => return Ok(self.open_round(demand.unwrap_or(Demand::Solo))),
+                Phase::Opening(None) if !self.has_awaited_frames(transport) => return Ok(Step::AwaitsFrames),
+                Phase::Opening(demand) => return Ok(self.open_round(demand)),
             }
         }
     }
@@ -306,6 +309,8 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         let (coordinator, outputs) = self.participant.closing().expect("it finished the last task");
         let closure = coordinator.close_round(&outputs);
+        self.awaited.clear();
+        self.awaited.extend(coordinator.awaited());
         if closure.should_sort_queues {
             self.participant.sort_queues(Task::cost);
         }
@@ -313,12 +318,19 @@ impl<'p, M: Model> Worker<'p, M> {
         Step::Closed(closure.run)
     }
 
-    fn open_round(&mut self, demand: Demand) -> Step<M::Statistics> {
+    fn open_round(&mut self, demand: Option<Demand>) -> Step<M::Statistics> {
         let (coordinator, _) = self.participant.closing().expect("it closed the last round");
         coordinator.wants_cut |= std::mem::take(&mut self.wants_cut);
+        let demand = demand.unwrap_or_else(|| coordinator.demand_while_waiting());
         self.participant.open(demand);
         self.phase = Phase::Claiming;
         Step::Opened(demand)
+    }
+
+    /// Whether every peer that holds up GVT has sent something. Reading frames one by one as they come would
+    /// only take more rounds.
+    pub fn has_awaited_frames(&self, transport: &impl Transport) -> bool {
+        self.awaited.iter().all(|&peer| transport.has_input(peer))
     }
 
     /// Whether a round has opened since it was last [idle](Step::Idle).

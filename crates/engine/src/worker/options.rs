@@ -74,6 +74,8 @@ pub struct Tuning {
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
     pub solo_round: u64,
+    /// Rounds between hosts overlap only as far as their frames still have so many bytes.
+    pub least_frame: u64,
     /// The most work that a round's waiting can make up for, if speculation wastes it.
     pub most_idle: u64,
     /// With so many speculative events in hand, or an eighth as many safe ones, a quick round is long enough.
@@ -96,6 +98,7 @@ impl Default for Tuning {
             least_step: 64,
             speculation: 4096,
             solo_round: 48,
+            least_frame: 24 << 10,
             most_idle: 16_384,
             ample: 4096,
         }

@@ -31,8 +31,6 @@ pub(crate) struct RoundPlan {
 pub(crate) struct RoundOutput<M: Model> {
     /// Its counts are of this round alone.
     pub report: Report,
-    /// The earliest event or anti-message for another host.
-    pub exported: Key,
     pub feedback: Feedback,
     pub has_mail: bool,
     /// By task.
@@ -45,7 +43,6 @@ impl<M: Model> Default for RoundOutput<M> {
     fn default() -> Self {
         Self {
             report: Report::EMPTY,
-            exported: Key::MAX,
             feedback: Feedback::default(),
             has_mail: false,
             mail: Vec::new(),
@@ -56,7 +53,7 @@ impl<M: Model> Default for RoundOutput<M> {
 
 impl<M: Model> Reset for RoundOutput<M> {
     fn reset(&mut self) {
-        (self.report, self.exported, self.feedback) = (Report::EMPTY, Key::MAX, Feedback::default());
+        (self.report, self.feedback) = (Report::EMPTY, Feedback::default());
         if std::mem::take(&mut self.has_mail) {
             self.mail.iter_mut().for_each(Mailbox::clear);
         }

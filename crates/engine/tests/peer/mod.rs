@@ -25,7 +25,7 @@ impl Transport for Peer {
         self.inbox.pop_front().map(|next| frame.extend(next)).is_some()
     }
 
-    fn has_input(&self) -> bool {
+    fn has_input(&self, _: usize) -> bool {
         !self.inbox.is_empty()
     }
 }

@@ -65,7 +65,7 @@ impl Transport for Access<'_> {
         false
     }
 
-    fn has_input(&self) -> bool {
-        self.port.arrived.values().any(|pieces| !pieces.is_empty())
+    fn has_input(&self, peer: usize) -> bool {
+        self.port.arrived.get(&peer).is_some_and(|pieces| !pieces.is_empty())
     }
 }
