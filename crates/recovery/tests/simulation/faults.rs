@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use warpsim_recovery::{Failure, HostId, Input};
+use warpsim_recovery::{Failure, HostId, Input, timeouts};
 
 use crate::machine::Disk;
 use crate::world::{STEP, World};
@@ -85,8 +85,15 @@ impl World {
     /// Strikes again and again. Each run meets only a few kinds of fault, so that rare sequences of them come
     /// often. No more disks are lost than a commit is promised to outlive, and one at most comes back old.
     pub fn suffer(&mut self, span: Duration) {
-        let kinds = Vec::from_iter((0..3 + self.random.below(5)).map(|_| self.random.below(14)));
+        let kinds = Vec::from_iter((0..3 + self.random.below(5)).map(|_| self.random.below(15)));
         let (end, mut losses) = (self.now + span, Losses::default());
+        if self.now.is_zero() && self.random.chance(0.1) {
+            let (never_started, others) = self.pick_halves();
+            self.cut_power();
+            others.iter().for_each(|&host| self.boot(host));
+            self.commits_within(STEP * 400);
+            self.restart_without_witnesses(never_started, others[0], &mut losses);
+        }
         while self.now < end {
             let before = self.promises.announced;
             self.await_moment();
@@ -112,7 +119,11 @@ impl World {
                     self.hosts().for_each(|host| self.stop_etcd_member(host, false));
                     self.heal();
                 }
-                9 => self.restart_without_witnesses(&mut losses),
+                9 => {
+                    let (behind, others) = self.leave_some_behind();
+                    self.restart_without_witnesses(behind, others[0], &mut losses);
+                }
+                11 => self.split_while_etcd_is_given_up(),
                 10 => self.split_while_etcd_is_founded(),
                 _ => self.strike_lightly(host, &group),
             }
@@ -155,11 +166,7 @@ impl World {
     fn leave_some_behind(&mut self) -> (Vec<HostId>, Vec<HostId>) {
         self.heal();
         self.commits_within(STEP * 300);
-        let mut others = Vec::from_iter(self.hosts());
-        let count = (others.len() / 2).min(others.len().saturating_sub(3));
-        let behind = Vec::from_iter(
-            (0..count).map(|_| others.swap_remove(self.random.below(others.len() as u64) as usize)),
-        );
+        let (behind, others) = self.pick_halves();
         self.cut_off(&behind);
         for _ in 0..2 {
             self.commits_within(STEP * 700);
@@ -167,17 +174,13 @@ impl World {
         (behind, others)
     }
 
-    /// After a power cut, only those come back, with one that has lost its disk.
-    fn restart_without_witnesses(&mut self, losses: &mut Losses) {
-        let (behind, others) = self.leave_some_behind();
+    /// After a power cut, only the hosts that are `behind` come back, with one that has lost its disk.
+    fn restart_without_witnesses(&mut self, behind: Vec<HostId>, witness: HostId, losses: &mut Losses) {
         self.cut_power();
         self.cuts.clear();
         let count = losses.count;
-        self.lose_disk(others[0], losses);
-        behind
-            .into_iter()
-            .chain((losses.count > count).then_some(others[0]))
-            .for_each(|host| self.boot(host));
+        self.lose_disk(witness, losses);
+        behind.into_iter().chain((losses.count > count).then_some(witness)).for_each(|host| self.boot(host));
         self.commits_within(STEP * 400);
     }
 
@@ -192,6 +195,19 @@ impl World {
         self.heal();
         self.await_moment_of_kind(2);
         self.cut_off(&behind);
+        self.run_for(STEP * 650);
+    }
+
+    /// etcd hangs, and wakes up just as the hosts give it up and are split.
+    fn split_while_etcd_is_given_up(&mut self) {
+        self.heal();
+        self.commits_within(STEP * 300);
+        self.is_etcd_down = true;
+        let (side, extra) = (self.pick_halves().0, STEP * self.random.below(75) as u32);
+        self.run_for(timeouts::ETCD_STUCK + extra);
+        self.cut_off(&side);
+        self.run_for(STEP * 30);
+        self.is_etcd_down = false;
         self.run_for(STEP * 650);
     }
 
@@ -226,6 +242,16 @@ impl World {
             10 => self.damage_records(1 << host.0),
             _ => self.machines[host.index()].disk.files.values_mut().for_each(|is_intact| *is_intact = false),
         }
+    }
+
+    /// Half of the hosts at most, and the others, who are enough to commit.
+    fn pick_halves(&mut self) -> (Vec<HostId>, Vec<HostId>) {
+        let mut others = Vec::from_iter(self.hosts());
+        let count = (others.len() / 2).min(others.len().saturating_sub(3));
+        let picked = Vec::from_iter(
+            (0..count).map(|_| others.swap_remove(self.random.below(others.len() as u64) as usize)),
+        );
+        (picked, others)
     }
 
     fn pick_host(&mut self) -> HostId {
