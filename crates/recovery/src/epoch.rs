@@ -10,9 +10,15 @@ use warpsim_engine::Totals;
 use warpsim_model::Time;
 
 use crate::eviction::SlowHostDetector;
+use crate::leader::Context;
 use crate::message::{Activity, Measurements, Work};
+use crate::migration::Migration;
 use crate::view_change::Followers;
-use crate::{Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
+use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
+
+/// The interval between checkpoints is so many times the cost of one. A lone machine fails far less often.
+const INTERVAL_OVER_COST: u32 = 13;
+const INTERVAL_OVER_COST_ALONE: u32 = 100;
 
 pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
@@ -26,26 +32,28 @@ pub(crate) struct Epoch {
     pub floor: Time,
     /// When a checkpoint was last asked for.
     pub requested: Option<Duration>,
-    /// The last commit that members were told to record, and the last that all have, with the time of that.
+    /// The last commit that members were told to record, and the last that all have.
     pub recording: Option<Commit>,
-    pub recorded: Option<(Commit, Duration)>,
+    pub recorded: Option<Commit>,
+    /// When that was, or else when the epoch began.
+    pub recorded_at: Duration,
     pub retention: Option<Retention>,
     /// The last commit that etcd has accepted.
     pub committed: Option<Commit>,
     /// What the last checkpoint cost the median host.
     pub cost: Option<Duration>,
-    /// Set once work is to be moved: when that was decided, and when to stop waiting for a checkpoint.
-    pub move_due: Option<(Duration, Duration)>,
+    pub migration: Option<Migration>,
     pub slow_hosts: SlowHostDetector,
     pub balancer: Balancer,
 }
 
 impl Epoch {
     pub fn new(now: Duration, plan: Plan, has_every_disk: bool, config: &Config) -> Self {
-        let (roster, requested, recording, recorded, retention, committed, cost, move_due) =
+        let (roster, requested, recording, recorded, retention, committed, cost, migration) =
             Default::default();
         Self {
             began: now,
+            recorded_at: now,
             floor: plan.floor,
             is_durable: config.has_room_for_copies(plan.members.iter().map(|member| member.host)),
             is_up_to_date: has_every_disk,
@@ -65,7 +73,7 @@ impl Epoch {
             retention,
             committed,
             cost,
-            move_due,
+            migration,
         }
     }
 
@@ -115,16 +123,16 @@ impl Epoch {
             return Ok(false);
         }
         let origin = self.plan.origin.as_ref().map(|origin| &origin.commit);
-        let previous = self.recorded.as_ref().map(|(last, _)| last).or(origin).map(|last| last.checkpoint);
+        let previous = self.recorded.as_ref().or(origin).map(|last| last.checkpoint);
         self.retention =
             Some(Retention { from: commit.time(), last_two: [previous, Some(commit.checkpoint)] });
         self.balancer.note_checkpoint(now, self.requested);
-        self.recorded = Some((commit, now));
+        (self.recorded, self.recorded_at) = (Some(commit), now);
         Ok(true)
     }
 
     pub fn recorded_time(&self) -> Option<Time> {
-        self.recorded.as_ref().map(|(commit, _)| commit.time())
+        self.recorded.as_ref().map(Commit::time)
     }
 
     /// Orders the next checkpoint to be recorded, if every working member has stored its part.
@@ -161,7 +169,7 @@ impl Epoch {
 
     /// The recorded commit that etcd has yet to accept, unless it is no news or lacks copies.
     pub fn uncommitted(&self, config: &Config) -> Option<&Commit> {
-        let (commit, _) = self.recorded.as_ref().filter(|_| self.is_durable)?;
+        let commit = self.recorded.as_ref().filter(|_| self.is_durable)?;
         let is_news = commit.time() > self.floor || Some(commit.time()) == self.plan.stop(config.until);
         (is_news && self.committed.as_ref() != Some(commit)).then_some(commit)
     }
@@ -193,12 +201,28 @@ impl Epoch {
         Some(Proposal::Commit(self.uncommitted(config)?.clone(), manifest.collect()))
     }
 
-    /// Whether to ask for a checkpoint now. The interval runs on from the `last` one of an earlier epoch, or
+    /// Asks for a checkpoint, if one is due. The interval runs on from the `last` one of an earlier epoch, or
     /// failures that came more often would stop all progress.
-    pub fn is_checkpoint_due(&self, now: Duration, last: Duration, interval: Duration) -> bool {
+    pub fn request_checkpoint(&mut self, last: Duration, cx: &mut Context) {
+        let interval = cx.config.checkpoint_every.unwrap_or_else(|| self.interval_by_cost(cx));
         let first = last.saturating_add(interval).max(self.began + interval.min(timeouts::FIRST_CHECKPOINT));
-        let is_for_a_move = self.move_due.is_some_and(|(decided, _)| self.requested < Some(decided));
-        let due = self.requested.map_or(first, |requested| requested.saturating_add(interval));
-        self.roster.is_some() && (is_for_a_move || now >= due)
+        let is_due = cx.now >= self.requested.map_or(first, |requested| requested.saturating_add(interval))
+            || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));
+        if is_due && cx.me.storing.is_none() && self.recording == self.recorded {
+            self.requested = Some(cx.now);
+            cx.out.act(Action::Checkpoint);
+        }
+    }
+
+    fn interval_by_cost(&self, cx: &Context) -> Duration {
+        let [least, most] = timeouts::CHECKPOINT_INTERVAL;
+        let by_cost = match (self.cost, cx.config.host_count()) {
+            (None, 1) => most,
+            (None, _) => timeouts::FIRST_CHECKPOINT,
+            (Some(cost), 1) => cost.saturating_mul(INTERVAL_OVER_COST_ALONE),
+            (Some(cost), _) => cost.saturating_mul(INTERVAL_OVER_COST),
+        };
+        // The longer nothing has failed, the less likely it is to.
+        by_cost.max((cx.now - self.began) / 20).clamp(least, most)
     }
 }

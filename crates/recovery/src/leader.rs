@@ -3,21 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::Commit;
 use warpsim_engine::Profile;
 use warpsim_model::Time;
 
 use crate::epoch::Epoch;
 use crate::etcd::Session;
-use crate::eviction::{Evictions, Penalty, few};
+use crate::eviction::{Evictions, few};
 use crate::failure_policy::FailurePolicy;
 use crate::message::{Activity, Heartbeat, Orders, Outbox, Stage};
+use crate::migration::Migration;
 use crate::participant::Participant;
 use crate::view_change::{Followers, ViewChange};
-use crate::{Action, Announcement, Config, Ending, EtcdMode, Failure, HostId, Input, Move, Plan, timeouts};
-
-/// The checkpoint interval is so many times a checkpoint's cost: on one machine, and where several may fail.
-const INTERVAL_OVER_COST: [u32; 2] = [100, 13];
+use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
 
 pub(crate) struct Leader {
     pub followers: Followers,
@@ -27,8 +24,9 @@ pub(crate) struct Leader {
     policy: FailurePolicy,
     /// The load that work was last moved for.
     profile: Option<Arc<Profile>>,
-    /// When the last checkpoint was recorded, and what it cost.
-    last_checkpoint: (Duration, Option<Duration>),
+    /// When the last checkpoint was recorded.
+    last_checkpoint: Duration,
+    next_review: Duration,
 }
 
 enum Phase {
@@ -51,11 +49,12 @@ impl Leader {
         Self {
             followers: Followers::new(),
             evictions,
-            phase: Phase::ViewChange(ViewChange::new(cx.now, false, cx.config, cx.out)),
+            phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
             policy: FailurePolicy::default(),
             profile: cx.me.plan.as_ref().and_then(|plan| plan.profile.clone()),
-            last_checkpoint: (cx.now, None),
+            last_checkpoint: cx.now,
+            next_review: cx.now,
         }
     }
 
@@ -95,15 +94,13 @@ impl Leader {
     }
 
     /// Takes note of an answer from the shared store or from etcd.
-    pub fn handle(&mut self, now: Duration, input: Input, config: &Config, out: &mut Outbox) {
+    pub fn handle(&mut self, input: Input, cx: &mut Context) {
         match (input, &mut self.phase) {
             (Input::StoreListed(of, store), Phase::ViewChange(view)) if of == view.epoch => {
                 view.store = Some(store)
             }
-            (Input::Proposed(request, answer), _) => self.etcd.hear_answer(now, request, answer, config, out),
-            (Input::Reconfigured(request, answer), _) => {
-                self.etcd.hear_reconfigured(now, request, answer.is_ok())
-            }
+            (Input::Proposed(request, answer), _) => self.etcd.hear_answer(request, answer, cx),
+            (Input::Reconfigured(request, answer), _) => self.etcd.hear_reconfigured(request, answer.is_ok()),
             _ => {}
         }
     }
@@ -116,15 +113,12 @@ impl Leader {
         // A new etcd's members are chosen only once the hosts that are on their way have been waited for.
         let have_gathered = cx.me.plan.is_some() || self.followers.len() == cx.config.host_count();
         if cx.config.etcd != EtcdMode::None && have_gathered {
-            self.etcd.find_cluster(cx.now, &self.followers, cx.config, cx.out);
+            self.etcd.find_cluster(&self.followers, cx);
         }
         let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(cx) };
-        let floor = self.etcd.cluster.as_ref().map_or(Time::ZERO, |etcd| etcd.floor);
-        let from_etcd = (self.etcd.state.as_ref().and_then(|state| state.commit.as_ref()), floor);
         if !self.evictions.contains(cx.config.me)
-            && let Some(plan) = view
-                .advance(cx.now, &self.followers, &self.evictions, from_etcd, cx.config, cx.out)
-                .map_err(Ending::Failed)?
+            && let Some(plan) =
+                view.advance(&self.followers, &self.evictions, &self.etcd, cx).map_err(Ending::Failed)?
         {
             self.start_epoch(plan, cx);
         }
@@ -132,7 +126,7 @@ impl Leader {
     }
 
     fn change_view(&mut self, is_move: bool, cx: &mut Context) {
-        self.phase = Phase::ViewChange(ViewChange::new(cx.now, is_move, cx.config, cx.out));
+        self.phase = Phase::ViewChange(ViewChange::new(is_move, cx));
     }
 
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
@@ -166,19 +160,22 @@ impl Leader {
         match epoch.works(&self.followers) {
             Err((host, failure)) => return self.recover(host, failure, cx),
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
-                self.last_checkpoint = (cx.now, epoch.cost);
+                self.last_checkpoint = cx.now;
                 self.policy.note_checkpoint();
             }
             Ok(_) => {}
         }
         // A commit is announced before the epoch that made it may be left.
-        let has_committed = self.consult_etcd(cx);
-        if !has_committed {
-            self.request_checkpoint(cx);
-            self.consider_moving(cx);
-            self.consider_leaving(cx)?;
+        let (false, Phase::Epoch(epoch)) = (self.consult_etcd(cx), &mut self.phase) else { return Ok(()) };
+        if epoch.roster.is_some() {
+            // A review takes time for each host, so it is not made at every message.
+            if cx.now >= self.next_review {
+                self.next_review = cx.now + timeouts::heartbeat(cx.config.host_count()) / 2;
+                epoch.consider_migration(&self.followers, &mut self.evictions, cx);
+            }
+            epoch.request_checkpoint(self.last_checkpoint, cx);
         }
-        Ok(())
+        self.consider_leaving(cx)
     }
 
     fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
@@ -221,75 +218,12 @@ impl Leader {
                 epoch.note_committed(mine, cx.config);
                 return true;
             }
-            self.etcd.repair_members(cx.now, &self.followers, &self.evictions, cx.config, cx.out);
+            self.etcd.repair_members(&self.followers, &self.evictions, cx);
         }
         if let Some(proposal) = epoch.proposal(self.etcd.state.as_ref(), cx.config) {
-            self.etcd.propose(cx.now, proposal, &self.followers, cx.config, cx.out);
+            self.etcd.propose(proposal, &self.followers, cx);
         }
         false
-    }
-
-    fn request_checkpoint(&mut self, cx: &mut Context) {
-        let Phase::Epoch(epoch) = &mut self.phase else { return };
-        let ([least, most], is_cluster) = (timeouts::CHECKPOINT_INTERVAL, cx.config.host_count() > 1);
-        let by_cost = match self.last_checkpoint.1 {
-            Some(cost) => cost.saturating_mul(INTERVAL_OVER_COST[usize::from(is_cluster)]).clamp(least, most),
-            None if is_cluster => timeouts::FIRST_CHECKPOINT,
-            None => most,
-        };
-        // The longer nothing has failed, the less is at stake.
-        let interval =
-            cx.config.checkpoint_every.unwrap_or(by_cost.max((cx.now - epoch.began) / 20).min(most));
-        let is_storing =
-            cx.me.storing.is_some() || epoch.recording.as_ref().map(Commit::time) != epoch.recorded_time();
-        if !is_storing && epoch.is_checkpoint_due(cx.now, self.last_checkpoint.0, interval) {
-            epoch.requested = Some(cx.now);
-            cx.out.act(Action::Checkpoint);
-        }
-    }
-
-    /// Decides to move work if a host is slow, if hosts wait to be admitted, or if the load is uneven.
-    fn consider_moving(&mut self, cx: &mut Context) {
-        let Phase::Epoch(epoch) = &mut self.phase else { return };
-        let plan = epoch.plan.clone();
-        if epoch.roster.is_none() || epoch.move_due.is_some() {
-            return;
-        }
-        let waiting = self.followers.iter().filter(|&(&host, _)| match self.evictions.penalty(host) {
-            None => plan.member(host).is_none_or(|member| member.workers == 0),
-            Some(penalty) => penalty == Penalty::Evicted && plan.member(host).is_none() && !epoch.is_durable,
-        });
-        // Each waiting host adds up a claim, until together they are worth what a new epoch costs.
-        let waited: Duration = waiting.clone().map(|(_, host)| cx.now - host.arrived.max(epoch.began)).sum();
-        let price = timeouts::ADMISSION * if epoch.is_durable { plan.working().count() as u32 } else { 1 };
-        let measured = epoch.measurements(&self.followers);
-        let patience = if let Some((host, why)) =
-            epoch.slow_hosts.find(&measured).filter(|_| self.evictions.has_room(measured.len()))
-        {
-            self.evictions.evict((host, self.followers[&host].incarnation), why, cx.out);
-            (cx.now - self.last_checkpoint.0.max(epoch.began)) / 4
-        } else if waited >= price {
-            if waiting.clone().any(|(host, _)| plan.evicted.contains(host) && !self.evictions.contains(*host))
-            {
-                cx.out.announce(Announcement::Moving(Move::Retry));
-            }
-            // No work is given up for them, so a host that comes and goes can't stop all progress.
-            Duration::MAX
-        } else if plan.cautious_until.is_none()
-            && plan.lost() <= epoch.recorded_time()
-            && let Some(loads) =
-                measured.iter().map(|(_, its)| its.loads.as_ref()).collect::<Option<Vec<_>>>()
-            && let Some(migration) = epoch.balancer.review(cx.now, &loads)
-        {
-            cx.out.announce(Announcement::Moving(Move::Uneven));
-            self.profile = Some(Arc::new(migration.profile));
-            migration.patience
-        } else {
-            return;
-        };
-        // Each epoch that ends with no checkpoint makes the next more patient, so moves can't go on for ever.
-        let least = timeouts::FIRST_CHECKPOINT * ((1 << cx.me.setbacks.min(16)) / 8);
-        epoch.move_due = Some((cx.now, cx.now.saturating_add(patience.max(least))));
     }
 
     /// Ends the epoch if it has done what it was to do.
@@ -299,26 +233,25 @@ impl Leader {
         if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
             return Err(Ending::Reached(commit));
         }
-        let last = epoch.recorded.as_ref().map(|(commit, at)| (commit.time(), *at));
-        let is_at_stop = last.is_some_and(|(time, _)| Some(time) == stop);
-        if let Some((time, _)) = last.filter(|&(_, at)| is_at_stop && cx.now - at >= timeouts::LAST_COMMIT) {
-            let why = self
-                .etcd
-                .outage()
-                .map_or("too few hosts are left".into(), |why| format!("etcd does not answer: {why}"));
+        let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
+        if is_at_stop && cx.now - epoch.recorded_at >= timeouts::LAST_COMMIT {
+            let outage =
+                self.etcd.outage.as_ref().map(|outage| format!("etcd does not answer: {}", outage.why));
+            let why = outage.unwrap_or("too few hosts are left".into());
             return Err(Ending::Failed(format!(
-                "the run reached {time}, but can't commit it, because {why}"
+                "the run reached --until, but can't commit it, because {why}"
             )));
         }
         // A checkpoint is announced before its epoch is left, unless etcd is failing.
-        let is_settled = epoch.uncommitted(cx.config).is_none() || self.etcd.outage().is_some();
-        let is_saved = |since| is_settled && last.is_some_and(|(_, at)| at >= since || is_at_stop);
-        if is_settled
-            && !is_at_stop
-            && epoch.plan.cautious_until.is_some_and(|until| Some(until) <= epoch.recorded_time())
-        {
+        let is_settled = epoch.uncommitted(cx.config).is_none() || self.etcd.outage.is_some();
+        let has_passed_runaway =
+            epoch.plan.cautious_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
+        if is_settled && has_passed_runaway && !is_at_stop {
             self.change_view(false, cx);
-        } else if epoch.move_due.is_some_and(|(decided, due)| cx.now >= due || is_saved(decided)) {
+        } else if let Some(Migration { decided, deadline, profile }) = &epoch.migration
+            && (cx.now >= *deadline || is_settled && (epoch.recorded_at > *decided || is_at_stop))
+        {
+            self.profile = profile.clone().or(self.profile.take());
             self.change_view(true, cx);
         }
         Ok(())

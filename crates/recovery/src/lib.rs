@@ -18,6 +18,7 @@ mod failure_policy;
 mod io;
 mod leader;
 mod message;
+mod migration;
 mod node;
 mod participant;
 mod plan;

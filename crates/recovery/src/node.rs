@@ -117,7 +117,8 @@ impl Node {
                 input @ (Input::StoreListed(..) | Input::Proposed(..) | Input::Reconfigured(..)),
                 Role::Leading(leading),
             ) => {
-                leading.0.handle(self.now, input, &self.config, &mut self.out);
+                let Self { now, participant, config, out, .. } = self;
+                leading.0.handle(input, &mut Context { now: *now, me: participant, config, out });
             }
             (input, _) => self.participant.handle(self.now, input, &self.config, &mut self.out),
         }

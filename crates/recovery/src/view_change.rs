@@ -6,8 +6,10 @@ use std::time::Duration;
 use warpsim_catalog::{Commit, EpochId, Inventory};
 use warpsim_model::Time;
 
+use crate::etcd::Session;
 use crate::eviction::{Evictions, Penalty};
-use crate::message::{Activity, Outbox, Report, Status};
+use crate::leader::Context;
+use crate::message::{Activity, Report, Status};
 use crate::plan::History;
 use crate::{Action, Config, HostId, Member, Origin, Plan, timeouts};
 
@@ -39,26 +41,24 @@ pub(crate) struct ViewChange {
 type Reports<'a> = BTreeMap<HostId, &'a Report>;
 
 impl ViewChange {
-    pub fn new(now: Duration, is_move: bool, config: &Config, out: &mut Outbox) -> Self {
+    pub fn new(is_move: bool, Context { now, config, out, .. }: &mut Context) -> Self {
         let epoch = EpochId(out.unique());
         if config.shared_store {
             out.act(Action::ListStore(epoch));
         }
         let store = (!config.shared_store).then(Inventory::default);
-        Self { epoch, began: now, is_move, store, has_complained: false }
+        Self { epoch, began: *now, is_move, store, has_complained: false }
     }
 
-    /// Returns a plan once no more hosts are worth waiting for, or why the run must end. etcd may know of
-    /// a commit and a floor that no disk here does.
+    /// Returns a plan once no more hosts are worth waiting for, or why the run must end.
     pub fn advance(
         &mut self,
-        now: Duration,
         followers: &Followers,
         evictions: &Evictions,
-        from_etcd: (Option<&Commit>, Time),
-        config: &Config,
-        out: &mut Outbox,
+        etcd: &Session,
+        cx: &mut Context,
     ) -> Result<Option<Plan>, String> {
+        let Context { now, config, .. } = *cx;
         let (mut reports, mut awaited) = (Reports::new(), Vec::new());
         for (&host, follower) in followers {
             match &follower.status.activity {
@@ -70,10 +70,10 @@ impl ViewChange {
             }
         }
         let is_due = awaited.iter().all(|&host| evictions.contains(host)) && self.store.is_some();
-        if !is_due || !self.has_waited_enough(now, followers, &reports, config, out)? {
+        if !is_due || !self.has_waited_enough(followers, &reports, cx)? {
             return Ok(None);
         }
-        let plan = self.plan(followers, &reports, evictions, from_etcd, config);
+        let plan = self.plan(followers, &reports, evictions, etcd, config);
         // Evicted hosts are waited for only if they are needed, and an absent one may be about to return.
         let is_short = plan.lost().is_some() || !config.has_room_for_copies(reports.keys().copied());
         let may_return = followers.len() < config.host_count()
@@ -85,13 +85,11 @@ impl ViewChange {
     /// Any group of hosts may work, so these waits only save effort: etcd decides who may commit.
     fn has_waited_enough(
         &mut self,
-        now: Duration,
         followers: &Followers,
         reports: &Reports,
-        config: &Config,
-        out: &mut Outbox,
+        cx: &mut Context,
     ) -> Result<bool, String> {
-        let (present, all) = (followers.len(), config.host_count());
+        let (now, present, all) = (cx.now, followers.len(), cx.config.host_count());
         let quiet = now - followers.values().map(|follower| follower.arrived).max().unwrap_or(now);
         let took_part = |Report { inventory, .. }: &Report| {
             inventory.has_joined || !inventory.files.is_empty() || inventory.recorded > Time::ZERO
@@ -115,7 +113,7 @@ impl ViewChange {
             }
         };
         if (timeouts::START..wait).contains(&waited) && !std::mem::replace(&mut self.has_complained, true) {
-            out.notice(format!("waiting for more hosts: {present} of {all} are here"));
+            cx.out.notice(format!("waiting for more hosts: {present} of {all} are here"));
         }
         Ok(waited >= wait)
     }
@@ -125,12 +123,14 @@ impl ViewChange {
         followers: &Followers,
         reports: &Reports,
         evictions: &Evictions,
-        (committed, floor): (Option<&Commit>, Time),
+        etcd: &Session,
         config: &Config,
     ) -> Plan {
         let disks = reports.iter().map(|(&host, report)| (Some(host), &report.inventory));
         let inventories = Vec::from_iter(disks.chain(self.store.iter().map(|store| (None, store))));
         let commits = inventories.iter().flat_map(|(_, inventory)| &inventory.commits);
+        let committed = etcd.state.as_ref().and_then(|state| state.commit.as_ref());
+        let floor = etcd.cluster.as_ref().map_or(Time::ZERO, |etcd| etcd.floor);
         let latest = commits.chain(committed).max_by_key(|commit| commit.checkpoint).cloned();
         let recorded = inventories.iter().map(|(_, inventory)| inventory.recorded).fold(floor, Time::max);
 

@@ -8,10 +8,11 @@
 use warpsim_model::Time;
 
 use super::membership::first_members;
+use crate::EtcdCluster;
 use crate::config::COPIES;
-use crate::message::{Outbox, Status};
+use crate::leader::Context;
+use crate::message::Status;
 use crate::view_change::{Followers, latest_floor};
-use crate::{Config, EtcdCluster};
 
 #[derive(Default)]
 pub(crate) struct Founding {
@@ -26,17 +27,16 @@ impl Founding {
         etcd: &mut Option<EtcdCluster>,
         is_lost: bool,
         followers: &Followers,
-        config: &Config,
-        out: &mut Outbox,
+        cx: &mut Context,
     ) {
         let statuses = || followers.values().map(|follower| &follower.status);
         let count = |test: &dyn Fn(&Status) -> bool| statuses().filter(|status| test(status)).count();
-        let (all, most) = (config.host_count(), (config.host_count() + COPIES).div_ceil(2));
+        let (all, most) = (cx.config.host_count(), (cx.config.host_count() + COPIES).div_ceil(2));
         let is_unknown =
             statuses().all(|status| status.etcd.remembered.is_none() && status.floor <= Some(Time::ZERO));
         let needed = if is_unknown && etcd.is_none() { most.min(all) } else { all };
         match (etcd.as_mut(), self.proposed) {
-            (Some(etcd), _) if etcd.version > 0 && !is_lost => {}
+            (Some(etcd), _) if etcd.is_founded() && !is_lost => {}
             (Some(etcd), Some((id, needed))) if etcd.id == id && !is_lost => {
                 let has_agreed = |status: &Status| {
                     status.floor.is_some()
@@ -44,12 +44,12 @@ impl Founding {
                 };
                 if count(&has_agreed) >= needed {
                     etcd.floor = latest_floor(followers);
-                    (etcd.version, etcd.voters) = (1, first_members(followers, config));
+                    (etcd.version, etcd.voters) = (1, first_members(followers, cx.config));
                     tracing::info!(?etcd, "founding etcd");
                 }
             }
             _ if count(&|status| status.floor.is_some()) >= needed => {
-                let (id, generation) = (out.unique(), etcd.as_ref().map_or(1, |last| last.generation + 1));
+                let (id, generation) = (cx.out.unique(), etcd.as_ref().map_or(1, |last| last.generation + 1));
                 *etcd = Some(EtcdCluster { id, generation, ..EtcdCluster::default() });
                 self.proposed = Some((id, needed));
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::MemberState;
 use crate::eviction::Evictions;
+use crate::leader::Context;
 use crate::view_change::Followers;
 use crate::{Config, EtcdCluster, EtcdMember, HostId, timeouts};
 
@@ -95,11 +96,10 @@ impl Membership {
     /// The membership after the next change that is due, if one is.
     pub fn next_change(
         &mut self,
-        now: Duration,
         etcd: &EtcdCluster,
         followers: &Followers,
         evictions: &Evictions,
-        config: &Config,
+        &Context { now, config, .. }: &Context,
     ) -> Option<EtcdCluster> {
         let mut has_failed = |member: &&EtcdMember| {
             let seen = self.last_seen.entry(member.id).or_insert(now);

@@ -69,6 +69,10 @@ impl EtcdCluster {
         self.voters.iter().chain(&self.learner)
     }
 
+    pub(crate) fn is_founded(&self) -> bool {
+        self.version > 0
+    }
+
     pub(crate) fn is_newer_than(&self, other: Option<&Self>) -> bool {
         Some((self.generation, self.version)) > other.map(|other| (other.generation, other.version))
     }
