@@ -132,6 +132,15 @@ fn an_anti_message_for_no_event_is_refused() {
 }
 
 #[test]
+fn a_report_that_would_take_gvt_back_is_refused() {
+    let (pool, mut peer) = (peer::pool(&Pair, 0, &Options::default()), Peer::default());
+    let (last_real, floors) = (Key::at(Time(10)), [Time(5), Time(4)].map(Key::at));
+    peer.inbox.extend(floors.map(|floor| frame_of_report(&Report { floor, last_real, ..Report::EMPTY })));
+    let outcome = peer.run(&mut Worker::new(&Pair, &pool, 0, None));
+    assert!(matches!(outcome, Err(BadInput::Frame(Malformed::Gvt(gvt))) if gvt == floors[1]), "{outcome:?}");
+}
+
+#[test]
 fn shards_whose_statistics_cannot_be_added_up_are_refused() {
     let can_resume = |count: u64| {
         let shard = |lp| {

@@ -6,6 +6,7 @@ use warpsim_model::{Key, Time};
 
 use super::Report;
 use super::pipeline::MOST_IN_FLIGHT;
+use crate::Malformed;
 
 /// The conclusion from one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,10 +52,15 @@ impl Termination {
         self.cuts.last().map_or(Key::MAX, |&time| Key::at(time))
     }
 
+    /// Checks the report of a round between hosts, and makes it fit to decide by.
+    ///
     /// A round with lag may have begun before a cut was planned. What it found beyond the cut may have been undone.
-    pub fn qualify(&self, run: Report) -> Report {
+    pub fn qualify(&self, run: Report) -> Result<Report, Malformed> {
+        if run.gvt() < self.gvt() {
+            return Err(Malformed::Gvt(run.gvt()));
+        }
         let most = if run.lag == 0 { Key::MAX } else { self.barrier().max(self.gvt()) };
-        Report { floor: run.floor.min(most), ..run }
+        Ok(Report { floor: run.floor.min(most), ..run })
     }
 
     pub fn decide(&mut self, run: &Report) -> Decision {

@@ -56,6 +56,8 @@ pub enum Malformed {
     Time(Key),
     #[error("the anti-message for {0:?} found no event")]
     Unmatched(Key),
+    #[error("a report would take GVT back to {0:?}")]
+    Gvt(Key),
 }
 
 /// Serialises `value` onto the end of `bytes`.

@@ -8,6 +8,7 @@ use super::Options;
 use super::round::{RoundOutput, RoundPlan};
 use super::scheduler::{Demand, Outputs};
 use super::window::{Feedback, Window};
+use crate::Malformed;
 use crate::gvt::{Decision, Exchange, Grid, Pipeline, Report, Termination, horizon};
 use crate::partition::HostPlan;
 
@@ -88,7 +89,7 @@ impl Coordinator {
     }
 
     /// Makes the plan of the next round.
-    pub fn close_round<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Closure {
+    pub fn close_round<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Result<Closure, Malformed> {
         let round = self.gather(outputs);
         let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
         self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
@@ -97,7 +98,8 @@ impl Coordinator {
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
-                exchange.advance(&host, &mut self.plan.reports).map(|run| self.termination.qualify(run))
+                let run = exchange.advance(&host, &mut self.plan.reports);
+                run.map(|run| self.termination.qualify(run)).transpose()?
             }
             None => Some(host),
         };
@@ -110,11 +112,11 @@ impl Coordinator {
         let is_long = round.processed >= LONG_ROUND * self.workers as u64;
         self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + self.blocks;
         self.long_rounds += u64::from(is_long);
-        Closure {
+        Ok(Closure {
             run,
             demand: self.demand(&round, has_changed || run.is_some()),
             should_sort_queues: is_long && self.long_rounds.is_multiple_of(SORT_EVERY),
-        }
+        })
     }
 
     /// Merges the workers' reports.

@@ -168,7 +168,9 @@ impl<'p, M: Model> Worker<'p, M> {
                     (self.phase, self.turn_began) = (Phase::Running(Work::Messaging), self.workspace.work);
                     self.workspace.activity.stolen += u64::from(self.participant.is_stealing());
                 }
-                Phase::Claiming => return Ok(self.outcome().map_or_else(|| self.report(), Step::Outcome)),
+                Phase::Claiming => {
+                    return self.outcome().map_or_else(|| self.report(), |part| Ok(Step::Outcome(part)));
+                }
                 Phase::Running(work) => {
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
@@ -176,7 +178,7 @@ impl<'p, M: Model> Worker<'p, M> {
                         return Ok(Step::Worked(done));
                     }
                 }
-                Phase::Reporting => return Ok(self.report()),
+                Phase::Reporting => return self.report(),
                 Phase::Opening(None) if !self.has_awaited_frames(transport) => return Ok(Step::AwaitsFrames),
                 Phase::Opening(demand) => return Ok(self.open_round(demand)),
             }
@@ -284,9 +286,9 @@ impl<'p, M: Model> Worker<'p, M> {
     }
 
     /// Reports on the tasks that it has run, if any, and closes the round if they were the last.
-    fn report(&mut self) -> Step<M::Statistics> {
+    fn report(&mut self) -> Result<Step<M::Statistics>, BadInput> {
         self.phase = Phase::Claiming;
-        let Some(Access { output, control, .. }) = self.participant.access() else { return Step::Idle };
+        let Some(Access { output, control, .. }) = self.participant.access() else { return Ok(Step::Idle) };
         let Workspace { ledger, activity, last_real, .. } = &mut self.workspace;
         activity.gvt_rounds = control.plan.gvt_rounds;
         let (committed, processed, rolled_back) =
@@ -305,17 +307,17 @@ impl<'p, M: Model> Worker<'p, M> {
         output.feedback.events += processed - before.processed;
         output.feedback.waited += std::mem::take(&mut self.waited);
         if !self.participant.finish() {
-            return Step::Idle;
+            return Ok(Step::Idle);
         }
         let (coordinator, outputs) = self.participant.closing().expect("it finished the last task");
-        let closure = coordinator.close_round(&outputs);
+        let closure = coordinator.close_round(&outputs)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
         if closure.should_sort_queues {
             self.participant.sort_queues(Task::cost);
         }
         self.phase = Phase::Opening(closure.demand);
-        Step::Closed(closure.run)
+        Ok(Step::Closed(closure.run))
     }
 
     fn open_round(&mut self, demand: Option<Demand>) -> Step<M::Statistics> {
