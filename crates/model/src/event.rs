@@ -10,7 +10,23 @@ use serde::{Deserialize, Serialize};
 use crate::{Packed, Time};
 
 /// A logical process's number. A model's LPs are numbered from 0, in the order of its layout.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    zerocopy::IntoBytes,
+    zerocopy::FromBytes,
+    zerocopy::Immutable,
+)]
+#[repr(transparent)]
 pub struct LpId(pub u32);
 
 impl LpId {

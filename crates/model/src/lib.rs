@@ -90,6 +90,7 @@ mod random;
 mod rows;
 mod scenario;
 mod schema;
+pub mod snapshot;
 mod statistics;
 mod units;
 
@@ -106,6 +107,7 @@ pub use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, SharedBytes, Warning};
 pub use schema::schema_of;
 pub use schemars::Schema;
+pub use snapshot::in_bulk;
 pub use statistics::{
     Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Sealed, Series, Set, Statistics, Sum, Total,
 };

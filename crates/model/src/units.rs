@@ -83,6 +83,8 @@ macro_rules! quantity {
     ($(#[$doc:meta])* $name:ident, $overflow:literal, $units:expr) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(zerocopy::IntoBytes, zerocopy::FromBytes, zerocopy::Immutable)]
+        #[repr(transparent)]
         pub struct $name(pub u64);
 
         impl $name {

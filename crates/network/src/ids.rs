@@ -8,6 +8,8 @@ macro_rules! identity {
     ($(#[$doc:meta])* $name:ident($number:ty), $word:literal) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(zerocopy::IntoBytes, zerocopy::TryFromBytes, zerocopy::Immutable)]
+        #[repr(transparent)]
         pub struct $name(pub $number);
 
         impl $name {

@@ -27,7 +27,20 @@ pub fn utilisation(bytes: u64, bits_a_second: u128, time: Time) -> f64 {
 }
 
 /// A position in [`Links`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    zerocopy::IntoBytes,
+    zerocopy::TryFromBytes,
+    zerocopy::Immutable,
+)]
+#[repr(transparent)]
 pub struct LinkKind(u16);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -11,7 +11,18 @@ use crate::port::Port;
 
 /// A port's count at the window's end, less that at its start. Each is zero until the link is booked that far,
 /// so the difference wraps round while the window is open.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Serialize,
+    Deserialize,
+    zerocopy::IntoBytes,
+    zerocopy::TryFromBytes,
+    zerocopy::Immutable,
+)]
+#[repr(transparent)]
 pub struct Meter(u64);
 
 impl Meter {

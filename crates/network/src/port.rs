@@ -19,7 +19,20 @@ use crate::{Context, Network};
 const INLINE_CHANNELS: usize = 4;
 
 /// What is at the other end of a port's link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    zerocopy::IntoBytes,
+    zerocopy::TryFromBytes,
+    zerocopy::Immutable,
+)]
+#[repr(u8)]
 pub enum Far {
     #[default]
     Nothing,
@@ -28,25 +41,28 @@ pub enum Far {
     Endpoint,
 }
 
-/// It is as large as a cache line.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
+#[derive(
+    Clone, Default, Serialize, Deserialize, zerocopy::IntoBytes, zerocopy::TryFromBytes, zerocopy::Immutable,
+)]
+#[repr(C)]
 pub struct Port {
-    pub far: Far,
     pub peer: LpId,
     pub peer_port: PortId,
     pub link: LinkKind,
+    pub far: Far,
     /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults.
     pub fragile: bool,
     /// Whether the hello protocol has given up on it.
     pub dead: bool,
     /// At an endpoint: whether anything may be waiting for a credit.
     pub awaits_credit: bool,
-    /// When the last packet that was booked will have left.
-    pub free_at: Time,
     /// The bytes of each far buffer that are spoken for.
     pub used: [u32; INLINE_CHANNELS],
     /// Their sum, over all channels.
     pub reserved: u32,
+    /// When the last packet that was booked will have left.
+    pub free_at: Time,
     /// The bytes that want this link and are not yet booked.
     pub waiting: u64,
     pub bytes_sent: u64,

@@ -81,6 +81,7 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
 pub struct Greeter {
     round: u64,
     /// The last greeting heard, by port.
+    #[serde(with = "warpsim_model::in_bulk")]
     heard: Vec<u64>,
     /// A planted bug.
     pub repeats_next_greeting: bool,

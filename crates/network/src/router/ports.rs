@@ -27,6 +27,7 @@ pub struct Buffered {
 
 #[derive(Serialize, Deserialize)]
 pub struct Ports {
+    #[serde(with = "warpsim_model::in_bulk")]
     pub all: Vec<Port>,
     /// A planted bug.
     pub duplicates_next_credit: bool,
@@ -37,6 +38,7 @@ pub struct Ports {
     /// By input: when the head came of the last packet to [lag](Self::lag). The next can't come before it is done.
     head_at: Vec<Time>,
     /// By output. They are kept apart from the ports, because each is used only twice in a run.
+    #[serde(with = "warpsim_model::in_bulk")]
     pub meters: Vec<Meter>,
 }
 
