@@ -42,20 +42,6 @@ impl<M: Model> Process<M> {
         }
     }
 
-    /// Appends the model's state to `bytes`, for a rollback. Numbers of fixed width take three times the
-    /// room of a checkpoint's, but much less time.
-    #[inline]
-    pub fn take_snapshot(&self, bytes: &mut Vec<u8>) -> Result<(), serde_bare::error::Error> {
-        serde_bare::to_writer(bytes, &self.state)
-    }
-
-    /// Goes back to the snapshot at the start of `bytes`.
-    #[inline]
-    pub fn restore(&mut self, bytes: &[u8]) -> Result<(), serde_bare::error::Error> {
-        self.state = serde_bare::from_slice(bytes)?;
-        Ok(())
-    }
-
     /// Runs an event: its handler, and then [`check_and_tally`]. It returns when the first of its sends is due.
     ///
     /// `effects` may hold the sends of earlier events, and no observations. If the event fails, it adds no sends.

@@ -75,14 +75,10 @@ impl WorkerPool {
         send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
         emit: impl FnMut(PoolEvent) + Send + 'static,
     ) -> io::Result<Self> {
-        let PoolConfig { job, plan, mut options, delay, pause_point, workers_on_machine, checkpoint } =
-            config;
+        let PoolConfig { job, plan, options, delay, pause_point, workers_on_machine, checkpoint } = config;
         let (workers, memory_kills) = (plan.workers(), memory::kills());
         let region = Region::create(workers, Grid::new(plan.host_count()).peers(plan.rank))?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
-        if workers_on_machine > machine_cores {
-            options.tuning = options.tuning.for_shared_cores();
-        }
         let cores = CorePolicy::new(&plan, workers_on_machine, machine_cores);
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
         let config = WorkerConfig {

@@ -174,9 +174,11 @@ impl<M: Model> WorkerLoop<'_, M> {
     /// Records the time of a step, and passes on the rows that it committed.
     fn record_work(&mut self, work: Work) -> io::Result<()> {
         self.send_rows(CELLS_IN_A_BATCH)?;
-        let saving = self.worker.take_saving_time();
+        let lap = self.stopwatch.lap();
+        let saving =
+            self.worker.take_saving_time(if work == Work::Speculation { lap } else { Duration::ZERO });
         self.time.state_saving += saving;
-        *self.time.of_work(work) += self.stopwatch.lap().saturating_sub(saving);
+        *self.time.of_work(work) += lap - saving;
         self.region.safe_nanoseconds(self.me).store(self.time.safe.as_nanos() as u64, Relaxed);
         Ok(())
     }

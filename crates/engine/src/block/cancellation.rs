@@ -41,7 +41,7 @@ impl<E: Event> LazyCancellation<E> {
     }
 
     /// Takes what an undone event sent.
-    pub fn add(&mut self, cause: &Envelope<E>, sends: &[Envelope<E>]) {
+    pub fn add<'a>(&mut self, cause: &Envelope<E>, sends: impl Iterator<Item = &'a Envelope<E>>) {
         for sent in sends {
             self.sends.insert(sent.key, *sent);
             self.causes.insert((cause.to, cause.key, sent.key));
@@ -49,7 +49,7 @@ impl<E: Event> LazyCancellation<E> {
     }
 
     /// Whether any of an LP's sends may be unconfirmed.
-    pub fn has_sends_of(&self, lp: LpId) -> bool {
+    fn has_sends_of(&self, lp: LpId) -> bool {
         self.causes.range((lp, Key::ZERO, Key::ZERO)..).next().is_some_and(|&(sender, ..)| sender == lp)
     }
 
@@ -78,12 +78,14 @@ impl<M: Model> Turn<'_, M> {
     /// and cancels those that the event has not repeated.
     #[inline]
     pub(super) fn confirm_or_cancel(&mut self, envelope: &Envelope<M::Event>) {
-        let (unconfirmed, sends) = (&mut self.block.unconfirmed, &mut self.worker.effects.sends);
-        if !unconfirmed.causes.is_empty() {
+        let (index, block) = (self.block.index(envelope.to), &mut *self.block);
+        let (unconfirmed, sends) = (&mut block.unconfirmed, &mut self.worker.effects.sends);
+        if block.lps[index].was_undone {
             let all = sends.len();
             sends.retain(|sent| !unconfirmed.confirm(sent));
             self.worker.activity.spared += (all - sends.len()) as u64;
             unconfirmed.refute(envelope.to, envelope.key);
+            block.lps[index].was_undone = unconfirmed.has_sends_of(envelope.to);
             self.cancel_refuted();
         }
     }

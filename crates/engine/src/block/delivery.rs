@@ -33,14 +33,23 @@ impl<M: Model> Turn<'_, M> {
     /// Puts what safe events have sent by the fast path on its way.
     #[inline(never)]
     pub(super) fn dispatch_fast_path(&mut self) {
-        let (fast_path, last_real) = (&mut self.worker.effects.fast_path, &mut self.worker.last_real);
+        let (fast_path, last_real) = (&self.worker.effects.fast_path, &mut self.worker.last_real);
         let ([leaving, staying], [passive_leaving, passive_staying]) =
-            (&mut fast_path.events, &mut fast_path.passive);
+            (&fast_path.events, &fast_path.passive);
         let is_real = |event: &M::Event| !event.is_maintenance();
         raise_to_latest(last_real, staying, is_real);
         raise_to_latest(last_real, leaving, is_real);
         raise_to_latest(last_real, passive_staying, |_| true);
         raise_to_latest(last_real, passive_leaving, |_| true);
+        self.route_fast_path();
+    }
+
+    /// The same for speculative events, whose sends say nothing about the end of the run.
+    #[inline]
+    pub(super) fn route_fast_path(&mut self) {
+        let fast_path = &mut self.worker.effects.fast_path;
+        let ([leaving, staying], [passive_leaving, passive_staying]) =
+            (&mut fast_path.events, &mut fast_path.passive);
         self.block.calendar.extend(staying);
         self.block.add_passive(passive_staying);
 

@@ -7,27 +7,42 @@ use super::Turn;
 impl<M: Model> Turn<'_, M> {
     /// Commits the events that nothing can undo any more, and makes room if the rest take too much.
     pub fn collect_fossils(&mut self) {
+        if self.block.history.is_empty() && !self.block.is_short_of_memory() {
+            return;
+        }
         self.commit_final_events();
+        let keeps_snapshots = self.plan.limit > self.plan.horizon && !self.block.is_short_of_memory();
+        if !keeps_snapshots || self.block.history.is_sweep_due() {
+            self.free_pages(keeps_snapshots);
+        }
         if self.block.is_short_of_memory() {
             self.shed_load();
         }
     }
 
     fn commit_final_events(&mut self) {
-        if !self.block.history.is_empty() {
-            self.commit_before(self.plan.horizon.min(self.block.calendar.earliest()));
-        }
+        self.commit_steps(self.plan.horizon.min(self.block.calendar.earliest()));
     }
 
-    /// Commits the events before `bound` that belong to the run, and frees what only they needed.
+    /// Commits the events before `bound` that belong to the run, and frees all that only they needed.
     pub(super) fn commit_before(&mut self, bound: Key) {
+        self.commit_steps(bound);
+        self.free_pages(false);
+    }
+
+    fn commit_steps(&mut self, bound: Key) {
+        let (history, worker) = (&mut self.block.history, &mut *self.worker);
+        let before = history.open_steps();
+        history.commit(bound, &mut worker.last_real, self.model, &mut worker.ledger);
+        worker.work += (before - history.open_steps()) / 4;
+    }
+
+    fn free_pages(&mut self, keeps_snapshots: bool) {
         while let Some(id) = self.block.stale.pop() {
             self.coast_forward(id);
         }
+        self.block.history.sweep(keeps_snapshots);
         let worker = &mut *self.worker;
-        let before = worker.ledger.totals.events();
-        self.block.history.commit(bound, &mut worker.last_real, self.model, &mut worker.ledger);
-        worker.work += (worker.ledger.totals.events() - before) as usize / 4;
         if worker.discarded.rows().cell_count() > 0 || self.plan.gvt_rounds.is_multiple_of(1024) {
             worker.discarded = Output::default();
         }
@@ -44,6 +59,7 @@ impl<M: Model> Turn<'_, M> {
         }
         self.cancel_unconfirmed();
         self.commit_final_events();
+        self.free_pages(false);
     }
 
     /// Leaves every LP as it was just after the run's `last` event, and adds what it knows to the ledger.

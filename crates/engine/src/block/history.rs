@@ -9,19 +9,24 @@
 //! since are run again with their effects thrown away, which is called *coasting forward*. That waits
 //! until the state is needed, since one rollback is often followed by a deeper one. Until then the LP is
 //! *stale*: its mark is that of the earliest step that was undone.
+//!
+//! While a block speculates, it keeps its last few pages even if all their steps are committed. So an LP that has
+//! only an event or two in a round can share a snapshot from an earlier round.
 
-use warpsim_model::{Effects, Envelope, Key, Model};
+use warpsim_model::{Effects, Envelope, Key, Model, snapshot};
 
 use super::Lp;
-use super::page::{Before, LINES, Mark, Page, Status, Step, part};
+use super::page::{Before, Ends, LINES, Mark, Page, Status, Step};
 use super::saving_time::SavingTime;
 use crate::Ledger;
 
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
 const BYTES_PER_EVENT: usize = 256;
-
-/// A step's event, what its status was, and what it sent.
-type Undone<'a, E> = (Envelope<E>, Status, &'a [Envelope<E>]);
+/// A snapshot is shared by one more step for each so many of its bytes.
+const BYTES_PER_SHARE: usize = 64;
+/// How many pages are kept for the sake of their snapshots, and how many are begun between two sweeps for free ones.
+const KEPT_PAGES: u64 = 24;
+const SWEEP_EVERY: u64 = 4;
 
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
@@ -31,8 +36,14 @@ pub(super) struct History<M: Model> {
     /// The slot of the page that is being written, if it has room.
     current: Option<u32>,
     pages_begun: u64,
-    /// The number of the first page that had open steps, when fossils were last collected.
+    /// How many steps are yet to be committed or undone, and how many of the pages in use come before the first.
+    open_steps: usize,
+    settled: usize,
+    /// As of the last sweep: how many pages had been begun, the first that had open steps, and the first that was kept
+    /// in any case.
+    swept_at: u64,
     first_open: u64,
+    first_kept: u64,
     /// That of the pages in use, but for the current one.
     footprint: usize,
 }
@@ -45,7 +56,11 @@ impl<M: Model> History<M> {
             free: Vec::new(),
             current: None,
             pages_begun: 0,
+            open_steps: 0,
+            settled: 0,
+            swept_at: 0,
             first_open: 0,
+            first_kept: 0,
             footprint: 0,
         }
     }
@@ -56,7 +71,7 @@ impl<M: Model> History<M> {
 
     /// How many steps are yet to be committed or undone.
     pub fn open_steps(&self) -> usize {
-        self.used.iter().map(|&slot| self.pages[slot as usize].open as usize).sum()
+        self.open_steps
     }
 
     /// Their events.
@@ -76,6 +91,14 @@ impl<M: Model> History<M> {
         Some(&page.steps[page.line(mark)?])
     }
 
+    /// Whether an LP's state is that in which an event at `key` should find it, and it is not suspended.
+    #[inline]
+    pub fn is_ready(&self, lp: &Lp<M>, key: Key) -> bool {
+        let is_before = |last: &Step<_>| last.envelope.key < key;
+        self.step(lp.mark)
+            .is_none_or(|last| matches!(last.status, Status::Ran | Status::Committed) && is_before(last))
+    }
+
     /// The mark of an LP's last step that has not been undone.
     #[inline]
     fn latest(&self, lp: &Lp<M>) -> Mark {
@@ -83,53 +106,78 @@ impl<M: Model> History<M> {
     }
 
     /// Prepares to undo the step that an LP is about to take. Returns the work that took too, in events.
-    #[inline]
+    #[inline(always)]
     pub fn save(&mut self, lp: &Lp<M>, time: &mut SavingTime) -> (Before, usize) {
-        let counters = lp.process.counters;
-        // The pages behind an open step are all there, but sharing too old a snapshot would keep many.
-        let last = self.step(lp.mark).filter(|step| step.status == Status::Ran).and_then(|step| step.before);
-        if let Some(last) = last.filter(|last| last.shares > 0 && last.snapshot_page >= self.first_open) {
-            return (Before { counters, snapshot: None, shares: last.shares - 1, ..last }, 0);
+        if let Some(&Step { before, status, .. }) = self.step(lp.mark) {
+            // The pages behind an open step are all there, but sharing too old a snapshot would keep many.
+            let oldest =
+                if status == Status::Ran { self.first_open.min(self.first_kept) } else { self.first_kept };
+            if before.shares > 0 && before.snapshot_page >= oldest {
+                return (Before { snapshot: None, shares: before.shares - 1, ..before }, 0);
+            }
         }
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
         let start = page.saved.len();
         let bytes = time.measure(|| {
-            lp.process.take_snapshot(&mut page.saved).expect("states must be serialisable");
+            snapshot::take(&lp.process, &mut page.saved).expect("states must be serialisable");
             page.saved.len() - start
         });
-        let work = bytes / BYTES_PER_EVENT;
         let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
-        (Before { counters, snapshot, snapshot_page: page.number, shares: work as u32 }, work)
+        let shares = (bytes / BYTES_PER_SHARE) as u32;
+        (Before { snapshot, snapshot_page: page.number, shares }, bytes / BYTES_PER_EVENT)
     }
 
-    /// Adds a step to an LP's history, and takes its observations. Its sends are only noted.
+    /// How many steps may be [recorded](Self::record) before their sends are [noted](Self::note_sends).
     #[inline]
+    pub fn lines_left(&self) -> usize {
+        LINES as usize - self.current.map_or(0, |slot| self.pages[slot as usize].steps.len())
+    }
+
+    /// Adds a step to an LP's history, and takes its observations. `effects` has the sends of all the steps since
+    /// sends were last noted.
+    #[inline(always)]
     pub fn record(
         &mut self,
         lp: &mut Lp<M>,
-        envelope: Envelope<M::Event>,
+        envelope: &Envelope<M::Event>,
         status: Status,
-        before: Option<Before>,
+        before: Before,
         effects: &mut Effects<M>,
     ) {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
-        let (sends, observations) = (page.sends.len() as u32, page.observations.len() as u32);
-        page.sends.extend_from_slice(&effects.sends);
-        effects.observations.drain(..).for_each(|observation| page.observations.push(observation));
+        if !effects.observations.is_empty() {
+            page.observations.append(&mut effects.observations);
+        }
+        let [leaving, staying] = &effects.fast_path.events;
+        let sends =
+            [page.sends[0].len() + leaving.len(), page.sends[1].len() + staying.len() + effects.sends.len()];
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
         page.steps.push(Step {
-            envelope,
+            envelope: *envelope,
             status,
             previous: if previous == Mark::NOWHERE { Mark::BEGINNING } else { previous },
             before,
-            sends: sends..page.sends.len() as u32,
-            observations: observations..page.observations.len() as u32,
+            ends: Ends { sends: sends.map(|end| end as u32), observations: page.observations.len() as u32 },
         });
         page.earliest = page.earliest.min(envelope.key);
-        page.needs = page.needs.min(before.map_or(u64::MAX, |before| before.snapshot_page));
+        page.needs = page.needs.min(before.snapshot_page);
         page.open += 1;
+        self.open_steps += 1;
+    }
+
+    /// Copies the sends of the steps that were just recorded. Only the last of those may have any outside the fast path.
+    #[inline]
+    pub fn note_sends(&mut self, effects: &Effects<M>, last_real: Key) {
+        let Some(slot) = self.current else { return };
+        let (page, [leaving, staying]) = (&mut self.pages[slot as usize], &effects.fast_path.events);
+        for (list, sends) in [(0, leaving), (1, staying), (1, &effects.sends)] {
+            for sent in sends {
+                page.may_prolong_run |= sent.key.time() >= last_real.time();
+                page.sends[list].push(*sent);
+            }
+        }
         if page.steps.len() == LINES as usize {
             self.close_page();
         }
@@ -157,8 +205,13 @@ impl<M: Model> History<M> {
         self.current = None;
     }
 
-    /// Undoes an LP's last step if it is at or after `key`. The state catches up later, in [`Self::coast_forward`].
-    pub fn undo_from(&mut self, key: Key, lp: &mut Lp<M>) -> Option<Undone<'_, M::Event>> {
+    /// Undoes an LP's last step if it is at or after `key`, and returns its event, what its status was, and what it
+    /// sent. The state catches up later, in [`Self::coast_forward`].
+    pub fn undo_from(
+        &mut self,
+        key: Key,
+        lp: &mut Lp<M>,
+    ) -> Option<(Envelope<M::Event>, Status, impl Iterator<Item = &Envelope<M::Event>> + use<'_, M>)> {
         let mark = self.latest(lp);
         let page = self.pages.get_mut(mark.slot())?;
         let line = page.line(mark)?;
@@ -167,24 +220,21 @@ impl<M: Model> History<M> {
         assert!(status.is_open(), "the committed event at {:?} was rolled back", step.envelope.key);
         lp.mark = if status == Status::Deferred { step.previous } else { mark };
         page.open -= 1;
-        Some((step.envelope, status, part(&page.sends, &step.sends)))
+        self.open_steps -= 1;
+        Some((step.envelope, status, page.sends_of(line)))
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.
     pub fn coast_forward(&self, model: &M, lp: &mut Lp<M>, scratch: &mut Effects<M>) -> usize {
         let Some(undone) = self.step(lp.mark).filter(|step| step.status == Status::Undone) else { return 0 };
         let (mut mark, mut step, mut replay) = (lp.mark, undone, Vec::new());
-        let (start, before) = loop {
-            if let Some(before @ Before { snapshot: Some(start), .. }) = step.before {
-                break (start as usize, before);
-            }
+        while step.before.snapshot.is_none() {
             mark = step.previous;
             step = self.step(mark).expect("state is saved before the first step that can be undone");
             replay.push(&step.envelope);
-        };
-        let saved = &self.pages[mark.slot()].saved[start..];
-        lp.process.restore(saved).expect("an LP's state must survive a trip through serde");
-        lp.process.counters = before.counters;
+        }
+        let saved = &self.pages[mark.slot()].saved[step.before.snapshot.unwrap_or_default() as usize..];
+        lp.process = snapshot::restore(saved).expect("an LP's state must survive a trip through serde");
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(model, envelope, scratch) {
                 panic!("a handler of {} is not deterministic: {reason}", model.name(envelope.to));
@@ -192,34 +242,43 @@ impl<M: Model> History<M> {
             scratch.clear();
         }
         lp.mark = undone.previous;
-        before.shares as usize + replay.len()
+        step.before.shares as usize * BYTES_PER_SHARE / BYTES_PER_EVENT + replay.len()
     }
 
-    /// [Commits](Page::commit) the steps before `bound`, and frees the pages that no rollback can need.
-    /// No LP may be stale.
+    /// [Commits](Page::commit) the steps before `bound`.
     pub fn commit(&mut self, bound: Key, last_real: &mut Key, model: &M, ledger: &mut Ledger<M::Statistics>) {
-        for &slot in &self.used {
+        for (place, &slot) in self.used.iter().enumerate().skip(self.settled) {
             let page = &mut self.pages[slot as usize];
             if page.earliest < bound {
+                self.open_steps -= page.open as usize;
                 page.commit(bound, last_real, model, ledger);
+                self.open_steps += page.open as usize;
             }
+            self.settled +=
+                usize::from(place == self.settled && page.open == 0 && self.current != Some(slot));
         }
-        self.free_pages();
     }
 
-    fn free_pages(&mut self) {
-        if self.current.is_some_and(|slot| self.pages[slot as usize].open == 0) {
+    pub fn is_sweep_due(&self) -> bool {
+        self.pages_begun >= self.swept_at + SWEEP_EVERY
+    }
+
+    /// Frees the pages that no rollback can need, but for the last few if it `keeps_snapshots`. No LP may be stale.
+    pub fn sweep(&mut self, keeps_snapshots: bool) {
+        if !keeps_snapshots && self.current.is_some_and(|slot| self.pages[slot as usize].open == 0) {
             self.close_page();
         }
-        let mut needed = u64::MAX;
-        self.first_open = self.pages_begun;
+        let kept = if keeps_snapshots { KEPT_PAGES } else { 0 };
+        self.first_kept = self.first_kept.max(self.pages_begun.saturating_sub(kept));
+        (self.swept_at, self.first_open, self.settled) = (self.pages_begun, self.pages_begun, 0);
+        let mut needed = self.first_kept;
         self.used.reverse();
         self.used.retain(|&slot| {
             let page = &mut self.pages[slot as usize];
             if page.open > 0 {
                 (needed, self.first_open) = (needed.min(page.needs).min(page.number), page.number);
             }
-            let is_needed = page.number >= needed;
+            let is_needed = page.number >= needed || self.current == Some(slot);
             if !is_needed {
                 self.footprint -= page.footprint();
                 page.wipe();

@@ -14,7 +14,7 @@
 //! | for | read |
 //! | --- | --- |
 //! | pending events | `calendar` and `passive`, which `delivery` fills |
-//! | running them | `safe` and `speculation` |
+//! | running them | `safe`, and `speculation` with its `speculative_streak` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | committing and saving | `fossil` and `shard` |
 
@@ -30,6 +30,7 @@ mod safe;
 mod saving_time;
 mod shard;
 mod speculation;
+mod speculative_streak;
 mod suspension;
 
 use std::borrow::Borrow;
@@ -109,13 +110,15 @@ struct Lp<M: Model> {
     /// Its last step in the history.
     mark: Mark,
     hints: Hints,
+    /// Whether it may have been rolled back since its last event, or have sends that are unconfirmed.
+    was_undone: bool,
     process: Process<M>,
 }
 
 impl<M: Model> Lp<M> {
     fn new(id: LpId, process: Process<M>, pool: &Pool<M>) -> Self {
         let hints = Hints { neighbours: *pool.lookaheads.neighbours_of(id), deferred: Deferred::END };
-        Self { mark: Mark::NOWHERE, hints, process }
+        Self { mark: Mark::NOWHERE, hints, was_undone: false, process }
     }
 
     /// Whether its next safe event must look at its history, or at sends that are unconfirmed.
@@ -162,17 +165,18 @@ impl<M: Model> Block<M> {
     /// Whether a turn would do nothing, unless there is mail.
     #[inline]
     pub fn is_idle(&self, plan: &RoundPlan) -> bool {
-        self.floor >= plan.horizon.max(plan.limit) && self.history.is_empty() && !self.is_short_of_memory()
+        self.floor >= plan.horizon.max(plan.limit)
+            && self.history.open_steps() == 0
+            && !self.is_short_of_memory()
     }
 
     /// Adds the block's part to the round's report, after a turn that took so much `work`.
     #[inline]
-    pub fn report(&mut self, work: usize, plan: &RoundPlan, output: &mut RoundOutput<M>) {
+    pub fn report(&mut self, work: usize, output: &mut RoundOutput<M>) {
         self.last_cost = work as u64;
         self.load += work as u64;
         output.report.floor = output.report.floor.min(self.floor);
         output.report.trigger = output.report.trigger.min(self.first_trigger());
-        output.feedback.was_too_narrow |= (plan.limit..plan.barrier).contains(&self.floor);
     }
 
     #[inline]
@@ -246,13 +250,15 @@ impl<M: Model> Turn<'_, M> {
         }
     }
 
+    /// Whether the turn goes on after its safe events, to collect fossils and to speculate.
+    #[inline]
+    pub fn is_optimistic(&self) -> bool {
+        let block = &*self.block;
+        self.plan.limit > self.plan.horizon || !block.history.is_empty() || block.unconfirmed.footprint() > 0
+    }
+
     /// Notes what the block has left to do.
     pub fn end(&mut self) {
-        let (block, feedback) = (&mut *self.block, &mut self.output.feedback);
-        block.floor = block.calendar.earliest().min(block.passive.earliest());
-        if !block.history.is_empty() {
-            feedback.uncommitted += block.history.open_steps() as u64;
-            feedback.is_short_of_memory |= block.is_short_of_memory();
-        }
+        self.block.floor = self.block.calendar.earliest().min(self.block.passive.earliest());
     }
 }

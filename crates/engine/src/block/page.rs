@@ -1,22 +1,26 @@
 //! A page of the [history](super::history): a few steps, with all that they saved, sent and observed.
 
-use std::ops::Range;
-
-use warpsim_model::{Counters, Envelope, Event, Key, Model};
+use warpsim_model::{Envelope, Event, Key, Model};
 
 use crate::Ledger;
 
 /// How many steps a page holds.
 pub(super) const LINES: u32 = 32;
 
+/// Each of its lists keeps so much room, however little it last held.
+const SPARE_BYTES: usize = 8 << 10;
+
 pub(super) struct Page<M: Model> {
     pub steps: Vec<Step<M::Event>>,
-    pub sends: Vec<Envelope<M::Event>>,
+    /// In the two lists of the [fast path](warpsim_model::FastPath::events).
+    pub sends: [Vec<Envelope<M::Event>>; 2],
     pub observations: Vec<M::Observation>,
     pub saved: Vec<u8>,
     /// How many steps are open, and a key that none of those is before.
     pub open: u32,
     pub earliest: Key,
+    /// Whether any of its steps may have sent a real event that is later than all that are known.
+    pub may_prolong_run: bool,
     /// Pages are numbered in the order in which they were begun.
     pub number: u64,
     /// The first page that undoing any of its steps may have to read.
@@ -38,10 +42,15 @@ pub(super) struct Step<E> {
     pub status: Status,
     /// The LP's step before this one.
     pub previous: Mark,
-    /// `None` if the step changed nothing, or is never to be undone.
-    pub before: Option<Before>,
-    pub sends: Range<u32>,
-    pub observations: Range<u32>,
+    pub before: Before,
+    pub ends: Ends,
+}
+
+/// Where a step's parts of its page's lists end. They begin where those of the line before end.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Ends {
+    pub sends: [u32; 2],
+    pub observations: u32,
 }
 
 /// What has become of a step. The first three are *open*.
@@ -59,7 +68,6 @@ pub(super) enum Status {
 /// How to get back to the state before a step.
 #[derive(Clone, Copy)]
 pub(super) struct Before {
-    pub counters: Counters,
     /// Where the state is in the page's `saved`. If it is not, an earlier step has it.
     pub snapshot: Option<u32>,
     /// The number of the page that has the snapshot.
@@ -80,6 +88,11 @@ impl Mark {
     }
 }
 
+impl Before {
+    /// For a step that changed nothing, or is never to be undone.
+    pub const NOTHING: Self = Self { snapshot: None, snapshot_page: u64::MAX, shares: 0 };
+}
+
 impl Status {
     #[inline]
     pub fn is_open(self) -> bool {
@@ -91,11 +104,12 @@ impl<M: Model> Page<M> {
     pub fn new() -> Self {
         Self {
             steps: Vec::with_capacity(LINES as usize),
-            sends: Vec::new(),
+            sends: Default::default(),
             observations: Vec::new(),
             saved: Vec::new(),
             open: 0,
             earliest: Key::MAX,
+            may_prolong_run: false,
             number: 0,
             needs: u64::MAX,
             edition: 0,
@@ -114,12 +128,30 @@ impl<M: Model> Page<M> {
         (mark.edition == self.edition).then_some((mark.place % LINES) as usize)
     }
 
+    /// Where the lists ended before the step on `line`.
+    #[inline]
+    fn starts(&self, line: usize) -> Ends {
+        self.steps.get(line.wrapping_sub(1)).map_or(Ends::default(), |step| step.ends)
+    }
+
+    /// What the step on `line` sent.
+    #[inline]
+    pub fn sends_of(&self, line: usize) -> impl Iterator<Item = &Envelope<M::Event>> {
+        let (starts, ends) = (self.starts(line).sends, self.steps[line].ends.sends);
+        (0..2).flat_map(move |list| &self.sends[list][starts[list] as usize..ends[list] as usize])
+    }
+
     /// Commits the steps before `bound`, which nothing can undo any more, as far as they are known to
     /// belong to the run: up to `last_real`, which they may raise.
     pub fn commit(&mut self, bound: Key, last_real: &mut Key, model: &M, ledger: &mut Ledger<M::Statistics>) {
-        let mut earliest = Key::MAX;
-        for step in self.steps.iter_mut().filter(|step| step.status.is_open()) {
-            let key = step.envelope.key;
+        let (mut earliest, mut observed) = (Key::MAX, 0);
+        for line in 0..self.steps.len() {
+            let step = &mut self.steps[line];
+            let (key, observations) = (step.envelope.key, observed..step.ends.observations as usize);
+            observed = observations.end;
+            if !step.status.is_open() {
+                continue;
+            }
             // A real event that is final belongs to the run, because a maintenance event may send one
             // only once it is known to belong to the run itself.
             let belongs = !step.envelope.event.is_maintenance() || key <= *last_real;
@@ -130,10 +162,12 @@ impl<M: Model> Page<M> {
             step.status = Status::Committed;
             self.open -= 1;
             ledger.totals.count(&step.envelope);
-            let real_sends =
-                part(&self.sends, &step.sends).iter().filter(|sent| !sent.event.is_maintenance());
-            *last_real = real_sends.fold(key.max(*last_real), |last, sent| last.max(sent.key));
-            for &observation in part(&self.observations, &step.observations) {
+            *last_real = key.max(*last_real);
+            if self.may_prolong_run {
+                let real_sends = self.sends_of(line).filter(|sent| !sent.event.is_maintenance());
+                *last_real = real_sends.fold(*last_real, |last, sent| last.max(sent.key));
+            }
+            for &observation in &self.observations[observations] {
                 model.tally(observation, &mut ledger.output);
             }
         }
@@ -144,7 +178,7 @@ impl<M: Model> Page<M> {
     #[inline]
     pub fn footprint(&self) -> usize {
         size_of_val(&self.steps[..])
-            + 2 * size_of_val(&self.sends[..])
+            + 2 * (self.sends[0].len() + self.sends[1].len()) * size_of::<Envelope<M::Event>>()
             + size_of_val(&self.observations[..])
             + self.saved.len()
     }
@@ -152,19 +186,14 @@ impl<M: Model> Page<M> {
     /// Forgets its steps, and keeps about as much room as they took.
     pub fn wipe(&mut self) {
         fn empty<T>(list: &mut Vec<T>) {
-            list.shrink_to(4 * list.len().max(LINES as usize));
+            list.shrink_to(4 * list.len() + SPARE_BYTES / size_of::<T>().max(1));
             list.clear();
         }
         self.steps.clear();
-        empty(&mut self.sends);
+        self.sends.iter_mut().for_each(empty);
         empty(&mut self.observations);
         empty(&mut self.saved);
+        self.may_prolong_run = false;
         (self.earliest, self.needs, self.edition) = (Key::MAX, u64::MAX, self.edition + 1);
     }
-}
-
-/// A step's part of one of its page's lists.
-#[inline]
-pub(super) fn part<'a, T>(list: &'a [T], range: &Range<u32>) -> &'a [T] {
-    &list[range.start as usize..range.end as usize]
 }

@@ -33,16 +33,16 @@ impl<M: Model> Turn<'_, M> {
                 activity.woken_by_anti_message += u64::from(cause == Cause::AntiMessage);
             }
         }
+        block.lps[index].was_undone |= undone > 0;
         block.stale.extend((undone > 0).then_some(id));
         self.worker.work += undone;
-        self.output.feedback.undone += undone as u64;
     }
 
     /// Brings an LP's state into line with its rollbacks, if it has had any.
     pub(super) fn coast_forward(&mut self, id: LpId) {
         let (index, block) = (self.block.index(id), &mut *self.block);
         let work = block.history.coast_forward(self.model, &mut block.lps[index], &mut self.worker.effects);
-        self.note_overhead(work);
+        self.worker.work += work;
     }
 
     /// [Rolls back](Self::roll_back) every event from `key` on.

@@ -2,28 +2,40 @@
 
 use std::time::{Duration, Instant};
 
-/// A snapshot smaller than this takes little longer than reading the clock would.
-const WORTH_TIMING: usize = 128;
+/// Reading the clock takes about as long as a small snapshot, so only one in so many of those is timed.
+const SAMPLE: u32 = 61;
+const SMALL: usize = 8 << 10;
 
-/// Adds up the time of snapshots, once a model has shown that its states are large enough to matter.
+/// Adds up the time of snapshots.
 #[derive(Default)]
 pub(crate) struct SavingTime {
-    /// The engine has no clock of its own. Nothing that it does depends on this one.
     pub clock: Option<fn() -> Instant>,
     pub total: Duration,
-    is_worth_timing: bool,
+    /// How many snapshots were not timed since the last that was, and how many are not to be.
+    skipped: u32,
+    to_skip: u32,
 }
 
 impl SavingTime {
     /// Runs `save`, which returns the size of the snapshot that it takes.
-    #[inline]
+    #[inline(always)]
     pub fn measure(&mut self, save: impl FnOnce() -> usize) -> usize {
-        let started = self.clock.filter(|_| self.is_worth_timing).map(|clock| (clock, clock()));
+        let started = self.clock.filter(|_| self.skipped >= self.to_skip).map(|clock| (clock, clock()));
         let bytes = save();
-        if let Some((clock, start)) = started {
-            self.total += clock() - start;
+        match started {
+            Some((clock, start)) => self.note_sample(clock, start, bytes),
+            None => self.skipped = self.skipped.saturating_add(1),
         }
-        self.is_worth_timing |= bytes >= WORTH_TIMING;
         bytes
+    }
+
+    #[cold]
+    fn note_sample(&mut self, clock: fn() -> Instant, start: Instant, bytes: usize) {
+        let end = clock();
+        let time = (end - start).saturating_sub(clock() - end);
+        // A small snapshot that took long was interrupted, and stands for no others.
+        let typical = time.min(Duration::from_micros(2));
+        self.total += time + typical * std::mem::take(&mut self.skipped);
+        self.to_skip = if bytes < SMALL { SAMPLE - 1 } else { 0 };
     }
 }

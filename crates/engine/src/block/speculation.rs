@@ -1,4 +1,6 @@
 //! Running events that may have to be undone.
+//!
+//! Most run in [streaks](super::speculative_streak). Those that need more care run one at a time, here.
 
 use warpsim_model::{Envelope, Event, Model};
 
@@ -10,7 +12,7 @@ use super::safe::Certainty;
 /// Saving a state is allowed to take this much work, in events. Larger states are saved on credit: the
 /// block speculates no more until it has run [`REPAYMENT`] safe events for each one of the excess. So saving takes
 /// a bounded share of the time however long a queue grows.
-const FREE_SAVING: usize = 32;
+pub(super) const FREE_SAVING: usize = 32;
 const REPAYMENT: usize = 8;
 
 impl<M: Model> Turn<'_, M> {
@@ -20,13 +22,18 @@ impl<M: Model> Turn<'_, M> {
             self.promote_passive_events(self.plan.limit);
         }
         let end = self.worker.work + self.block.quota.work;
-        while self.worker.work < end && self.block.saving_debt == 0 {
+        while self.worker.work < end
+            && self.block.saving_debt == 0
+            && self.block.calendar.has_before(self.plan.limit)
+        {
             if self.block.is_short_of_memory() {
                 self.worker.activity.memory_stalls += 1;
                 return;
             }
-            let Some(envelope) = self.pop_unless_ended() else { return };
-            self.run_speculative_event(envelope);
+            if !self.run_speculative_streak(end - self.worker.work) {
+                let Some(envelope) = self.pop_unless_ended() else { return };
+                self.run_speculative_event(envelope);
+            }
         }
     }
 
@@ -60,12 +67,8 @@ impl<M: Model> Turn<'_, M> {
         }
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
-        if block.quota.limits_saving {
-            block.saving_debt += REPAYMENT * work.saturating_sub(FREE_SAVING);
-        }
-        self.note_overhead(work);
+        self.note_saving(work);
         self.worker.activity.speculated += 1;
-        self.output.feedback.speculated += 1;
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
             return self.suspend(envelope, Some(before), reason);
@@ -77,7 +80,7 @@ impl<M: Model> Turn<'_, M> {
         if is_revival {
             self.worker.effects.clear();
         }
-        self.record(envelope, Status::Ran, Some(before));
+        self.record(envelope, Status::Ran, before);
         self.dispatch();
         if is_revival {
             self.roll_back(envelope.to, envelope.key, Cause::Caution);
@@ -92,8 +95,8 @@ impl<M: Model> Turn<'_, M> {
         let may_run = self.check_straggler(envelope);
         if may_run {
             let (index, block) = (self.block.index(envelope.to), &mut *self.block);
-            let is_unconfirmed = block.unconfirmed.has_sends_of(envelope.to);
-            block.lps[index].mark = if is_unconfirmed { Mark::BEGINNING } else { Mark::NOWHERE };
+            let lp = &mut block.lps[index];
+            lp.mark = if lp.was_undone { Mark::BEGINNING } else { Mark::NOWHERE };
         }
         may_run
     }
@@ -102,10 +105,8 @@ impl<M: Model> Turn<'_, M> {
     /// straggler. Returns false if the LP is suspended, and has kept the event.
     #[inline]
     fn check_straggler(&mut self, envelope: Envelope<M::Event>) -> bool {
-        let last = self.block.history.step(self.block.lps[self.block.index(envelope.to)].mark);
-        let is_ready = last.is_none_or(|last| {
-            matches!(last.status, Status::Ran | Status::Committed) && last.envelope.key < envelope.key
-        });
+        let is_ready =
+            self.block.history.is_ready(&self.block.lps[self.block.index(envelope.to)], envelope.key);
         is_ready || self.roll_back_for(envelope)
     }
 
@@ -117,23 +118,26 @@ impl<M: Model> Turn<'_, M> {
         let is_suspended = last.is_some_and(|last| matches!(last.status, Status::Failed | Status::Deferred));
         if is_suspended {
             self.worker.activity.deferred += 1;
-            self.record(envelope, Status::Deferred, None);
+            self.record(envelope, Status::Deferred, Before::NOTHING);
         }
         !is_suspended
     }
 
     /// Logs an event with its effects, and confirms or cancels what it sent when it ran before.
     #[inline]
-    pub(super) fn record(&mut self, envelope: Envelope<M::Event>, status: Status, before: Option<Before>) {
+    pub(super) fn record(&mut self, envelope: Envelope<M::Event>, status: Status, before: Before) {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
-        block.history.record(&mut block.lps[index], envelope, status, before, &mut self.worker.effects);
+        block.history.record(&mut block.lps[index], &envelope, status, before, &mut self.worker.effects);
+        block.history.note_sends(&self.worker.effects, self.worker.last_real);
         self.confirm_or_cancel(&envelope);
     }
 
-    /// Counts work on saving and restoring state, which a sequential run would not have done.
+    /// Counts the work of taking a snapshot, in events.
     #[inline]
-    pub(super) fn note_overhead(&mut self, events: usize) {
-        self.worker.work += events;
-        self.output.feedback.overhead += events as u64;
+    pub(super) fn note_saving(&mut self, work: usize) {
+        self.worker.work += work;
+        if self.block.quota.limits_saving {
+            self.block.saving_debt += REPAYMENT * work.saturating_sub(FREE_SAVING);
+        }
     }
 }

@@ -26,7 +26,7 @@ impl<M: Model> Turn<'_, M> {
         reason: Impossible,
     ) {
         self.worker.effects.clear();
-        self.record(envelope, Status::Failed, before);
+        self.record(envelope, Status::Failed, before.unwrap_or(Before::NOTHING));
         self.block.suspended.insert((envelope.key, envelope.to), (envelope, reason));
         self.worker.activity.suspensions += 1;
     }

@@ -9,7 +9,7 @@ use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use deferral::DeferralCheck;
-use warpsim_model::{Effects, Envelope, Event, Impossible, Model, Time, impossible};
+use warpsim_model::{Effects, Envelope, Event, Impossible, Model, Time, impossible, snapshot};
 
 use crate::execution::Process;
 use crate::panics::attempt;
@@ -152,8 +152,7 @@ fn save<M: Model>(lp: &Process<M>) -> Result<Vec<u8>, Impossible> {
 
 /// Loads an LP as from a checkpoint, and then as in a rollback.
 fn load<M: Model>(saved: &[u8]) -> Result<Process<M>, Box<dyn Error>> {
-    let (mut lp, mut snapshot): (Process<M>, _) = (postcard::from_bytes(saved)?, Vec::new());
-    lp.take_snapshot(&mut snapshot)?;
-    lp.restore(&snapshot)?;
-    Ok(lp)
+    let (lp, mut bytes): (Process<M>, _) = (postcard::from_bytes(saved)?, Vec::new());
+    snapshot::take(&lp, &mut bytes)?;
+    Ok(snapshot::restore(&bytes)?)
 }

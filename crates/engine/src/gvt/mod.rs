@@ -55,6 +55,8 @@ pub struct Report {
     pub rolled_back: u64,
     /// The bytes of the frames that have been sent so far in this epoch.
     pub frame_bytes: u64,
+    /// How long that has taken.
+    pub pace: Pace,
 }
 
 impl Report {
@@ -70,6 +72,7 @@ impl Report {
         processed: 0,
         rolled_back: 0,
         frame_bytes: 0,
+        pace: Pace { workers: 0, elapsed: 0, waited: 0 },
     };
 
     /// The report of both.
@@ -86,12 +89,34 @@ impl Report {
             processed: self.processed.wrapping_add(other.processed),
             rolled_back: self.rolled_back.wrapping_add(other.rolled_back),
             frame_bytes: self.frame_bytes.wrapping_add(other.frame_bytes),
+            pace: self.pace.merge(other.pace),
         }
     }
 
     /// Nothing below this key can be run, undone or woken any more by those who reported.
     pub fn gvt(&self) -> Key {
         self.floor.min(self.trigger)
+    }
+}
+
+/// How some hosts have spent this epoch so far. It steers the window, and can't change a result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// How many workers they have.
+    pub workers: u32,
+    /// The nanoseconds since the first of them began.
+    pub elapsed: u64,
+    /// The nanoseconds that their workers have waited, added up.
+    pub waited: u64,
+}
+
+impl Pace {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            workers: self.workers.saturating_add(other.workers),
+            elapsed: self.elapsed.max(other.elapsed),
+            waited: self.waited.saturating_add(other.waited),
+        }
     }
 }
 

@@ -2,14 +2,17 @@
 //!
 //! It is no process of its own. Whichever worker finishes a round's last task does this work.
 
+use std::time::Instant;
+
 use warpsim_model::{Key, Model, Time};
 
 use super::Options;
+use super::period::QUICK_EVENT;
 use super::round::{RoundOutput, RoundPlan};
 use super::scheduler::{Demand, Outputs};
-use super::window::{Feedback, Window};
+use super::window::Window;
 use crate::Malformed;
-use crate::gvt::{Decision, Exchange, Grid, Pipeline, Report, Termination, horizon};
+use crate::gvt::{Decision, Exchange, Grid, Pace, Pipeline, Report, Termination, horizon};
 use crate::partition::HostPlan;
 
 /// Rounds of at least so many events a worker are long enough to pay for sorting the queues now and then.
@@ -35,6 +38,9 @@ pub(super) struct Coordinator {
     window: Window,
     /// The host's counts so far.
     counts: Report,
+    pace: Pace,
+    /// When its first round closed.
+    began: Option<Instant>,
     long_rounds: u64,
     /// A moving average of a round's events and blocks, times [`RECENT`].
     recent_work: u64,
@@ -79,8 +85,10 @@ impl Coordinator {
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank, pipeline)),
             peers,
             termination,
-            window: Window::new(options.optimism, options.tuning, host.far, host.workers()),
+            window: Window::new(options.optimism, &options.tuning),
             counts: Report::EMPTY,
+            pace: Pace { workers: host.workers() as u32, ..Pace::default() },
+            began: None,
             long_rounds: 0,
             recent_work: 0,
             blocks: host.blocks.iter().map(|bounds| bounds.len() as u64 - 1).sum(),
@@ -89,12 +97,17 @@ impl Coordinator {
     }
 
     /// Makes the plan of the next round.
-    pub fn close_round<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Result<Closure, Malformed> {
+    pub fn close_round<M: Model>(
+        &mut self,
+        outputs: &Outputs<RoundOutput<M>>,
+        clock: Option<fn() -> Instant>,
+    ) -> Result<Closure, Malformed> {
         let round = self.gather(outputs);
         let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
         self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
         let host =
             Report { wants_cut: self.wants_cut, committed, processed, rolled_back, frame_bytes, ..round };
+        let host = Report { pace: self.measure_pace(&round, clock), ..host };
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
@@ -121,25 +134,40 @@ impl Coordinator {
 
     /// Merges the workers' reports.
     fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
-        let (mut report, mut feedback) = (Report::EMPTY, Feedback::default());
+        let mut report = Report::EMPTY;
         self.plan.senders.clear();
         for (worker, output) in outputs.iter() {
             report = report.merge(output.report);
-            feedback.merge(&output.feedback);
             self.plan.senders.extend(output.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
             }
         }
-        self.window.note_round(&feedback);
         report
+    }
+
+    /// With no clock, the time is reckoned from the work and the waiting.
+    fn measure_pace(&mut self, round: &Report, clock: Option<fn() -> Instant>) -> Pace {
+        let pace = &mut self.pace;
+        pace.waited += round.pace.waited;
+        pace.elapsed = match clock.filter(|_| self.window.is_adaptive()).map(|clock| clock()) {
+            Some(now) => (now - *self.began.get_or_insert(now)).as_nanos() as u64,
+            None => {
+                let work =
+                    (round.processed + round.rolled_back + self.blocks) * QUICK_EVENT.as_nanos() as u64;
+                pace.elapsed + (work + round.pace.waited) / self.workers as u64
+            }
+        };
+        *pace
     }
 
     fn decide(&mut self, run: &Report) -> Decision {
         self.plan.gvt_rounds += 1;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
-        self.window.adapt(run, run.gvt().time().saturating_sub(self.termination.gvt().time()));
         let decision = self.termination.decide(run);
+        if self.window.is_adaptive() {
+            self.window.adapt(run, decision == Decision::Continue);
+        }
         self.wants_cut &= !matches!(decision, Decision::Cut(_));
         decision
     }

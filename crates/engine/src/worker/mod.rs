@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | who runs what | `scheduler` and `pool` |
 //! | what a round is given and gives back | `round` and `mail` |
-//! | planning the next round | `coordinator`, and `window` for how far to run ahead |
+//! | planning the next round | `coordinator`, and `window` and `period` for how far to run ahead |
 //! | other hosts | `link` |
 
 mod activity;
@@ -17,6 +17,7 @@ mod coordinator;
 mod link;
 mod mail;
 mod options;
+mod period;
 mod pool;
 mod round;
 mod scheduler;
@@ -39,7 +40,7 @@ use warpsim_model::{Key, Model, Rows};
 
 pub use crate::block::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
-use crate::gvt::{Decision, Report};
+use crate::gvt::{Decision, Pace, Report};
 use crate::panics::silence_model_panics;
 use crate::{Codec, Diagnostic, Ledger, Malformed, Profile};
 
@@ -58,6 +59,8 @@ pub struct Worker<'p, M: Model> {
     diagnostic: Option<Diagnostic>,
     /// How much work it had done when the turn in hand began.
     turn_began: usize,
+    /// How much it will have done when a step next ends in the middle of a round.
+    pause_at: usize,
     /// Its counts when it last reported, and how long it has waited since.
     reported: Report,
     waited: Duration,
@@ -148,6 +151,7 @@ impl<'p, M: Model> Worker<'p, M> {
             shards: Vec::new(),
             diagnostic: None,
             turn_began: 0,
+            pause_at: 0,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
             wants_cut: false,
@@ -161,7 +165,6 @@ impl<'p, M: Model> Worker<'p, M> {
         transport: &mut impl Transport,
         may_steal: bool,
     ) -> Result<Step<M::Statistics>, BadInput> {
-        let enough = self.workspace.work + self.pool.tuning.least_step;
         loop {
             match self.phase {
                 Phase::Claiming if self.participant.claim(may_steal) => {
@@ -174,7 +177,8 @@ impl<'p, M: Model> Worker<'p, M> {
                 Phase::Running(work) => {
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
-                    if self.workspace.work >= enough {
+                    if self.workspace.work >= self.pause_at {
+                        self.pause_at = self.workspace.work + self.pool.tuning.least_step;
                         return Ok(Step::Worked(done));
                     }
                 }
@@ -185,11 +189,11 @@ impl<'p, M: Model> Worker<'p, M> {
         }
     }
 
-    /// Does one part of the task in hand. Returns what kind of work that was, and what is next.
+    /// Goes on with the task in hand until it is time to pause. Returns what kind of work was last, and what is next.
     #[inline]
     fn run_task(
         &mut self,
-        work: Work,
+        mut work: Work,
         transport: &mut impl Transport,
     ) -> Result<(Work, Option<Work>), BadInput> {
         let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
@@ -218,53 +222,56 @@ impl<'p, M: Model> Worker<'p, M> {
         let mut mail = mail_for(block.task).peekable();
         let is_routine = plan.decision == Some(Decision::Continue);
         if work == Work::Messaging && is_routine && block.is_idle(plan) && mail.peek().is_none() {
-            block.report(0, plan, output);
+            block.report(0, output);
             return Ok((work, None));
         }
         let mut turn = Turn { model, pool, plan, block, worker, output };
-        let next = match (work, plan.decision) {
-            (Work::Messaging, None) => Some(Work::Starting),
-            (Work::Messaging, Some(decision)) => {
-                turn.read_mail(mail)?;
-                match decision {
-                    Decision::Continue => Some(Work::SafeEvents),
-                    Decision::Prepare(time) => {
-                        turn.prepare_cut(Key::at(time));
-                        Some(Work::SafeEvents)
-                    }
-                    Decision::Cut(_) | Decision::End(_) => Some(Work::Saving),
-                    Decision::Halt(trigger) => {
-                        self.diagnostic =
-                            self.diagnostic.take().or_else(|| turn.block.diagnose(model, trigger));
-                        None
-                    }
-                }
-            }
-            (Work::SafeEvents, _) => Some(if turn.run_safe_events() { Work::Fossils } else { work }),
-            (Work::Fossils, _) => {
-                turn.collect_fossils();
-                Some(Work::Speculation)
-            }
-            (Work::Speculation, _) => {
-                turn.speculate();
-                None
-            }
-            (Work::Starting | Work::Saving, decision) => {
-                match (decision, &self.origin) {
-                    (Some(Decision::Cut(time)), _) => self.shards.push(turn.cut(time)),
-                    (Some(Decision::End(last)), _) => turn.finish(last),
-                    (_, Some(checkpoint)) => turn.resume(checkpoint)?,
-                    (_, None) => turn.start(),
-                }
-                turn.worker.work += pool.tuning.least_step;
-                None
-            }
-        };
-        if next.is_none() {
-            turn.end();
-            turn.block.report(turn.worker.work - self.turn_began, plan, turn.output);
+        if work == Work::Messaging && plan.decision.is_some() {
+            turn.read_mail(mail)?;
         }
-        Ok((work, next))
+        loop {
+            let next = match (work, plan.decision) {
+                (Work::Messaging, None) => Some(Work::Starting),
+                (Work::Messaging, Some(Decision::Continue)) => Some(Work::SafeEvents),
+                (Work::Messaging, Some(Decision::Prepare(time))) => {
+                    turn.prepare_cut(Key::at(time));
+                    Some(Work::SafeEvents)
+                }
+                (Work::Messaging, Some(Decision::Cut(_) | Decision::End(_))) => Some(Work::Saving),
+                (Work::Messaging, Some(Decision::Halt(trigger))) => {
+                    self.diagnostic = self.diagnostic.take().or_else(|| turn.block.diagnose(model, trigger));
+                    None
+                }
+                (Work::SafeEvents, _) if !turn.run_safe_events() => Some(work),
+                (Work::SafeEvents, _) => turn.is_optimistic().then_some(Work::Fossils),
+                (Work::Fossils, _) => {
+                    turn.collect_fossils();
+                    Some(Work::Speculation)
+                }
+                (Work::Speculation, _) => {
+                    turn.speculate();
+                    None
+                }
+                (Work::Starting | Work::Saving, decision) => {
+                    match (decision, &self.origin) {
+                        (Some(Decision::Cut(time)), _) => self.shards.push(turn.cut(time)),
+                        (Some(Decision::End(last)), _) => turn.finish(last),
+                        (_, Some(checkpoint)) => turn.resume(checkpoint)?,
+                        (_, None) => turn.start(),
+                    }
+                    turn.worker.work += pool.tuning.least_step;
+                    None
+                }
+            };
+            if next.is_none() {
+                turn.end();
+                turn.block.report(turn.worker.work - self.turn_began, turn.output);
+            }
+            match next {
+                Some(next) if turn.worker.work < self.pause_at => work = next,
+                _ => return Ok((work, next)),
+            }
+        }
     }
 
     /// Its part of what a full round has brought about, now that it has run its tasks.
@@ -302,15 +309,14 @@ impl<'p, M: Model> Worker<'p, M> {
             committed: committed.wrapping_sub(before.committed),
             processed: processed - before.processed,
             rolled_back: rolled_back - before.rolled_back,
+            pace: Pace { waited: std::mem::take(&mut self.waited).as_nanos() as u64, ..Pace::default() },
             ..Report::EMPTY
         });
-        output.feedback.events += processed - before.processed;
-        output.feedback.waited += std::mem::take(&mut self.waited);
         if !self.participant.finish() {
             return Ok(Step::Idle);
         }
         let (coordinator, outputs) = self.participant.closing().expect("it finished the last task");
-        let closure = coordinator.close_round(&outputs)?;
+        let closure = coordinator.close_round(&outputs, self.workspace.saving_time.clock)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
         if closure.should_sort_queues {
@@ -366,14 +372,18 @@ impl<'p, M: Model> Worker<'p, M> {
         self.waited += time;
     }
 
-    /// Lends the worker a clock, with which to measure its [saving time](Self::take_saving_time).
+    /// Lends the worker a clock, with which to steer the window and to measure its [saving time](Self::take_saving_time).
     pub fn set_clock(&mut self, clock: fn() -> Instant) {
         self.workspace.saving_time.clock = Some(clock);
     }
 
-    /// The time that it has spent saving LPs' states for rollbacks, since this was last asked.
-    pub fn take_saving_time(&mut self) -> Duration {
-        std::mem::take(&mut self.workspace.saving_time.total)
+    /// Takes out the time that it has spent saving LPs' states for rollbacks, but `at_most` so much. It is
+    /// estimated from samples, so it comes in lumps.
+    pub fn take_saving_time(&mut self, at_most: Duration) -> Duration {
+        let total = &mut self.workspace.saving_time.total;
+        let taken = at_most.min(*total);
+        *total -= taken;
+        taken
     }
 
     /// Takes out the rows of tables that have been committed, if they have at least so many cells. Shards hold

@@ -1,6 +1,7 @@
 //! What a worker is told.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Time};
@@ -76,18 +77,8 @@ pub struct Tuning {
     pub solo_round: u64,
     /// Rounds between hosts overlap only as far as their frames still have so many bytes.
     pub least_frame: u64,
-    /// The most work that a round's waiting can make up for, if speculation wastes it.
-    pub most_idle: u64,
-    /// With so many speculative events in hand, or an eighth as many safe ones, a quick round is long enough.
-    pub ample: usize,
-}
-
-impl Tuning {
-    /// The grain for workers that share cores, whose every wasted event takes time from another.
-    #[must_use]
-    pub fn for_shared_cores(self) -> Self {
-        Self { most_idle: 0, ..self }
-    }
+    /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
+    pub shortest_period: Duration,
 }
 
 impl Default for Tuning {
@@ -99,8 +90,7 @@ impl Default for Tuning {
             speculation: 4096,
             solo_round: 48,
             least_frame: 24 << 10,
-            most_idle: 16_384,
-            ample: 4096,
+            shortest_period: Duration::from_millis(1),
         }
     }
 }

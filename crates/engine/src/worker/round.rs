@@ -4,7 +4,6 @@ use warpsim_model::{Key, Model};
 
 use super::mail::Mailbox;
 use super::scheduler::Reset;
-use super::window::Feedback;
 use crate::gvt::{Decision, Report};
 
 /// What every task is told about the round.
@@ -31,7 +30,6 @@ pub(crate) struct RoundPlan {
 pub(crate) struct RoundOutput<M: Model> {
     /// Its counts are of this round alone.
     pub report: Report,
-    pub feedback: Feedback,
     pub has_mail: bool,
     /// By task.
     pub mail: Vec<Mailbox<M::Event>>,
@@ -41,19 +39,13 @@ pub(crate) struct RoundOutput<M: Model> {
 
 impl<M: Model> Default for RoundOutput<M> {
     fn default() -> Self {
-        Self {
-            report: Report::EMPTY,
-            feedback: Feedback::default(),
-            has_mail: false,
-            mail: Vec::new(),
-            received: Vec::new(),
-        }
+        Self { report: Report::EMPTY, has_mail: false, mail: Vec::new(), received: Vec::new() }
     }
 }
 
 impl<M: Model> Reset for RoundOutput<M> {
     fn reset(&mut self) {
-        (self.report, self.feedback) = (Report::EMPTY, Feedback::default());
+        self.report = Report::EMPTY;
         if std::mem::take(&mut self.has_mail) {
             self.mail.iter_mut().for_each(Mailbox::clear);
         }

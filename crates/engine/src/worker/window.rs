@@ -1,118 +1,96 @@
-//! Storm control: how far a worker may run past what is safe.
+//! Storm control: how far past the safe horizon events may run.
 //!
-//! Speculation buys longer rounds and nothing else. So the window widens while rounds are short, and
-//! narrows when the worker wastes more time than it would have spent waiting, or when the run as a whole
-//! undoes too much. The window is measured from the safe horizon, which follows GVT, and GVT leaps over
-//! idle virtual time.
+//! Speculation buys fewer rounds, and pays with snapshots and rollbacks. Which is dearer depends on the model, the
+//! traffic and the machines, so the window finds out by *trials*. It runs for a few rounds with another width, and keeps
+//! that if the run committed events faster. A trial that loses is put off for so long that trials take little of the time.
+//!
+//! It goes by the reports of the whole run alone. All hosts see the same ones, and so choose the same widths.
 
 use std::time::Duration;
 
 use warpsim_model::{Key, Time};
 
+use super::period::{Period, Reading};
 use super::{Optimism, Tuning};
 use crate::gvt::{Report, horizon};
 
-/// Work, waste and idle are all counted in quick events, which take about this long.
-const QUICK_EVENT: Duration = Duration::from_nanos(100);
-/// The work of an event that is run, taken back and cancelled.
-const UNDOING: u64 = 4;
+/// A trial wins if it is faster by this factor.
+const MARGIN: f64 = 1.03;
+/// A period has so many rounds at least. A trial ends after fewer if it is already [`CLEAR`] times as fast or as slow.
+const ROUNDS: u64 = 8;
+const FEWEST_ROUNDS: u64 = 3;
+const CLEAR: f64 = 1.7;
+/// A trial that loses is put off for this many times the time that it lost, and a few periods.
+const BACKOFF: u32 = 64;
+const PERIODS_OFF: u32 = 4;
+/// The workload has changed when the events in a stretch of virtual time have grown or shrunk by this factor. Trials
+/// that lost before are then put off for only a part of their time.
+const CHANGE: f64 = 3.0;
+const SOONER: u32 = 16;
 
-/// While rounds are quick, windows halve, narrow or widen warily if more than one in so many of the whole
-/// run's events is undone.
-const HALVE_AT: u64 = 2;
-const NARROW_AT: u64 = 8;
-const WARY_AT: u64 = 32;
-
-/// A window is never wider than so many strides of GVT, since the rest could only be far ahead of whoever
-/// holds GVT back.
-const WIDEST: u64 = 6;
-/// Room for a window to open when there is no lookahead, and so no stride.
-const LEAST_WIDTH: u64 = 16;
+/// A window is not widened beyond so many strides of GVT, since the rest is only far ahead of whoever holds GVT back.
+const WIDEST: f64 = 8.0;
+/// With less than this share of events undone, a window widens in larger steps. With more than that, it narrows in them.
+const CALM: f64 = 0.02;
+const STORMY: f64 = 0.25;
 
 pub(super) struct Window {
     optimism: Optimism,
-    tuning: Tuning,
-    lookahead: Time,
+    shortest_period: Duration,
+    /// The width that is in force, and the best that is known.
     width: u64,
-    /// Events run in this round, safe or not, and the time spent waiting.
-    events: usize,
-    waited: Duration,
-    workers: u64,
-    /// What the workers have done since the width was last adapted.
-    since: Feedback,
-    /// How far GVT has lately moved in a round, and how long the worker has waited in one.
-    stride: u64,
-    idle: u64,
-    /// Recent speculative events, and recent work on saving and undoing. Both fade by the round.
-    done: u64,
-    wasted: u64,
-    /// The events that the whole run has processed, and undone.
-    processed: Trend,
-    rolled_back: Trend,
+    chosen: u64,
+    /// When the width last changed or a period ended, and when measuring began, if it has.
+    changed: Reading,
+    measured_from: Option<Reading>,
+    /// Measuring waits until GVT has passed this, so that no width is credited with the speculation of the one before.
+    old_limit: Time,
+    /// The last period with the chosen width.
+    reference: Option<Period>,
+    trial: Option<Trial>,
+    /// The last defeat of each kind of trial.
+    defeats: [Option<Defeat>; 3],
+    /// The factor by which defeats have corrected the first guess at a width.
+    correction: f64,
+    now: Reading,
 }
 
-/// What workers have done, as far as the window needs to know. Amounts of work are in events.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Feedback {
-    /// Events run, those of them that were speculative, and events undone.
-    pub events: u64,
-    pub speculated: u64,
-    pub undone: u64,
-    /// Work on saving and restoring state.
-    pub overhead: u64,
-    /// Speculative events that are yet to be committed or undone.
-    pub uncommitted: u64,
-    pub waited: Duration,
-    /// Some block had events left, and none of them inside the window.
-    pub was_too_narrow: bool,
-    pub is_short_of_memory: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trial {
+    /// It opens the window, if that is shut.
+    Wider,
+    Narrower,
+    Shut,
 }
 
-impl Feedback {
-    pub fn merge(&mut self, other: &Self) {
-        self.events += other.events;
-        self.speculated += other.speculated;
-        self.undone += other.undone;
-        self.overhead += other.overhead;
-        self.uncommitted += other.uncommitted;
-        self.waited += other.waited;
-        self.was_too_narrow |= other.was_too_narrow;
-        self.is_short_of_memory |= other.is_short_of_memory;
-    }
-}
-
-/// A count, and how much it has lately grown.
-#[derive(Default)]
-struct Trend {
-    total: u64,
-    recent: u64,
-}
-
-impl Trend {
-    fn note(&mut self, total: u64) {
-        self.recent = (self.recent / 2).saturating_add(total.saturating_sub(self.total));
-        self.total = total;
-    }
+#[derive(Clone, Copy)]
+struct Defeat {
+    at: Duration,
+    backoff: Duration,
+    density: f64,
 }
 
 impl Window {
-    pub fn new(optimism: Optimism, tuning: Tuning, lookahead: Time, workers: usize) -> Self {
+    pub fn new(optimism: Optimism, tuning: &Tuning) -> Self {
         Self {
             optimism,
-            tuning,
-            lookahead,
+            shortest_period: tuning.shortest_period,
             width: 0,
-            events: 0,
-            waited: Duration::ZERO,
-            workers: workers as u64,
-            since: Feedback::default(),
-            stride: 0,
-            idle: 0,
-            done: 0,
-            wasted: 0,
-            processed: Trend::default(),
-            rolled_back: Trend::default(),
+            chosen: 0,
+            changed: Reading::default(),
+            measured_from: None,
+            old_limit: Time::ZERO,
+            reference: None,
+            trial: None,
+            defeats: [None; 3],
+            correction: 1.0,
+            now: Reading::default(),
         }
+    }
+
+    /// Whether it needs the reports' [pace](crate::gvt::Pace).
+    pub fn is_adaptive(&self) -> bool {
+        self.optimism == Optimism::Auto
     }
 
     /// No event at or after this key may run, even if it is safe.
@@ -132,114 +110,195 @@ impl Window {
         }
     }
 
-    /// Takes what the workers did in one of the host's rounds.
-    pub fn note_round(&mut self, round: &Feedback) {
-        self.since.merge(round);
-        self.since.uncommitted = round.uncommitted;
-    }
-
-    /// Adapts the width, now that GVT has got `further`.
-    pub fn adapt(&mut self, run: &Report, further: Time) {
-        let since = std::mem::take(&mut self.since);
-        let (speculative, short_of_memory) =
-            ((since.uncommitted / self.workers) as usize, since.is_short_of_memory);
-        (self.events, self.waited) =
-            ((since.events / self.workers) as usize, since.waited / self.workers as u32);
-        self.done += since.speculated.div_ceil(self.workers);
-        self.wasted += (since.overhead + UNDOING * since.undone).div_ceil(self.workers);
-        self.update_averages(run, further);
-        let tolerable = 2 * self.idle + self.done;
-        if short_of_memory || self.wasted > 3 * tolerable || self.is_worse_than(HALVE_AT) {
-            self.width /= 2;
-        } else if self.wasted > tolerable
-            || self.is_worse_than(NARROW_AT)
-            || self.is_ample(further, speculative)
-        {
-            self.width -= self.width.div_ceil(8);
-        } else if since.was_too_narrow {
-            // All workers widen by the same step and narrow by the same factor, so their windows converge.
-            let is_calm = 4 * self.wasted <= tolerable && !self.is_worse_than(WARY_AT);
-            let step = self.stride / if is_calm { 2 } else { 8 };
-            self.width = self
-                .width
-                .saturating_add(step + 1)
-                .min(self.stride.saturating_mul(WIDEST).saturating_add(LEAST_WIDTH));
+    /// Takes the report of a round of GVT. One that is not `is_routine`, such as a checkpoint's, says nothing of the width.
+    #[inline]
+    pub fn adapt(&mut self, run: &Report, is_routine: bool) {
+        self.now = Reading::of(run, self.now.rounds + 1);
+        match self.measured_from {
+            _ if !is_routine => self.set_width(self.width),
+            None => self.settle(),
+            Some(start) if self.now.rounds < start.rounds + FEWEST_ROUNDS => {}
+            Some(start) if self.now.elapsed < start.elapsed + self.shortest_period / 4 => {}
+            Some(start) => self.review(Period::between(&start, &self.now)),
         }
-        // A great waste, such as saving an LP with a long backlog, is paid off before the next.
-        self.wasted -= self.wasted.div_ceil(2).min(tolerable + 1);
-        self.done /= 2;
     }
 
-    fn update_averages(&mut self, run: &Report, further: Time) {
-        self.processed.note(run.processed);
-        self.rolled_back.note(run.rolled_back);
-        // A leap over idle virtual time says nothing about the rounds to come.
-        let reach = self.width.saturating_add(self.lookahead.0).max(LEAST_WIDTH);
-        blend(&mut self.stride, further.0.min(reach.saturating_mul(2)));
-        blend(&mut self.idle, self.tuning.most_idle.min(self.waited.div_duration_f64(QUICK_EVENT) as u64));
+    fn set_width(&mut self, width: u64) {
+        self.old_limit = self.now.gvt.saturating_add(Time(if width < self.width { self.width } else { 0 }));
+        (self.width, self.changed, self.measured_from) = (width, self.now, None);
     }
 
-    fn are_rounds_quick(&self) -> bool {
-        self.idle <= self.tuning.ample as u64
+    /// Begins to measure, once the last change of width has taken effect.
+    fn settle(&mut self) {
+        let since = Period::between(&self.changed, &self.now);
+        let is_overdue = self.reference.is_some_and(|reference| since.time > 2 * reference.time);
+        if since.rounds >= 2 && (self.now.gvt >= self.old_limit || is_overdue) {
+            self.measured_from = Some(self.now);
+        }
     }
 
-    /// Whether the run undoes more than one event in so many, and has no time for that. A worker can't go
-    /// by its own rollbacks alone: one that is far ahead causes them in those that are behind.
-    fn is_worse_than(&self, one_in: u64) -> bool {
-        self.are_rounds_quick() && self.rolled_back.recent > self.processed.recent / one_in
+    fn review(&mut self, period: Period) {
+        let is_complete = period.rounds >= ROUNDS && period.time >= self.shortest_period;
+        let Some((trial, reference)) = self.trial.zip(self.reference) else {
+            if is_complete || self.reference.is_none() {
+                self.end_period(period);
+            }
+            return;
+        };
+        let gain = period.rate() / reference.rate();
+        if is_complete || !(1.0 / CLEAR..CLEAR).contains(&gain) {
+            self.trial = None;
+            if gain > MARGIN { self.accept(trial, period) } else { self.reject(trial, &period, &reference) }
+        }
     }
 
-    /// Whether rounds are long enough, or lookahead alone would make them so. Even speculation that is
-    /// never undone costs more than safe work.
-    fn is_ample(&self, further: Time, speculative: usize) -> bool {
-        let safe_share = self.lookahead.0 as f64 / further.max(self.lookahead).0.max(1) as f64;
-        let safe_alone = (self.events as f64 * safe_share) as usize;
-        speculative.max(8 * safe_alone) > self.tuning.ample.max(self.idle as usize)
+    /// Ends a period with the chosen width, and begins a trial if one is due.
+    fn end_period(&mut self, period: Period) {
+        // A period in which a worker lost its core would make any trial look good, so it takes two in a row to count.
+        let last = self.reference.replace(period).filter(|last| last.rate() > period.rate() * CLEAR);
+        self.measured_from = Some(self.now);
+        if last.is_none() {
+            let order = match period.share_undone() > STORMY {
+                true => [Trial::Narrower, Trial::Shut, Trial::Wider],
+                false => [Trial::Wider, Trial::Shut, Trial::Narrower],
+            };
+            order.into_iter().any(|trial| self.is_due(trial, &period) && self.begin(trial, &period));
+        }
     }
-}
 
-/// Moves an average a quarter of the way to the latest value.
-fn blend(average: &mut u64, latest: u64) {
-    *average = *average - average.div_ceil(4) + latest.div_ceil(4);
+    fn is_due(&self, trial: Trial, period: &Period) -> bool {
+        self.defeats[trial as usize].is_none_or(|Defeat { at, backoff, density }| {
+            let has_changed = !(1.0 / CHANGE..CHANGE).contains(&(period.density() / density));
+            self.now.elapsed >= at.saturating_add(if has_changed { backoff / SOONER } else { backoff })
+        })
+    }
+
+    /// Begins a trial, unless it makes no sense after such a `period`.
+    fn begin(&mut self, trial: Trial, period: &Period) -> bool {
+        let (chosen, undone) = (self.chosen as f64, period.share_undone());
+        let width = match trial {
+            Trial::Wider if self.chosen == 0 => {
+                period.is_worth_speculating().then(|| (period.first_width() * self.correction).max(1.0))
+            }
+            Trial::Wider => {
+                (chosen < WIDEST * period.stride()).then_some(chosen * if undone < CALM { 3.0 } else { 2.0 })
+            }
+            Trial::Narrower => (self.chosen > 1).then_some(chosen / if undone > STORMY { 3.0 } else { 2.0 }),
+            Trial::Shut => (self.chosen > 0).then_some(0.0),
+        };
+        let Some(width) = width else { return false };
+        self.trial = Some(trial);
+        self.set_width(width as u64);
+        true
+    }
+
+    /// Keeps the width of a trial, and goes on in the same direction.
+    fn accept(&mut self, trial: Trial, period: Period) {
+        let (was_shut, reference) = (self.chosen == 0, self.reference.replace(period));
+        (self.chosen, self.measured_from) = (self.width, Some(self.now));
+        // The width that has just lost need not be tried again at once.
+        let back = match trial {
+            Trial::Wider if was_shut => Trial::Shut,
+            Trial::Wider => Trial::Narrower,
+            Trial::Narrower | Trial::Shut => Trial::Wider,
+        };
+        let lost = reference.map_or(Duration::ZERO, |reference| reference.time_lost_against(&period));
+        self.defeats[back as usize] = Some(self.defeat(lost, &period));
+        self.defeats[trial as usize] = None;
+        self.begin(trial, &period);
+    }
+
+    fn reject(&mut self, trial: Trial, period: &Period, reference: &Period) {
+        if self.chosen == 0 {
+            let step = if period.share_undone() > STORMY / 2.0 { 1.0 / 3.0 } else { 3.0 };
+            self.correction = (self.correction * step).clamp(1.0 / 9.0, 9.0);
+        }
+        let whole = Period::between(&self.changed, &self.now);
+        let lost = whole.time_lost_against(reference).max(period.time_lost_against(reference));
+        self.defeats[trial as usize] = Some(self.defeat(lost, reference));
+        self.set_width(self.chosen);
+    }
+
+    fn defeat(&self, lost: Duration, winner: &Period) -> Defeat {
+        let backoff = lost.saturating_mul(BACKOFF).saturating_add(winner.time.saturating_mul(PERIODS_OFF));
+        Defeat { at: self.now.elapsed, backoff, density: winner.density() }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::gvt::Pace;
 
-    const LOOKAHEAD: Time = Time(1000);
+    const LOOKAHEAD: u64 = 1000;
 
-    /// The width after a hundred rounds like this one, in each of which the run processes 1000 events.
-    fn width_after(undone: u64, round: Feedback) -> u64 {
-        let mut window = Window::new(Optimism::Auto, Tuning::default(), LOOKAHEAD, 1);
-        for rounds in 1..=100 {
-            window.note_round(&Feedback { was_too_narrow: true, ..round });
-            let run = Report { processed: 1000 * rounds, rolled_back: undone * rounds, ..Report::EMPTY };
-            window.adapt(&run, LOOKAHEAD);
+    /// A made-up run on one worker. Times are in nanoseconds of wall time.
+    #[derive(Clone, Copy)]
+    struct Workload {
+        events_in_a_lookahead: u64,
+        round_time: u64,
+        /// GVT moves no further in a round, and what runs beyond is undone.
+        longest_stride: u64,
+    }
+
+    const THIN: Workload = Workload { events_in_a_lookahead: 4, round_time: 20_000, longest_stride: 100_000 };
+    const DENSE: Workload =
+        Workload { events_in_a_lookahead: 1000, round_time: 200_000, longest_stride: 1000 };
+
+    impl Workload {
+        /// Adds a round with a window of `width` to `run`.
+        fn run_round(&self, width: u64, run: &mut Report) {
+            let stride = (LOOKAHEAD + width).min(self.longest_stride);
+            let [committed, processed] =
+                [stride, LOOKAHEAD + width].map(|span| span * self.events_in_a_lookahead / LOOKAHEAD);
+            run.floor = Key::at(run.floor.time() + Time(stride));
+            run.committed += committed;
+            run.rolled_back += processed - committed;
+            run.pace.waited += self.round_time;
+            run.pace.elapsed += self.round_time + processed * if width == 0 { 100 } else { 200 };
         }
-        window.width
+
+        /// Events a nanosecond with a fixed window.
+        fn rate_at(&self, width: u64) -> f64 {
+            let mut run = no_rounds();
+            self.run_round(width, &mut run);
+            run.committed as f64 / run.pace.elapsed as f64
+        }
     }
 
-    fn safe(events: u64) -> Feedback {
-        Feedback { events, ..Feedback::default() }
+    fn no_rounds() -> Report {
+        Report { floor: Key::ZERO, pace: Pace { workers: 1, ..Pace::default() }, ..Report::EMPTY }
+    }
+
+    /// Runs each workload for a second, and checks that the last went nearly as fast as with the best fixed window.
+    fn assert_nearly_best(workloads: &[Workload]) {
+        let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default()), no_rounds());
+        let mut share = 0.0;
+        for workload in workloads {
+            let start = run;
+            while run.pace.elapsed < start.pace.elapsed + 1_000_000_000 {
+                workload.run_round(window.width, &mut run);
+                window.adapt(&run, true);
+            }
+            let rate = (run.committed - start.committed) as f64 / 1e9;
+            share = rate / workload.rate_at(0).max(workload.rate_at(workload.longest_stride - LOOKAHEAD));
+        }
+        assert!(share > 0.85, "it ran at {share} of the best rate");
     }
 
     #[test]
-    fn it_opens_when_safe_work_is_scarce_but_only_by_a_few_strides() {
-        let width = width_after(0, safe(10));
-        assert!((LOOKAHEAD.0..10 * LOOKAHEAD.0).contains(&width), "{width}");
-        assert_eq!(width_after(0, safe(1000)), 0);
+    fn it_opens_as_far_as_pays_when_rounds_are_thin() {
+        assert_nearly_best(&[THIN]);
     }
 
     #[test]
-    fn it_stays_shut_while_other_hosts_undo_much() {
-        assert_eq!(width_after(200, safe(10)), 0);
+    fn it_stays_shut_when_speculation_is_undone_however_long_the_workers_wait() {
+        assert_nearly_best(&[DENSE]);
     }
 
     #[test]
-    fn time_that_would_go_on_waiting_may_be_wasted() {
-        let round = |waited| Feedback { overhead: 1000, waited, ..safe(1000) };
-        assert_eq!(width_after(200, round(Duration::from_micros(10))), 0);
-        assert!(width_after(200, round(Duration::from_millis(1))) > LOOKAHEAD.0);
+    fn it_follows_a_workload_that_changes() {
+        assert_nearly_best(&[DENSE, THIN]);
+        assert_nearly_best(&[THIN, DENSE]);
     }
 }

@@ -1,5 +1,7 @@
 //! The random hosts, options and timing of one epoch. None of them may change a result.
 
+use std::time::Duration;
+
 use warpsim_engine::Profile;
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::Shape;
@@ -99,8 +101,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             speculation: random.size(64),
             solo_round: random.pick(&[0, 0, 8, 24, u64::MAX]),
             least_frame: random.pick(&[1, 40, 100, u64::MAX]),
-            most_idle: random.pick(&[0, 16, 4096]),
-            ample: 2048,
+            shortest_period: Duration::from_micros(random.pick(&[0, 16, 4096])),
         },
     }
 }

@@ -1,0 +1,104 @@
+//! What the whole run did in some rounds of GVT, as the [window](super::window) measures it.
+
+use std::time::Duration;
+
+use warpsim_model::Time;
+
+use crate::gvt::Report;
+
+/// About the time that a quick event takes.
+pub(super) const QUICK_EVENT: Duration = Duration::from_nanos(100);
+
+/// Speculation can't pay if each worker has so many events in a round, and waits for less than this share of its time.
+const AMPLE: f64 = 256.0;
+const LITTLE_WAITING: f64 = 0.4;
+/// The first guess at a width is no more than so many strides of GVT.
+const WIDEST_GUESS: f64 = 16.0;
+
+/// The run's counts after some round.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reading {
+    pub rounds: u64,
+    pub gvt: Time,
+    pub elapsed: Duration,
+    waited: Duration,
+    workers: u32,
+    committed: u64,
+    rolled_back: u64,
+}
+
+/// The difference between two readings.
+#[derive(Clone, Copy)]
+pub(super) struct Period {
+    pub rounds: u64,
+    pub time: Duration,
+    /// In picoseconds of virtual time.
+    advance: f64,
+    /// By all workers together.
+    waited: Duration,
+    workers: f64,
+    committed: f64,
+    rolled_back: f64,
+}
+
+impl Reading {
+    #[inline]
+    pub fn of(run: &Report, rounds: u64) -> Self {
+        let Report { committed, rolled_back, pace, .. } = *run;
+        let [elapsed, waited] = [pace.elapsed, pace.waited].map(Duration::from_nanos);
+        Self { rounds, gvt: run.gvt().time(), elapsed, waited, workers: pace.workers, committed, rolled_back }
+    }
+}
+
+impl Period {
+    /// No quantity that is divided by is zero.
+    #[inline]
+    pub fn between(start: &Reading, end: &Reading) -> Self {
+        Self {
+            rounds: (end.rounds - start.rounds).max(1),
+            time: end.elapsed.saturating_sub(start.elapsed).max(Duration::from_nanos(1)),
+            advance: end.gvt.saturating_sub(start.gvt).0.max(1) as f64,
+            waited: end.waited.saturating_sub(start.waited),
+            workers: end.workers.max(1).into(),
+            committed: end.committed.saturating_sub(start.committed).max(1) as f64,
+            rolled_back: end.rolled_back.saturating_sub(start.rolled_back) as f64,
+        }
+    }
+
+    /// Committed events a second.
+    pub fn rate(&self) -> f64 {
+        self.committed / self.time.as_secs_f64()
+    }
+
+    /// Committed events in a picosecond of virtual time.
+    pub fn density(&self) -> f64 {
+        self.committed / self.advance
+    }
+
+    /// How far GVT moved in a round.
+    pub fn stride(&self) -> f64 {
+        self.advance / self.rounds as f64
+    }
+
+    /// Events undone for each that was committed.
+    pub fn share_undone(&self) -> f64 {
+        self.rolled_back / self.committed
+    }
+
+    /// How much sooner its events would have been committed at the rate of `other`.
+    pub fn time_lost_against(&self, other: &Self) -> Duration {
+        self.time.mul_f64((1.0 - self.rate() / other.rate()).max(0.0))
+    }
+
+    /// For a period without speculation: whether its rounds were short, or its workers had time to spare.
+    pub fn is_worth_speculating(&self) -> bool {
+        let events_in_a_round = self.committed / self.workers / self.rounds as f64;
+        events_in_a_round < AMPLE || self.waited.div_duration_f64(self.time) > LITTLE_WAITING * self.workers
+    }
+
+    /// For a period without speculation: the width that holds as much work as would fill its rounds twice.
+    pub fn first_width(&self) -> f64 {
+        let capacity = self.workers * self.time.div_duration_f64(QUICK_EVENT);
+        self.stride() * (2.0 * capacity / self.committed).clamp(1.0, WIDEST_GUESS)
+    }
+}
