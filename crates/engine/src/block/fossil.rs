@@ -41,7 +41,7 @@ impl<M: Model> Turn<'_, M> {
         while let Some(id) = self.block.stale.pop() {
             self.coast_forward(id);
         }
-        self.block.history.sweep(keeps_snapshots);
+        self.block.history.sweep(if keeps_snapshots { self.block.quota.kept } else { 0 });
         let worker = &mut *self.worker;
         if worker.discarded.rows().cell_count() > 0 || self.plan.gvt_rounds.is_multiple_of(1024) {
             worker.discarded = Output::default();

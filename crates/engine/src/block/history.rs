@@ -24,9 +24,11 @@ use crate::Ledger;
 const BYTES_PER_EVENT: usize = 256;
 /// A snapshot is shared by one more step for each so many of its bytes.
 const BYTES_PER_SHARE: usize = 64;
-/// How many pages are kept for the sake of their snapshots, and how many are begun between two sweeps for free ones.
-const KEPT_PAGES: u64 = 24;
-const SWEEP_EVERY: u64 = 4;
+/// So many pages are begun between two sweeps for free ones.
+const SWEEP_EVERY: u64 = 2;
+
+/// A step's event, what its status was, and what it sent.
+type Undone<'a, E> = (Envelope<E>, Status, [&'a [Envelope<E>]; 2]);
 
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
@@ -205,13 +207,8 @@ impl<M: Model> History<M> {
         self.current = None;
     }
 
-    /// Undoes an LP's last step if it is at or after `key`, and returns its event, what its status was, and what it
-    /// sent. The state catches up later, in [`Self::coast_forward`].
-    pub fn undo_from(
-        &mut self,
-        key: Key,
-        lp: &mut Lp<M>,
-    ) -> Option<(Envelope<M::Event>, Status, impl Iterator<Item = &Envelope<M::Event>> + use<'_, M>)> {
+    /// Undoes an LP's last step if it is at or after `key`. The state catches up later, in [`Self::coast_forward`].
+    pub fn undo_from(&mut self, key: Key, lp: &mut Lp<M>) -> Option<Undone<'_, M::Event>> {
         let mark = self.latest(lp);
         let page = self.pages.get_mut(mark.slot())?;
         let line = page.line(mark)?;
@@ -263,12 +260,12 @@ impl<M: Model> History<M> {
         self.pages_begun >= self.swept_at + SWEEP_EVERY
     }
 
-    /// Frees the pages that no rollback can need, but for the last few if it `keeps_snapshots`. No LP may be stale.
-    pub fn sweep(&mut self, keeps_snapshots: bool) {
-        if !keeps_snapshots && self.current.is_some_and(|slot| self.pages[slot as usize].open == 0) {
+    /// Frees the pages that no rollback can need, but for the last few, which hold about so many bytes. No LP may be stale.
+    pub fn sweep(&mut self, kept_bytes: usize) {
+        if kept_bytes == 0 && self.current.is_some_and(|slot| self.pages[slot as usize].open == 0) {
             self.close_page();
         }
-        let kept = if keeps_snapshots { KEPT_PAGES } else { 0 };
+        let kept = (kept_bytes * self.used.len() / self.footprint().max(1)) as u64;
         self.first_kept = self.first_kept.max(self.pages_begun.saturating_sub(kept));
         (self.swept_at, self.first_open, self.settled) = (self.pages_begun, self.pages_begun, 0);
         let mut needed = self.first_kept;

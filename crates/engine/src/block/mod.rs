@@ -51,6 +51,9 @@ use crate::execution::Process;
 use crate::worker::{Activity, Optimism, Options, Pool, RoundOutput, RoundPlan};
 use crate::{Diagnostic, Ledger};
 
+/// The committed history that a worker keeps is small enough to stay in its cache.
+const KEPT_BYTES: u64 = 256 << 10;
+
 /// LPs that share a queue, and are few enough that their turn finds much of their state in the cache.
 pub(crate) struct Block<M: Model> {
     /// Its number among the host's tasks.
@@ -86,6 +89,8 @@ pub(crate) struct Block<M: Model> {
 #[derive(Clone, Copy)]
 pub(crate) struct Quota {
     memory: u64,
+    /// What it keeps of committed history, for the sake of the snapshots.
+    kept: usize,
     /// In one turn.
     work: usize,
     /// Whether it holds back after saving a large state.
@@ -98,6 +103,7 @@ impl Quota {
         let blocks = blocks.max(1);
         Self {
             memory: options.memory.0 / blocks as u64,
+            kept: (options.memory.0 / 4).min(KEPT_BYTES) as usize / blocks,
             work: options.tuning.speculation.div_ceil(blocks),
             limits_saving: options.optimism == Optimism::Auto,
         }

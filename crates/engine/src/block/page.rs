@@ -136,9 +136,9 @@ impl<M: Model> Page<M> {
 
     /// What the step on `line` sent.
     #[inline]
-    pub fn sends_of(&self, line: usize) -> impl Iterator<Item = &Envelope<M::Event>> {
+    pub fn sends_of(&self, line: usize) -> [&[Envelope<M::Event>]; 2] {
         let (starts, ends) = (self.starts(line).sends, self.steps[line].ends.sends);
-        (0..2).flat_map(move |list| &self.sends[list][starts[list] as usize..ends[list] as usize])
+        [0, 1].map(|list| &self.sends[list][starts[list] as usize..ends[list] as usize])
     }
 
     /// Commits the steps before `bound`, which nothing can undo any more, as far as they are known to
@@ -164,7 +164,8 @@ impl<M: Model> Page<M> {
             ledger.totals.count(&step.envelope);
             *last_real = key.max(*last_real);
             if self.may_prolong_run {
-                let real_sends = self.sends_of(line).filter(|sent| !sent.event.is_maintenance());
+                let real_sends =
+                    self.sends_of(line).into_iter().flatten().filter(|sent| !sent.event.is_maintenance());
                 *last_real = real_sends.fold(*last_real, |last, sent| last.max(sent.key));
             }
             for &observation in &self.observations[observations] {

@@ -23,7 +23,7 @@ impl<M: Model> Turn<'_, M> {
         let (index, block, activity) = (self.block.index(id), &mut *self.block, &mut self.worker.activity);
         let mut undone = 0;
         while let Some((envelope, status, sends)) = block.history.undo_from(key, &mut block.lps[index]) {
-            block.unconfirmed.add(&envelope, sends);
+            block.unconfirmed.add(&envelope, sends.into_iter().flatten());
             block.calendar.push(envelope);
             undone += 1;
             activity.rolled_back += u64::from(status != Status::Deferred);

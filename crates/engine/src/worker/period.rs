@@ -65,9 +65,11 @@ impl Period {
         }
     }
 
-    /// Committed events a second.
-    pub fn rate(&self) -> f64 {
-        self.committed / self.time.as_secs_f64()
+    /// How many times as fast as `other` it surely was. Denser traffic alone commits more events in a second, and
+    /// thinner traffic alone covers more virtual time, so it must have done both.
+    pub fn speedup_over(&self, other: &Self) -> f64 {
+        let progress = (self.committed / other.committed).min(self.advance / other.advance);
+        progress * other.time.div_duration_f64(self.time)
     }
 
     /// Committed events in a picosecond of virtual time.
@@ -85,9 +87,9 @@ impl Period {
         self.rolled_back / self.committed
     }
 
-    /// How much sooner its events would have been committed at the rate of `other`.
+    /// How much sooner it would surely have been over at the speed of `other`.
     pub fn time_lost_against(&self, other: &Self) -> Duration {
-        self.time.mul_f64((1.0 - self.rate() / other.rate()).max(0.0))
+        self.time.mul_f64((1.0 - other.speedup_over(self).recip()).max(0.0))
     }
 
     /// For a period without speculation: whether its rounds were short, or its workers had time to spare.

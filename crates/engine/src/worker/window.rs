@@ -33,6 +33,8 @@ const WIDEST: f64 = 8.0;
 /// With less than this share of events undone, a window widens in larger steps. With more than that, it narrows in them.
 const CALM: f64 = 0.02;
 const STORMY: f64 = 0.25;
+/// The factors by which a trial changes the width. After a defeat it takes the smallest.
+const STEPS: [f64; 3] = [1.4, 2.0, 3.0];
 
 pub(super) struct Window {
     optimism: Optimism,
@@ -145,8 +147,8 @@ impl Window {
             }
             return;
         };
-        let gain = period.rate() / reference.rate();
-        if is_complete || !(1.0 / CLEAR..CLEAR).contains(&gain) {
+        let (gain, loss) = (period.speedup_over(&reference), reference.speedup_over(&period));
+        if is_complete || gain.max(loss) > CLEAR {
             self.trial = None;
             if gain > MARGIN { self.accept(trial, period) } else { self.reject(trial, &period, &reference) }
         }
@@ -155,7 +157,7 @@ impl Window {
     /// Ends a period with the chosen width, and begins a trial if one is due.
     fn end_period(&mut self, period: Period) {
         // A period in which a worker lost its core would make any trial look good, so it takes two in a row to count.
-        let last = self.reference.replace(period).filter(|last| last.rate() > period.rate() * CLEAR);
+        let last = self.reference.replace(period).filter(|last| last.speedup_over(&period) > CLEAR);
         self.measured_from = Some(self.now);
         if last.is_none() {
             let order = match period.share_undone() > STORMY {
@@ -176,14 +178,14 @@ impl Window {
     /// Begins a trial, unless it makes no sense after such a `period`.
     fn begin(&mut self, trial: Trial, period: &Period) -> bool {
         let (chosen, undone) = (self.chosen as f64, period.share_undone());
+        let has_lost = self.defeats[trial as usize].is_some();
+        let step = |is_far: bool| if has_lost { STEPS[0] } else { STEPS[1 + usize::from(is_far)] };
         let width = match trial {
             Trial::Wider if self.chosen == 0 => {
                 period.is_worth_speculating().then(|| (period.first_width() * self.correction).max(1.0))
             }
-            Trial::Wider => {
-                (chosen < WIDEST * period.stride()).then_some(chosen * if undone < CALM { 3.0 } else { 2.0 })
-            }
-            Trial::Narrower => (self.chosen > 1).then_some(chosen / if undone > STORMY { 3.0 } else { 2.0 }),
+            Trial::Wider => (chosen < WIDEST * period.stride()).then_some(chosen * step(undone < CALM)),
+            Trial::Narrower => (self.chosen > 1).then_some(chosen / step(undone > STORMY)),
             Trial::Shut => (self.chosen > 0).then_some(0.0),
         };
         let Some(width) = width else { return false };
