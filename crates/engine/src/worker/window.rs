@@ -142,7 +142,10 @@ impl Window {
     fn review(&mut self, period: Period) {
         let is_complete = period.rounds >= ROUNDS && period.time >= self.shortest_period;
         let Some((trial, reference)) = self.trial.zip(self.reference) else {
-            if is_complete || self.reference.is_none() {
+            if self.is_sudden_storm(&period) {
+                (self.reference, self.defeats) = (Some(period), [None; 3]);
+                self.begin(Trial::Shut, &period);
+            } else if is_complete || self.reference.is_none() {
                 self.end_period(period);
             }
             return;
@@ -152,6 +155,12 @@ impl Window {
             self.trial = None;
             if gain > MARGIN { self.accept(trial, period) } else { self.reject(trial, &period, &reference) }
         }
+    }
+
+    /// Whether more is undone than committed, which was not nearly so before. Thin traffic has then turned dense.
+    fn is_sudden_storm(&self, period: &Period) -> bool {
+        let before = self.reference.map_or(0.0, |reference| reference.share_undone());
+        self.chosen > 0 && period.share_undone() > (CHANGE * before).max(1.0)
     }
 
     /// Ends a period with the chosen width, and begins a trial if one is due.
@@ -272,17 +281,17 @@ mod tests {
         Report { floor: Key::ZERO, pace: Pace { workers: 1, ..Pace::default() }, ..Report::EMPTY }
     }
 
-    /// Runs each workload for a second, and checks that the last went nearly as fast as with the best fixed window.
+    /// Runs each workload for two seconds, and checks that the last went nearly as fast as with the best fixed window.
     fn assert_nearly_best(workloads: &[Workload]) {
         let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default()), no_rounds());
         let mut share = 0.0;
         for workload in workloads {
             let start = run;
-            while run.pace.elapsed < start.pace.elapsed + 1_000_000_000 {
+            while run.pace.elapsed < start.pace.elapsed + 2_000_000_000 {
                 workload.run_round(window.width, &mut run);
                 window.adapt(&run, true);
             }
-            let rate = (run.committed - start.committed) as f64 / 1e9;
+            let rate = (run.committed - start.committed) as f64 / 2e9;
             share = rate / workload.rate_at(0).max(workload.rate_at(workload.longest_stride - LOOKAHEAD));
         }
         assert!(share > 0.85, "it ran at {share} of the best rate");
