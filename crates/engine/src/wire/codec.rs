@@ -7,8 +7,9 @@
 use warpsim_model::{Envelope, Event, Packed};
 
 use super::bits::{Reader, Writer};
+use super::links::Links;
 use super::row::{self, NARROW, WIDE};
-use super::table::{Links, MOST_ROWS, Table};
+use super::table::{MOST_ROWS, Table};
 use super::{Entry, Malformed, append};
 
 /// The tables of narrow rows. An event with no packed form has its length for its field.
@@ -16,7 +17,7 @@ const ANTI_MESSAGES: usize = 0;
 const PASSIVE: usize = 1;
 const SERIALISED: usize = 2;
 const NARROW_TABLES: usize = 3;
-/// The tables of wide rows: for each form, one without links and then one with.
+/// The tables of wide rows: two for each form. Here as above, only those with odd numbers have links.
 const WIDE_TABLES: usize = 2 * Packed::FORMS as usize;
 
 /// What one end of a connection remembers of all that has crossed it in one direction.
@@ -42,25 +43,18 @@ impl Codec {
         let Envelope { key, to, .. } = entry.address();
         let narrow = |field| row::from_fields(key, to, [field]);
         match entry {
-            Entry::AntiMessage(_) => {
-                self.narrow[ANTI_MESSAGES].push_literal(&mut dictionary.narrow[ANTI_MESSAGES], narrow(0));
-            }
-            Entry::Passive(Envelope { event, .. }) => {
-                self.narrow[PASSIVE].push_on_link(&mut dictionary.narrow[PASSIVE], narrow(event));
-            }
+            Entry::AntiMessage(_) => self.narrow[ANTI_MESSAGES].rows.push(narrow(0)),
+            Entry::Passive(Envelope { event, .. }) => self.narrow[PASSIVE].rows.push(narrow(event)),
             Entry::Event(Envelope { event, .. }) => match event.pack() {
                 Some(Packed { form, is_on_link, fields }) => {
                     assert!(form < Packed::FORMS, "an event was packed with a form that is too large");
                     let table = 2 * usize::from(form) + usize::from(is_on_link);
-                    let (table, links) = (&mut self.wide[table], &mut dictionary.wide[table]);
-                    let row = row::from_fields(key, to, fields);
-                    if is_on_link { table.push_on_link(links, row) } else { table.push_literal(links, row) }
+                    self.wide[table].rows.push(row::from_fields(key, to, fields));
                 }
                 None => {
                     let start = self.serialised.len();
                     append(&event, &mut self.serialised);
-                    let row = narrow((self.serialised.len() - start) as u32);
-                    self.narrow[SERIALISED].push_literal(&mut dictionary.narrow[SERIALISED], row);
+                    self.narrow[SERIALISED].rows.push(narrow((self.serialised.len() - start) as u32));
                 }
             },
         }
@@ -111,20 +105,24 @@ impl Codec {
         visit: &mut impl FnMut(Entry<E>) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
         let open = |row: &[u32; NARROW]| row::to_fields(row).map(|[field]| field);
-        let (table, [anti_messages, passive, unpacked]) = (&mut self.narrow[0], links);
-        if bits.take(1) == 1 {
-            table.read(anti_messages, false, bits, |row| visit(Entry::AntiMessage(open(row).map(drop))))?;
-        }
-        if bits.take(1) == 1 {
-            table.read(passive, true, bits, |row| visit(Entry::Passive(open(row))))?;
-        }
-        if bits.take(1) == 1 {
-            table.read(unpacked, false, bits, |row| {
-                let Envelope { key, to, event: length } = open(row);
-                let bytes = serialised.split_off(..length as usize).ok_or(Malformed::Framing)?;
-                let event = postcard::from_bytes(bytes).map_err(|_| Malformed::Event(key))?;
-                visit(Entry::Event(Envelope { key, to, event }))
-            })?;
+        for (table, links) in links.iter_mut().enumerate() {
+            if bits.take(1) == 0 {
+                continue;
+            }
+            let mut rows = self.narrow[0].read(links, table % 2 == 1, bits)?.map(open);
+            match table {
+                ANTI_MESSAGES => rows.try_for_each(|row| visit(Entry::AntiMessage(row.map(drop))))?,
+                PASSIVE => {
+                    for row in rows {
+                        visit(Entry::Passive(row))?;
+                    }
+                }
+                _ => rows.try_for_each(|Envelope { key, to, event: length }| {
+                    let bytes = serialised.split_off(..length as usize).ok_or(Malformed::Framing)?;
+                    let event = postcard::from_bytes(bytes).map_err(|_| Malformed::Event(key))?;
+                    visit(Entry::Event(Envelope { key, to, event }))
+                })?,
+            }
         }
         Ok(())
     }
@@ -141,11 +139,11 @@ impl Codec {
                 continue;
             }
             let (form, is_on_link) = ((table / 2) as u8, table % 2 == 1);
-            self.wide[0].read(links, is_on_link, bits, |row| {
+            for row in self.wide[0].read(links, is_on_link, bits)? {
                 let Envelope { key, to, event: fields } = row::to_fields(row);
                 let event = E::unpack(&Packed { form, is_on_link, fields }).ok_or(Malformed::Event(key))?;
-                visit(Entry::Event(Envelope { key, to, event }))
-            })?;
+                visit(Entry::Event(Envelope { key, to, event }))?;
+            }
         }
         Ok(())
     }
@@ -153,10 +151,10 @@ impl Codec {
 
 /// Writes a bit for each table, and after it the table if it has any rows.
 fn write_tables<const N: usize>(tables: &mut [Table<N>], links: &mut [Links<N>], bits: &mut Writer) {
-    for (table, links) in tables.iter_mut().zip(links) {
-        bits.put(u32::from(!table.is_empty()), 1);
-        if !table.is_empty() {
-            table.write(links, bits);
+    for (number, (table, links)) in tables.iter_mut().zip(links).enumerate() {
+        bits.put(u32::from(!table.rows.is_empty()), 1);
+        if !table.rows.is_empty() {
+            table.write(links, number % 2 == 1, bits);
         }
     }
 }

@@ -11,6 +11,7 @@
 mod bits;
 mod codec;
 mod column;
+mod links;
 mod row;
 mod table;
 

@@ -40,20 +40,22 @@ pub(super) fn to_fields<const N: usize, const F: usize>(row: &[u32; N]) -> Envel
     Envelope { key, to: LpId(receiver % LpId::LIMIT), event: fields }
 }
 
-/// How `row` differs from `last`, with the sign in the lowest bit so that small differences are small numbers.
+/// Makes `row` the `last`, and returns the differences, each with its sign in the lowest bit.
 #[inline(always)]
-pub(super) fn difference<const N: usize>(row: &[u32; N], last: &[u32; N]) -> [u32; N] {
-    std::array::from_fn(|column| {
-        let signed = row[column].wrapping_sub(last[column]) as i32;
-        (signed << 1 ^ signed >> 31) as u32
-    })
+pub(super) fn replace<const N: usize>(last: &mut [u32; N], row: &[u32; N]) -> [u32; N] {
+    let mut differences = std::mem::replace(last, *row);
+    for column in 0..N {
+        let signed = row[column].wrapping_sub(differences[column]) as i32;
+        differences[column] = (signed << 1 ^ signed >> 31) as u32;
+    }
+    differences
 }
 
-/// The inverse of [`difference`].
+/// The inverse of [`replace`]: turns the differences into their row, and makes that the `last`.
 #[inline(always)]
-pub(super) fn sum<const N: usize>(last: &[u32; N], difference: &[u32; N]) -> [u32; N] {
-    std::array::from_fn(|column| {
-        let folded = difference[column];
-        last[column].wrapping_add(folded >> 1 ^ (folded & 1).wrapping_neg())
-    })
+pub(super) fn restore<const N: usize>(last: &mut [u32; N], row: &mut [u32; N]) {
+    for column in 0..N {
+        row[column] = last[column].wrapping_add(row[column] >> 1 ^ (row[column] & 1).wrapping_neg());
+    }
+    *last = *row;
 }

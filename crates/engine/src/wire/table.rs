@@ -5,133 +5,107 @@
 //! from the literal before it. If the form has links, a literal makes its link known.
 //!
 //! ```text
-//! the literals | the rows on known links        each: how many | which columns are not all zero | those columns
+//! the literals | the steps from each row's link to the next | the rows on those links
+//! each of the three: how many | which columns are not all zero | those columns
 //! ```
 
-use std::collections::hash_map::Entry;
-
-use rustc_hash::FxHashMap;
+use warpsim_model::prefetch_one;
 
 use super::bits::{Reader, Writer};
-use super::row::{self, LINK_COLUMNS};
-use super::{Malformed, column};
+use super::links::{LINK_BITS, Links};
+use super::{Malformed, column, row};
 
 /// The most rows in a batch, so that the work on it stays in the cache.
 pub(super) const MOST_ROWS: usize = 1 << ROW_BITS;
 const ROW_BITS: u32 = 13;
-/// A link's number is two digits of this many bits. Before the numbers can run out, all links are forgotten.
-const DIGIT_BITS: u32 = 9;
-const MOST_LINKS: usize = (1 << (2 * DIGIT_BITS)) - MOST_ROWS;
-
-/// What one end of a connection remembers of one form.
-pub(super) struct Links<const N: usize> {
-    /// Only the sending end needs to look links up.
-    numbers: FxHashMap<[u32; LINK_COLUMNS], u32>,
-    last_rows: Vec<[u32; N]>,
-    last_literal: [u32; N],
-}
-
-impl<const N: usize> Default for Links<N> {
-    fn default() -> Self {
-        Self { numbers: FxHashMap::default(), last_rows: Vec::new(), last_literal: [0; N] }
-    }
-}
-
-impl<const N: usize> Links<N> {
-    fn forget_if_full(&mut self) {
-        if self.last_rows.len() > MOST_LINKS {
-            *self = Self::default();
-        }
-    }
-}
+/// Links are sorted by two digits of this many bits.
+const DIGIT_BITS: u32 = LINK_BITS / 2;
+/// How many rows ahead a link's last row is fetched.
+const AHEAD: usize = 8;
 
 /// Room for writing and reading tables.
 #[derive(Default)]
 pub(super) struct Table<const N: usize> {
+    /// Those that are to be written, and the literals that were last read.
+    pub rows: Vec<[u32; N]>,
     literals: Vec<[u32; N]>,
-    rows: Vec<[u32; N]>,
-    /// For each of `rows`, its link's number and then its own, in one number.
+    /// For each row on a known link, the link's number and then its own, in one number.
     order: Vec<u32>,
     spare_order: Vec<u32>,
+    steps: Vec<[u32; 1]>,
     differences: Vec<[u32; N]>,
 }
 
 impl<const N: usize> Table<N> {
-    pub fn is_empty(&self) -> bool {
-        self.literals.is_empty() && self.rows.is_empty()
-    }
-
-    /// Adds a row of a form that has no links. Such rows keep their order.
-    #[inline(always)]
-    pub fn push_literal(&mut self, links: &mut Links<N>, row: [u32; N]) {
-        self.literals.push(row::difference(&row, &links.last_literal));
-        links.last_literal = row;
-    }
-
-    #[inline(always)]
-    pub fn push_on_link(&mut self, links: &mut Links<N>, row: [u32; N]) {
-        match links.numbers.entry(*row.first_chunk().expect("every row names a link")) {
-            Entry::Occupied(number) => {
-                self.order.push(number.get() << ROW_BITS | self.rows.len() as u32);
-                self.rows.push(row);
-            }
-            Entry::Vacant(number) => {
-                number.insert(links.last_rows.len() as u32);
-                links.last_rows.push(row);
-                self.push_literal(links, row);
+    /// Writes the rows, and empties the table. Those of a form that has no links keep their order.
+    pub fn write(&mut self, links: &mut Links<N>, has_links: bool, bits: &mut Writer) {
+        self.differences.clear();
+        self.order.clear();
+        if has_links {
+            links.begin_lookups();
+            self.rows.iter().for_each(|row| links.anticipate(row));
+        }
+        for (place, row) in (0..).zip(&self.rows) {
+            match has_links.then(|| links.find_or_add(row)).flatten() {
+                Some(link) => self.order.push(link << ROW_BITS | place),
+                None => self.differences.push(row::replace(&mut links.last_literal, row)),
             }
         }
-    }
-
-    /// Writes the rows that were added, and empties the table.
-    pub fn write(&mut self, links: &mut Links<N>, bits: &mut Writer) {
-        write_rows(&self.literals, bits);
-        self.sort_by_link();
-        let mut previous_link = 0;
-        self.differences.clear();
-        self.differences.extend(self.order.iter().map(|&both| {
-            let (link, row) = (both >> ROW_BITS, &self.rows[both as usize % MOST_ROWS]);
-            let last = &mut links.last_rows[link as usize];
-            let mut difference = row::difference(row, last);
-            *last = *row;
-            // The first column is the same all along a link, so its place is free to say which link.
-            difference[0] = link - std::mem::replace(&mut previous_link, link);
-            difference
-        }));
         write_rows(&self.differences, bits);
-        self.literals.clear();
+        self.write_known(&mut links.last_rows, bits);
         self.rows.clear();
-        self.order.clear();
-        links.forget_if_full();
+        links.make_room_for(MOST_ROWS);
     }
 
-    /// Reads a table, and shows `visit` each row.
-    #[inline(always)]
+    fn write_known(&mut self, last_rows: &mut [[u32; N]], bits: &mut Writer) {
+        self.sort_by_link();
+        let (order, mut previous) = (&self.order[..], 0);
+        let links = order.iter().map(|both| both >> ROW_BITS);
+        self.steps.clear();
+        self.steps.extend(links.map(|link| [link - std::mem::replace(&mut previous, link)]));
+        write_rows(&self.steps, bits);
+        self.differences.resize(order.len(), [0; N]);
+        for (place, (&both, difference)) in order.iter().zip(&mut self.differences).enumerate() {
+            let later = order.get(place + AHEAD).unwrap_or(&both);
+            prefetch_one(&last_rows[(later >> ROW_BITS) as usize]);
+            let (last, row) =
+                (&mut last_rows[(both >> ROW_BITS) as usize], &self.rows[both as usize % MOST_ROWS]);
+            *difference = row::replace(last, row);
+        }
+        write_rows(&self.differences, bits);
+    }
+
+    /// Reads a table, and returns its rows.
     pub fn read(
         &mut self,
         links: &mut Links<N>,
         has_links: bool,
         bits: &mut Reader,
-        mut visit: impl FnMut(&[u32; N]) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        read_rows(&mut self.differences, bits)?;
-        for difference in &self.differences {
-            links.last_literal = row::sum(&links.last_literal, difference);
-            links.last_rows.extend(has_links.then_some(links.last_literal));
-            visit(&links.last_literal)?;
+    ) -> Result<impl Iterator<Item = &[u32; N]>, Malformed> {
+        let bits_before = bits.bits_left();
+        read_rows(&mut self.literals, bits)?;
+        self.literals.iter_mut().for_each(|row| row::restore(&mut links.last_literal, row));
+        if has_links {
+            links.last_rows.extend_from_slice(&self.literals);
         }
-        read_rows(&mut self.differences, bits)?;
+        read_rows(&mut self.steps, bits)?;
         let mut link = 0_u32;
-        for difference in &self.differences {
-            link = link.wrapping_add(difference[0]);
-            let last = links.last_rows.get_mut(link as usize).ok_or(Malformed::Framing)?;
-            let mut row = row::sum(last, difference);
-            row[0] = last[0];
-            *last = row;
-            visit(&row)?;
+        for [step] in &mut self.steps {
+            link = link.wrapping_add(*step);
+            *step = link;
+            prefetch_one(links.last_rows.get(link as usize).ok_or(Malformed::Framing)?);
         }
-        links.forget_if_full();
-        Ok(())
+        read_rows(&mut self.differences, bits)?;
+        // No two rows are the same, so each takes a bit at least. A short frame can't hold a vast batch.
+        let is_too_short = bits_before - bits.bits_left() < self.literals.len() + self.steps.len();
+        if self.differences.len() != self.steps.len() || is_too_short {
+            return Err(Malformed::Framing);
+        }
+        for (row, &[link]) in self.differences.iter_mut().zip(&self.steps) {
+            row::restore(&mut links.last_rows[link as usize], row);
+        }
+        links.make_room_for(MOST_ROWS);
+        Ok(self.literals.iter().chain(&self.differences))
     }
 
     /// A radix sort, which takes a third of the time of comparing.
@@ -161,7 +135,10 @@ fn write_rows<const N: usize>(rows: &[[u32; N]], bits: &mut Writer) {
     if rows.is_empty() {
         return;
     }
-    let any = rows.iter().fold([0; N], |any, row| std::array::from_fn(|column| any[column] | row[column]));
+    let mut any = [0; N];
+    for row in rows {
+        any.iter_mut().zip(row).for_each(|(any, number)| *any |= number);
+    }
     bits.put_all(any.iter().map(|&any| (u32::from(any != 0), 1)));
     for column in (0..N).filter(|&column| any[column] != 0) {
         column::write(bits, rows, column, any[column]);
@@ -174,8 +151,7 @@ fn read_rows<const N: usize>(rows: &mut Vec<[u32; N]>, bits: &mut Reader) -> Res
     if count == 0 {
         return Ok(());
     }
-    // No row equals the one before it, so each takes a bit at least.
-    if count > MOST_ROWS.min(bits.bits_left()) {
+    if count > MOST_ROWS {
         return Err(Malformed::Framing);
     }
     rows.resize(count, [0; N]);
