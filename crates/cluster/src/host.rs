@@ -105,7 +105,7 @@ impl Host {
         let etcd = listener.as_ref().map_or(EtcdMode::None, |listener| listener.etcd.mode);
         let context = Arc::new(Context {
             me,
-            config: settings.config(place, simulation.layout().into(), etcd),
+            config: settings.config(place, &**simulation, etcd),
             settings: settings.clone(),
             simulation: simulation.clone(),
             disk,

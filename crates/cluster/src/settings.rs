@@ -1,17 +1,20 @@
 //! What a host is told when it starts.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::worker::Options;
-use warpsim_model::Segment;
 use warpsim_recovery::{Config, EtcdMode, HostId, Location};
-use warpsim_runtime::{Job, PausePoint, WatchdogLimits};
+use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
 use warpsim_transport::{Hosts, Identity, Secret};
 
 use crate::Completion;
+
+/// So many machines always get work. The estimate of how many are useful is for a slow network, and with so few
+/// there is little to lose by ignoring it.
+const ALWAYS_USED: usize = 8;
 
 /// What all hosts of a run are told alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +58,7 @@ impl Settings {
     pub(crate) fn config(
         &self,
         Place { me, cluster, .. }: &Place,
-        layout: Arc<[Segment]>,
+        simulation: &dyn Simulation,
         etcd: EtcdMode,
     ) -> Config {
         let hosts = cluster.as_ref().map(|(hosts, _)| hosts);
@@ -69,12 +72,22 @@ impl Settings {
             locations: machines.iter().map(locate).collect(),
             incarnation: warpsim_transport::random(),
             workers: self.workers_of(*me, &machines),
-            layout,
+            most_working: self.most_working(&machines, simulation),
+            layout: simulation.layout().into(),
             etcd,
             shared_store: self.store.is_some(),
             checkpoint_every: self.checkpoint_every,
             until: self.options.until,
         }
+    }
+
+    /// How many hosts may have work: all if the workers were asked for, or else those of the useful machines.
+    fn most_working(&self, machines: &[HostId], simulation: &dyn Simulation) -> usize {
+        let (hosts, distinct) = (machines.len(), BTreeSet::from_iter(machines).len());
+        if self.workers.is_some() || distinct <= ALWAYS_USED {
+            return hosts;
+        }
+        hosts.min(simulation.useful_machines().max(ALWAYS_USED) * hosts / distinct)
     }
 
     /// This host's share of the workers, or of its machine's cores. It is never none.

@@ -145,6 +145,13 @@ impl Leader {
         (plan.profile, plan.cautious_until) =
             (self.profile.clone(), self.policy.cautious_until(plan.start()));
         let (members, all) = (plan.members.len(), cx.config.host_count());
+        if cx.me.plan.is_none() && plan.spares().next().is_some() {
+            cx.out.notice(format!(
+                "{} of the {members} hosts get work, since more would make this scenario slower; the rest keep \
+                 copies and stand in for any that fail. Give --workers to use all of them",
+                plan.working().count()
+            ));
+        }
         let epoch = Epoch::new(cx.now, plan, members == all, cx.config);
         if !epoch.is_durable {
             cx.out.notice(format!(

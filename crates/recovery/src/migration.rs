@@ -55,8 +55,10 @@ impl Epoch {
 
     /// Whether the hosts that are without work have together waited for longer than a new epoch costs.
     fn should_admit(&self, followers: &Followers, evictions: &Evictions, cx: &mut Context) -> bool {
+        let has_enough = self.plan.working().count() >= cx.config.most_working;
         let mut waiting =
             followers.iter().filter(|&(&host, _)| match (evictions.penalty(host), self.plan.member(host)) {
+                (None, member) if has_enough => member.is_none() && !self.is_durable,
                 (None, member) => member.is_none_or(|member| member.workers == 0),
                 (Some(penalty), member) => {
                     penalty == Penalty::Evicted && member.is_none() && !self.is_durable

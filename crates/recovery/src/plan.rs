@@ -111,6 +111,19 @@ impl Plan {
         self.members.iter().filter(|member| member.workers > 0)
     }
 
+    /// The members that have no work only because the others are enough.
+    pub fn spares(&self) -> impl Iterator<Item = HostId> {
+        let idle = self.members.iter().filter(|member| member.workers == 0);
+        idle.map(|member| member.host).filter(|host| !self.evicted.contains(host))
+    }
+
+    /// Leaves work only to the leader and the first of the others.
+    pub(crate) fn set_spares_aside(&mut self, most_working: usize) {
+        let others =
+            self.members.iter_mut().filter(|member| member.workers > 0 && member.host != self.leader);
+        others.skip(most_working.saturating_sub(1)).for_each(|member| member.workers = 0);
+    }
+
     /// Which LPs each working member has.
     pub fn partition(&self, layout: &[Segment]) -> Partition {
         warpsim_balance::partition(layout, &self.shape(), self.profile.as_deref())

@@ -163,6 +163,7 @@ impl ViewChange {
         for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
             holders.sort_by_key(|holder| !is_fit(holder));
         }
+        plan.set_spares_aside(config.most_working);
         if !config.shared_store {
             plan.assign_replicas();
         }

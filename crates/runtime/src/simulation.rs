@@ -25,6 +25,11 @@ pub trait Simulation: Send + Sync {
     /// See [`Model::expected_events`].
     fn expected_events(&self) -> Option<u64>;
 
+    /// See [`warpsim_engine::useful_machines`].
+    fn useful_machines(&self) -> usize {
+        warpsim_engine::useful_machines(&self.layout(), self.expected_events().zip(self.expected_end()))
+    }
+
     /// Starts a sequential run, in the check mode if `checked`.
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_>;
 

@@ -41,6 +41,10 @@ fn as_text(scenario: &Scenario) -> String {
             "in a parallel run each worker adds about {}, and up to --memory for speculation",
             HumanBytes(memory::PROCESS.0)
         ),
+        match scenario.simulation.useful_machines() {
+            1 => "it should be quickest on one machine".into(),
+            machines => format!("it can use about {machines} machines, or more if their network is fast"),
+        },
     ];
     lines.extend(scenario.memory.caveats.iter().map(|caveat| format!("memory is uncertain: {caveat}")));
     lines.extend_from_slice(&scenario.description);
@@ -62,6 +66,7 @@ fn as_json(scenario: &Scenario) -> Value {
         "memory_bytes": scenario.memory.total().0,
         "memory_bytes_per_worker": memory::PROCESS.0,
         "memory_caveats": scenario.memory.caveats,
+        "useful_machines": scenario.simulation.useful_machines(),
         "inventory": scenario.inventory,
         "description": scenario.description,
     })

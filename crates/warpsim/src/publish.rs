@@ -44,6 +44,8 @@ pub(crate) struct Account {
     pub moves: u64,
     /// The hosts that had no work at the end, because they were slow.
     pub relieved_hosts: Vec<HostId>,
+    /// The hosts that had none because the scenario can't use so many.
+    pub spare_hosts: Vec<HostId>,
     pub peak_worker_rss_bytes: u64,
     /// The workers' peaks added up, with shared memory counted once.
     pub total_worker_rss_bytes: u64,
@@ -103,6 +105,7 @@ pub(crate) fn outcome(
         recoveries: plan.recoveries.into(),
         moves: plan.moves.into(),
         relieved_hosts: plan.evicted.clone(),
+        spare_hosts: plan.spares().collect(),
         worker_time_s: Spending::new(stats.time, stats.activity),
         network_bytes: network_by_host.iter().map(|host| host.bytes).sum(),
         network_by_host,

@@ -2,7 +2,7 @@
 //! there are many hosts, they relay over a grid.
 
 /// Up to so many hosts, each talks to all the others directly; and up to so many, they form a square.
-const MOST_DIRECT: usize = 64;
+const MOST_DIRECT: usize = 48;
 const MOST_IN_A_SQUARE: usize = 256;
 
 /// Hosts in a line, a square or a cube. A host's rank is a number with one digit for each dimension, and
@@ -40,8 +40,13 @@ impl Grid {
         (0..self.hosts).filter(linked).collect()
     }
 
+    /// How many peers a host has in a full layer.
+    pub(crate) fn most_peers(&self) -> usize {
+        (self.steps - 1) * (self.side - 1) + self.hosts.div_ceil(self.stride(self.steps - 1)) - 1
+    }
+
     /// How many steps a round between hosts has.
-    pub(super) fn steps(&self) -> usize {
+    pub(crate) fn steps(&self) -> usize {
         self.steps
     }
 

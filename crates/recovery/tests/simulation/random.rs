@@ -10,18 +10,30 @@ use crate::world::{Setup, World};
 
 #[test]
 fn no_faults_retract_a_commit_or_keep_the_run_from_committing_and_ending() {
+    for_each_seed(suffer_and_finish);
+}
+
+#[test]
+fn nor_do_they_where_some_hosts_are_spares() {
     for_each_seed(|world| {
-        let time = Time(world.random.below(500));
-        world.runaway = world.random.chance(0.2).then_some(Runaway { time, is_real: false });
-        world.suffer(90 * SECOND);
-        world.heal();
-        let before = world.promises.announced;
-        assert!(keep_running(world, |world| world.promises.announced > before), "commits never resume");
-        world.setup.end = world.promises.announced + Time(100);
-        let is_published =
-            |world: &World| world.machines.iter().all(|machine| machine.disk.published.is_some());
-        assert!(keep_running(world, is_published), "the run never ends");
+        world.cut_power();
+        world.run_for(3 * SECOND);
+        world.setup.most_working = 1 + world.random.below(4) as usize;
+        world.boot_all();
+        suffer_and_finish(world);
     });
+}
+
+fn suffer_and_finish(world: &mut World) {
+    let time = Time(world.random.below(500));
+    world.runaway = world.random.chance(0.2).then_some(Runaway { time, is_real: false });
+    world.suffer(90 * SECOND);
+    world.heal();
+    let before = world.promises.announced;
+    assert!(keep_running(world, |world| world.promises.announced > before), "commits never resume");
+    world.setup.end = world.promises.announced + Time(100);
+    let is_published = |world: &World| world.machines.iter().all(|machine| machine.disk.published.is_some());
+    assert!(keep_running(world, is_published), "the run never ends");
 }
 
 #[test]

@@ -20,6 +20,19 @@ fn a_healthy_start_takes_one_epoch_and_so_does_replacing_a_silent_leader() {
 }
 
 #[test]
+fn a_spare_gets_no_work_until_it_stands_in_for_a_host_that_fails() {
+    let mut world = under_way(Setup { most_working: 4, ..Setup::of(7) });
+    world.run_for(20 * SECOND);
+    assert_eq!((world.promises.plans.len(), world.working()), (1, vec![0, 1, 2, 3]));
+    assert!(world.has_said("4 of the 7 hosts get work"));
+    world.destroy(HostId(2));
+    assert!(world.commits_within(4 * SECOND) && world.commits_within(4 * SECOND));
+    world.boot(HostId(2));
+    world.run_for(20 * SECOND);
+    assert_eq!((world.promises.plans.len(), world.working()), (2, vec![0, 1, 3, 4]));
+}
+
+#[test]
 fn a_host_that_returns_with_an_empty_disk_takes_a_share_and_not_the_lead() {
     let mut world = under_way(Setup::of(4));
     world.destroy(HostId(0));

@@ -29,6 +29,7 @@ pub struct Setup {
     pub has_site_etcd: bool,
     pub checkpoint_every: Option<Duration>,
     pub until: Option<Time>,
+    pub most_working: usize,
     /// Workers gain a picosecond a step, so 1000 ps take 20 s.
     pub end: Time,
 }
@@ -37,7 +38,8 @@ impl Setup {
     pub fn of(hosts: usize) -> Self {
         let (shares_a_machine, has_store, has_site_etcd, until) = Default::default();
         let (racks, checkpoint_every) = (vec![0; hosts], Some(Duration::from_millis(700)));
-        Self { racks, shares_a_machine, has_store, has_site_etcd, checkpoint_every, until, end: Time(10_000) }
+        let (most_working, end) = (usize::MAX, Time(10_000));
+        Self { racks, shares_a_machine, has_store, has_site_etcd, checkpoint_every, until, most_working, end }
     }
 }
 
@@ -132,6 +134,7 @@ impl World {
             locations: self.promises.locations.clone(),
             incarnation: self.random.bits(),
             workers: 1,
+            most_working: self.setup.most_working,
             layout: self.layout.clone(),
             etcd: match self.machines.len() {
                 1 => EtcdMode::None,

@@ -16,6 +16,7 @@ mod partitions;
 mod promises;
 mod rows;
 mod site;
+mod spares;
 mod strangers;
 mod verdicts;
 mod wiring;

@@ -40,6 +40,8 @@ pub struct Site {
     /// Changes to the scenario that leave its events alone, each as `KEY=VALUE`.
     pub overrides: Vec<&'static str>,
     pub checkpoint_every: &'static str,
+    /// The `--workers` of hosts that are started by hand. With none, each may use one core.
+    pub workers: Option<&'static str>,
     root: TempDir,
 }
 
@@ -47,6 +49,11 @@ struct Process {
     out: PathBuf,
     child: Child,
     reader: JoinHandle<()>,
+}
+
+fn one_of_our_cores(turn: usize) -> usize {
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).cycle().nth(turn).unwrap()
 }
 
 pub fn signal(pid: &Value, signal: Signal) {
@@ -64,6 +71,7 @@ impl Site {
             flags: String::new(),
             overrides: Vec::new(),
             checkpoint_every: "200ms",
+            workers: Some("8"),
             root,
         };
         site.list_hosts(site.wiring.hosts());
@@ -109,10 +117,12 @@ impl Site {
     }
 
     pub fn host_command(&self, host: usize) -> Command {
-        let mut command = self.wiring.command(host, WARPSIM);
-        command
-            .args(["host", SCENARIO, "--index", &host.to_string(), "--workers", "8", "--hosts"])
-            .arg(self.path("hosts"));
+        let mut command = self.wiring.command(host, self.workers.map_or("taskset", |_| WARPSIM));
+        if self.workers.is_none() {
+            command.args(["-c", &one_of_our_cores(host).to_string(), WARPSIM]);
+        }
+        command.args(["host", SCENARIO, "--index", &host.to_string(), "--hosts"]).arg(self.path("hosts"));
+        command.args(self.workers.iter().flat_map(|workers| ["--workers", workers]));
         command
     }
 
