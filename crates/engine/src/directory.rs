@@ -2,32 +2,45 @@
 
 use warpsim_model::LpId;
 
-/// Finds which of many consecutive ranges holds an LP, in a step or two.
-pub(crate) struct Directory<T> {
+/// The most entries in the index. It has more than a model has ranges, so that few of its stretches hold two ends.
+const INDEX_ENTRIES: u32 = 1024;
+
+/// Finds which of many consecutive ranges holds an LP, nearly always with one look.
+pub(crate) struct Directory {
     /// Each range's end, and its value.
-    ranges: Vec<(u32, T)>,
-    /// For each stretch of `1 << shift` LPs, the range that holds the first.
-    index: Vec<u32>,
+    ranges: Vec<(u32, u32)>,
+    /// For each stretch of `1 << shift` LPs.
+    index: Vec<Stretch>,
     shift: u32,
 }
 
-impl<T: Copy> Directory<T> {
+#[derive(Clone, Copy)]
+struct Stretch {
+    /// The ends of the range that holds its first LP and of the next, and their values.
+    ends: [u32; 2],
+    values: [u32; 2],
+}
+
+impl Directory {
     /// From the end and the value of each range, ascending.
-    pub fn new(ranges: Vec<(u32, T)>) -> Self {
+    pub fn new(mut ranges: Vec<(u32, u32)>) -> Self {
+        ranges.dedup_by_key(|&mut (end, _)| end);
         let lps = ranges.last().map_or(0, |&(end, _)| end);
-        let shift = (lps / 1024).max(1).ilog2();
-        let holder = |lp| ranges.partition_point(|&(end, _)| end <= lp) as u32;
-        Self { index: (0..lps).step_by(1 << shift).map(holder).collect(), ranges, shift }
+        let shift = (lps / INDEX_ENTRIES).max(1).next_power_of_two().ilog2();
+        let stretch = |first_lp| {
+            let place = ranges.partition_point(|&(end, _)| end <= first_lp);
+            let both = [place, (place + 1).min(ranges.len() - 1)].map(|place| ranges[place]);
+            Stretch { ends: both.map(|(end, _)| end), values: both.map(|(_, value)| value) }
+        };
+        Self { index: (0..lps).step_by(1 << shift).map(stretch).collect(), ranges, shift }
     }
 
-    #[inline]
-    pub fn find(&self, lp: LpId) -> T {
-        let mut range = self.index[lp.index() >> self.shift] as usize;
-        // The first step is common and hard to predict, so it takes no branch.
-        range += usize::from(self.ranges[range].0 <= lp.0);
-        while self.ranges[range].0 <= lp.0 {
-            range += 1;
+    #[inline(always)]
+    pub fn find(&self, LpId(lp): LpId) -> u32 {
+        let Stretch { ends, values } = &self.index[(lp >> self.shift) as usize];
+        if lp < ends[1] {
+            return values[usize::from(lp >= ends[0])];
         }
-        self.ranges[range].1
+        self.ranges[self.ranges.partition_point(|&(end, _)| end <= lp)].1
     }
 }

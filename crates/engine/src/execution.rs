@@ -15,6 +15,7 @@ use crate::panics::catch;
 /// One LP's whole state.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
+#[repr(C)]
 pub(crate) struct Process<M: Model> {
     pub counters: Counters,
     pub state: M::Lp,
@@ -132,8 +133,17 @@ fn tally_some<M: Model>(
     observations: &[M::Observation],
     output: &mut Output<M::Statistics>,
 ) -> Result<(), Impossible> {
-    let tally_all = || observations.iter().for_each(|&observation| model.tally(observation, output));
-    Breadcrumb::around(key, lp, || catch("`tally`", tally_all))
+    Breadcrumb::around(key, lp, || tally_marked(model, observations, output))
+}
+
+/// The same for a caller that has left the event's breadcrumb.
+#[inline(always)]
+pub(crate) fn tally_marked<M: Model>(
+    model: &M,
+    observations: &[M::Observation],
+    output: &mut Output<M::Statistics>,
+) -> Result<(), Impossible> {
+    catch("`tally`", || observations.iter().for_each(|&observation| model.tally(observation, output)))
 }
 
 /// How many LPs a layout has.

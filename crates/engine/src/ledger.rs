@@ -1,7 +1,7 @@
 //! The record of committed events: their count, their digest, and the model's output.
 
 use std::fmt;
-use std::hash::Hasher;
+use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Envelope, Event, LpId, Model, Output, Statistics, Summary, Time};
@@ -113,15 +113,16 @@ impl Totals {
     }
 
     #[inline(always)]
-    pub(crate) fn count_passive<E: Event>(&mut self, envelope: &Envelope<u32>) {
-        self.real = self.real.wrapping_add(1);
-        self.end = self.end.max(envelope.key.time());
-        self.digest.0 = self.digest.0.wrapping_add(hash(&envelope.map(E::from_passive)));
+    pub(crate) fn count_passive(&mut self, envelope: &Envelope<u32>) {
+        (self.real, self.end) = (self.real.wrapping_add(1), self.end.max(envelope.key.time()));
+        self.digest.0 = self.digest.0.wrapping_add(hash_plainly(envelope));
     }
 
-    pub(crate) fn uncount_passive<E: Event>(&mut self, envelope: &Envelope<u32>) {
-        self.real = self.real.wrapping_sub(1);
-        self.digest.0 = self.digest.0.wrapping_sub(hash(&envelope.map(E::from_passive)));
+    /// Takes back the count of an event, but for its end.
+    pub(crate) fn uncount<E: Event>(&mut self, envelope: &Envelope<E>) {
+        let count = if envelope.event.is_maintenance() { &mut self.maintenance } else { &mut self.real };
+        *count = count.wrapping_sub(1);
+        self.digest.0 = self.digest.0.wrapping_sub(hash(envelope));
     }
 }
 
@@ -138,27 +139,62 @@ impl fmt::Display for Digest {
 
 #[inline(always)]
 fn hash<E: Event>(envelope: &Envelope<E>) -> u128 {
-    let key = envelope.key.to_bits();
-    let mut hasher = WideHasher { left: (key >> 64) as u64, right: key as u64 };
-    hasher.write_u32(envelope.to.0);
-    envelope.event.hash(&mut hasher);
-    // Three more rounds, so that the last word affects every bit of both halves.
-    (0..3).for_each(|_| hasher.write_u64(0));
-    u128::from(hasher.left) << 64 | u128::from(hasher.right)
+    match envelope.event.to_passive() {
+        Some(word) => hash_plainly(&envelope.map(|_| word)),
+        None => hash_plainly(envelope),
+    }
 }
 
-/// A Feistel network with one round for each word. Rounds are one to one, so two events that differ
-/// in a single field never collide.
+#[inline(always)]
+fn hash_plainly<T: Hash>(envelope: &Envelope<T>) -> u128 {
+    let key = envelope.key.to_bits();
+    let mut hasher =
+        WideHasher { state: multiply((key >> 64) as u64 ^ SALTS[0], key as u64 ^ SALTS[1]), odd: None };
+    envelope.event.hash(&mut hasher);
+    hasher.finish_with(envelope.to.0.into())
+}
+
+const SALTS: [u64; 4] =
+    [0xa076_1d64_78bd_642f, 0xe703_7ed1_a0b4_28db, 0x8ebc_6af0_9c88_c6e3, 0x5899_65cc_7537_4cc3];
+
+#[inline(always)]
+fn multiply(a: u64, b: u64) -> u128 {
+    u128::from(a) * u128::from(b)
+}
+
+/// Takes two words at a time, in the manner of wyhash: it mixes one into each half of its state, and multiplies
+/// the halves. The state begins as a product of the key's halves, so no common payload makes a factor zero.
 struct WideHasher {
-    left: u64,
-    right: u64,
+    state: u128,
+    /// A word that waits for a second.
+    odd: Option<u64>,
+}
+
+impl WideHasher {
+    #[inline(always)]
+    fn mix(&mut self, [first, second]: [u64; 2]) {
+        self.state = multiply((self.state >> 64) as u64 ^ first, self.state as u64 ^ second);
+    }
+
+    /// The last round takes no payload, so that the sum of many hashes is linear in none.
+    #[inline(always)]
+    fn finish_with(mut self, receiver: u64) -> u128 {
+        match self.odd {
+            Some(word) => self.mix([word, receiver]),
+            None => self.state ^= u128::from(receiver),
+        }
+        self.mix([SALTS[2], SALTS[3]]);
+        self.state
+    }
 }
 
 impl Hasher for WideHasher {
-    #[inline]
+    #[inline(always)]
     fn write_u64(&mut self, word: u64) {
-        let product = u128::from(self.right ^ 0xa076_1d64_78bd_642f) * 0xe703_7ed1_a0b4_28db;
-        (self.left, self.right) = (self.right, self.left ^ word ^ product as u64 ^ (product >> 64) as u64);
+        match self.odd.take() {
+            Some(first) => self.mix([first, word]),
+            None => self.odd = Some(word),
+        }
     }
 
     #[inline]
@@ -188,6 +224,6 @@ impl Hasher for WideHasher {
     }
 
     fn finish(&self) -> u64 {
-        self.left ^ self.right
+        self.state as u64
     }
 }

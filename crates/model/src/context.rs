@@ -62,48 +62,44 @@ impl<'a, M: Model> Context<'a, M> {
     /// time from an earlier one.
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
-        let fast_path = &self.effects.fast_path;
-        if to.0 < self.effects.lps && delay >= fast_path.lookaheads[self.hints.neighbours.closeness(to)] {
-            self.send_lawfully(to, fast_path.block.holds(to), delay, event);
-        } else {
-            self.send_with_care(to, delay, event);
+        let Some(key) = self.routine_key(to, delay) else { return self.send_with_care(to, delay, event) };
+        let fast_path = &mut self.effects.fast_path;
+        let list = usize::from(fast_path.block.holds(to));
+        match event.to_passive().filter(|_| fast_path.defers) {
+            Some(event) => fast_path.passive[list].push(Envelope { key, to, event }),
+            None => fast_path.events[list].push(Envelope { key, to, event }),
         }
     }
 
-    /// Sends an event that keeps to the lookahead, to an LP that exists.
+    /// Issues the next key, if the send may take the fast path.
     #[inline(always)]
-    fn send_lawfully(&mut self, to: LpId, is_in_block: bool, delay: Time, event: M::Event) {
-        let (fast_path, count) = (&mut self.effects.fast_path, self.counters.issued);
-        let Some(key) = Key::routine(self.key.time(), delay, fast_path.after, self.me, count) else {
-            return self.send_with_care(to, delay, event);
-        };
-        self.counters.issued = count + 1;
-        match event.to_passive().filter(|_| fast_path.defers) {
-            Some(event) => fast_path.passive[usize::from(is_in_block)].push(Envelope { key, to, event }),
-            None => fast_path.events[usize::from(is_in_block)].push(Envelope { key, to, event }),
+    fn routine_key(&mut self, to: LpId, delay: Time) -> Option<Key> {
+        let (fast_path, count) = (&self.effects.fast_path, self.counters.issued);
+        if to.0 >= self.effects.lps || delay < fast_path.lookaheads[self.hints.neighbours.closeness(to)] {
+            return None;
         }
+        let key = Key::routine(self.key.time(), delay, fast_path.times, self.me, count)?;
+        self.counters.issued = count + 1;
+        Some(key)
     }
 
     #[inline(always)]
     fn send_with_care(&mut self, to: LpId, delay: Time, event: M::Event) {
         std::hint::cold_path();
-        let key = self.next_key(to, delay);
-        self.effects.sends.push(Envelope { key, to, event });
-    }
-
-    #[inline(never)]
-    fn next_key(&mut self, to: LpId, delay: Time) -> Key {
-        assert!(to.0 < self.effects.lps, "an event was sent to LP {}, which does not exist", to.0);
-        let key = self.key.successor(delay, self.me, self.counters.issued % ONE_PLAN);
-        self.counters.issued += 1;
+        let key = self.counters.issue_key(self.key, delay, [self.me, to], self.effects.lps);
         self.effects.needs_attention = true;
-        key
+        self.effects.sends.push(Envelope { key, to, event });
     }
 
     /// Makes `event` happen at this LP, `delay` from now.
     #[inline(always)]
     pub fn schedule(&mut self, delay: Time, event: M::Event) {
-        self.send_lawfully(self.me, true, delay, event);
+        let (fast_path, count) = (&mut self.effects.fast_path, self.counters.issued);
+        let Some(key) = Key::routine(self.key.time(), delay, fast_path.times, self.me, count) else {
+            return self.send_with_care(self.me, delay, event);
+        };
+        self.counters.issued = count + 1;
+        fast_path.events[1].push(Envelope { key, to: self.me, event });
     }
 
     /// As [`Self::schedule`], for an event that may be due after the run has ended, such as a fault.
@@ -128,15 +124,16 @@ impl<'a, M: Model> Context<'a, M> {
     /// engine has deferred. It must do what [`Model::absorb`] does. In a sequential run there are none.
     #[inline]
     pub fn catch_up(&mut self, mut absorb: impl FnMut(u32)) {
-        if self.hints.deferred == Deferred::END {
+        if self.hints.deferred == Deferred::NONE {
             return;
         }
         (self.effects.needs_attention, self.effects.fast_path.has_caught_up) = (true, true);
-        Deferred::for_each(&mut self.effects.fast_path.deferred, self.hints.deferred, |deferred| {
-            if deferred.envelope.key < self.key {
-                deferred.is_pending = false;
-                absorb(deferred.envelope.event);
+        self.effects.fast_path.deferred.take_if(self.hints.deferred, |envelope| {
+            let is_overdue = envelope.key < self.key;
+            if is_overdue {
+                absorb(envelope.event);
             }
+            is_overdue
         });
     }
 }
@@ -156,6 +153,15 @@ impl Counters {
     /// The counters of an LP that has yet to start.
     pub fn new(seed: u64, lp: LpId) -> Self {
         Self { random: Random::new(seed, lp.0.into()), issued: 0 }
+    }
+
+    /// The key of the next event that `from` sends, in a model of so many `lps`.
+    #[inline(never)]
+    fn issue_key(&mut self, cause: Key, delay: Time, [from, to]: [LpId; 2], lps: u32) -> Key {
+        assert!(to.0 < lps, "an event was sent to LP {}, which does not exist", to.0);
+        let key = cause.successor(delay, from, self.issued % ONE_PLAN);
+        self.issued += 1;
+        key
     }
 
     /// How many events the LP has sent. The count wraps round.

@@ -7,7 +7,7 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Packed, Time};
+use crate::{Packed, Time, TimeSpan};
 
 /// A logical process's number. A model's LPs are numbered from 0, in the order of its layout.
 #[derive(
@@ -115,12 +115,12 @@ impl Key {
         self.follower(delay, sender, count >> SEND_BITS, count % (1 << SEND_BITS))
     }
 
-    /// The same in a few instructions, if the event is due `after` a time that is not before `now`, and has no depth.
+    /// The same in a few instructions, if the event is due at one of `times`, all later than `now`, and has no depth.
     #[inline(always)]
-    pub(crate) fn routine(now: Time, delay: Time, after: Time, sender: LpId, count: u64) -> Option<Key> {
-        let time = now.0.wrapping_add(delay.0);
+    pub(crate) fn routine(now: Time, delay: Time, times: TimeSpan, sender: LpId, count: u64) -> Option<Key> {
         // A sum that has wrapped round is before `now`.
-        (time > after.0 && time < u64::MAX && count < 1 << SEND_BITS)
+        let time = now.0.wrapping_add(delay.0);
+        (times.holds(Time(time)) && count < 1 << SEND_BITS)
             .then(|| Key { time, order: u64::from(sender.0 ^ shuffle(time)) << COUNT_BITS | count })
     }
 

@@ -1,6 +1,7 @@
 //! For engines: how a handler's sends are sorted as it makes them, while its events are known to be safe.
 //!
-//! Nearly every send is routine: it keeps to the lookahead, and is due after the events that are being run. Its
+//! Nearly every send is routine: it keeps to the lookahead, and is due after the events that are being run and
+//! before the last real event that is known. Its
 //! checks then take a few comparisons, and it goes straight to the list for its kind and its destination. Any
 //! other send goes to [`Effects::sends`](crate::Effects::sends) and calls for the engine's attention, as all do
 //! while the fast path is off.
@@ -29,6 +30,30 @@ impl LpSpan {
 impl From<Range<u32>> for LpSpan {
     fn from(lps: Range<u32>) -> Self {
         Self { first: lps.start, length: lps.len() as u32 }
+    }
+}
+
+/// Consecutive times.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeSpan {
+    first: u64,
+    length: u64,
+}
+
+impl TimeSpan {
+    /// No times.
+    pub const NONE: Self = Self { first: 0, length: 0 };
+
+    /// Those that are later than `after` and earlier than `before`.
+    #[inline]
+    pub fn between(after: Time, before: Time) -> Self {
+        let first = after.0.saturating_add(1);
+        Self { first, length: before.0.saturating_sub(first) }
+    }
+
+    #[inline(always)]
+    pub(crate) fn holds(self, time: Time) -> bool {
+        time.0.wrapping_sub(self.first) < self.length
     }
 }
 
@@ -62,33 +87,33 @@ impl Hints {
     /// For a handler that runs while the fast path is off.
     pub const NONE: Self = Self {
         neighbours: Neighbours { immediate: LpSpan::NONE, near: LpSpan::NONE },
-        deferred: Deferred::END,
+        deferred: Deferred::NONE,
     };
 }
 
-/// A [passive](crate::Event::to_passive) event that the engine holds back.
-#[derive(Clone, Copy, Debug)]
+/// The [passive](crate::Event::to_passive) events that the engine holds back, linked into a list for each LP.
+#[derive(Default)]
 pub struct Deferred {
-    /// The event.
-    pub envelope: Envelope<u32>,
-    /// The place of another for the same LP.
-    pub next: u32,
-    /// Whether it has yet to happen.
-    pub is_pending: bool,
+    /// The events.
+    pub events: Vec<Envelope<u32>>,
+    /// For each, the place of the next for the same LP. [`Self::TAKEN`] is added once it is no longer held back.
+    pub links: Vec<u32>,
 }
 
 impl Deferred {
     /// The place that ends a list.
-    pub const END: u32 = u32::MAX;
+    pub const NONE: u32 = Self::TAKEN - 1;
+    /// See [`Self::links`].
+    pub const TAKEN: u32 = 1 << 31;
 
-    /// Shows `visit` each event that is pending in the list that begins at `first`.
+    /// Shows `take` each event that is held back in the list that begins at `first`, and takes those that it wants.
     #[inline]
-    pub fn for_each(all: &mut [Self], first: u32, mut visit: impl FnMut(&mut Self)) {
-        let mut place = first;
-        while let Some(deferred) = all.get_mut(place as usize) {
-            place = deferred.next;
-            if deferred.is_pending {
-                visit(deferred);
+    pub fn take_if(&mut self, first: u32, mut take: impl FnMut(&Envelope<u32>) -> bool) {
+        let mut place = first as usize;
+        while let Some((link, envelope)) = self.links.get_mut(place).zip(self.events.get(place)) {
+            place = (*link % Self::TAKEN) as usize;
+            if *link < Self::TAKEN && take(envelope) {
+                *link += Self::TAKEN;
             }
         }
     }
@@ -96,8 +121,8 @@ impl Deferred {
 
 /// The settings and the lists of the fast path.
 pub struct FastPath<E> {
-    /// Only a send that is due after this is routine. [`Time::MAX`] turns the fast path off.
-    pub after: Time,
+    /// Only a send that is due in this span is routine. An empty one turns the fast path off.
+    pub times: TimeSpan,
     /// The least delay to an LP, by its [closeness](Neighbours::closeness).
     pub lookaheads: [Time; 3],
     /// The LPs that share a queue with the sender.
@@ -109,7 +134,7 @@ pub struct FastPath<E> {
     /// The same for passive events.
     pub passive: [Vec<Envelope<u32>>; 2],
     /// The passive events that are held back while the others of a short stretch of time run.
-    pub deferred: Vec<Deferred>,
+    pub deferred: Deferred,
     /// Whether the handler has called [`Context::catch_up`](crate::Context::catch_up), and had any.
     pub has_caught_up: bool,
 }
@@ -117,13 +142,13 @@ pub struct FastPath<E> {
 impl<E> Default for FastPath<E> {
     fn default() -> Self {
         Self {
-            after: Time::MAX,
+            times: TimeSpan::NONE,
             lookaheads: [Time::MAX; 3],
             block: LpSpan::NONE,
             defers: false,
             events: Default::default(),
             passive: Default::default(),
-            deferred: Vec::new(),
+            deferred: Deferred::default(),
             has_caught_up: false,
         }
     }

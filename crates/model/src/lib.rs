@@ -96,12 +96,12 @@ mod units;
 
 pub use context::{Context, Counters, Effects};
 pub use event::{Envelope, Event, Key, LpId};
-pub use fast_path::{Deferred, FastPath, Hints, LpSpan, Neighbours};
+pub use fast_path::{Deferred, FastPath, Hints, LpSpan, Neighbours, TimeSpan};
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
 pub use output::{Cell, Column, ColumnKind, Output, Summary, Table, TableId};
 pub use packed::Packed;
-pub use prefetch::{prefetch, prefetch_one};
+pub use prefetch::{prefetch, prefetch_end, prefetch_one, touch};
 pub use random::{Random, mix};
 pub use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, SharedBytes, Warning};

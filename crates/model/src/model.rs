@@ -33,6 +33,14 @@ pub trait Model: Sized + Send + Sync + 'static {
     fn handle(&self, lp: &mut Self::Lp, event: Self::Event, cx: &mut Context<Self>)
     -> Result<(), Impossible>;
 
+    /// For speed only: makes the event happen exactly as [`Self::handle`] would, if it is of a common and simple
+    /// kind, and returns true. Otherwise it does nothing at all. The sequential reference never calls it, and
+    /// `--check-handlers` compares the two.
+    #[inline]
+    fn shortcut(&self, _lp: &mut Self::Lp, _event: &Self::Event, _cx: &mut Context<Self>) -> bool {
+        false
+    }
+
     /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away.
     #[inline]
     fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}

@@ -1,5 +1,7 @@
 //! Asking the processor for memory before it is needed.
 
+use std::mem::MaybeUninit;
+
 const CACHE_LINE: usize = 64;
 
 /// Starts to bring a short list into the cache, with the place where it would grow, and does not wait.
@@ -21,6 +23,24 @@ pub fn prefetch_one<T>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let bytes = size_of::<T>() + CACHE_LINE.saturating_sub(align_of::<T>());
     (0..bytes).step_by(CACHE_LINE).for_each(|offset| fetch_line(start.wrapping_add(offset)));
+}
+
+/// Starts to bring in the place where a list's next items will go.
+#[inline(always)]
+pub fn prefetch_end<T>(list: &[T]) {
+    fetch_line(list.as_ptr_range().end.cast::<i8>().wrapping_add(CACHE_LINE));
+}
+
+/// Brings a list into the cache by reading it. The processor drops prefetches that come in a burst, and reads
+/// it can't. It still has many under way at once.
+#[inline(always)]
+#[expect(unsafe_code)]
+pub fn touch<T>(list: &[T]) {
+    let (start, bytes) = (list.as_ptr().cast::<MaybeUninit<u8>>(), size_of_val(list));
+    for line in 0..bytes.div_ceil(CACHE_LINE) {
+        // SAFETY: the byte is within the list. It may be padding, which its type allows.
+        _ = unsafe { start.add(line * CACHE_LINE).read_volatile() };
+    }
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 /// A queue may always keep room for this many items, so that short ones are not reallocated.
-const SMALL: usize = 8;
+const SMALL: usize = 16;
 
 /// A collection that can be told to fit its contents after items have left it.
 pub trait ReleaseSpare {

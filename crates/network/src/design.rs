@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, Warning, schema_of};
 
 use crate::endpoint::Transport;
+use crate::express::Express;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::Inventory;
@@ -19,7 +20,7 @@ use crate::{Network, Scenario, round_trip, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 10;
+    const VERSION: u32 = 11;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -44,6 +45,7 @@ impl FromScenario for Network {
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
             detours: Detours::default(),
+            express: None,
             traffic: Vec::new(),
             traffic_awaits_acks: false,
             topology,
@@ -52,6 +54,7 @@ impl FromScenario for Network {
             router,
             transport,
         };
+        network.express = Express::new(&network);
         if let Some(hello) = network.hello {
             network.detours = Detours::new(hello.foresee(&network));
         }

@@ -70,18 +70,21 @@ impl Event {
     }
 }
 
-/// What deriving it would give, but sure to be inlined into the engines' loops.
+/// Much as deriving it would give, but sure to be inlined into the engines' loops.
 impl Hash for Event {
     #[inline(always)]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
+        // The common case needs no word to say what it is.
+        if let Self::Arrival(packet) = self {
+            return packet.hash(hasher);
+        }
         std::mem::discriminant(self).hash(hasher);
         match self {
-            Self::Arrival(packet) => packet.hash(hasher),
             Self::Credit { port, channel, bytes } => (port, channel, bytes).hash(hasher),
             Self::Wake(port) => port.hash(hasher),
             Self::Manifest(announcement) => announcement.hash(hasher),
             Self::Traffic { entry, tag } => (entry, tag).hash(hasher),
-            Self::Timeout | Self::HelloTimer => {}
+            Self::Arrival(_) | Self::Timeout | Self::HelloTimer => {}
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
         }

@@ -13,6 +13,7 @@ mod design;
 mod divisor;
 mod endpoint;
 mod event;
+mod express;
 mod faults;
 mod footprint;
 mod ids;

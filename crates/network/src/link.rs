@@ -43,6 +43,13 @@ pub fn utilisation(bytes: u64, bits_a_second: u128, time: Time) -> f64 {
 #[repr(transparent)]
 pub struct LinkKind(u16);
 
+impl LinkKind {
+    #[inline(always)]
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
     Endpoint,
@@ -76,6 +83,11 @@ impl Link {
             return Time(self.byte_time * u64::from(bytes));
         }
         self.bandwidth.time_for(warpsim_model::Bytes(bytes.into()))
+    }
+
+    /// A byte's time on the wire, if that is a whole number of picoseconds.
+    pub fn whole_byte_time(&self) -> Option<Time> {
+        (self.byte_time != 0).then_some(Time(self.byte_time))
     }
 
     /// How many bytes it transmits in `time`, to the nearest.
@@ -169,6 +181,10 @@ impl Links {
         Ok(LinkKind(number))
     }
 
+    pub fn kinds(&self) -> &[Link] {
+        &self.kinds
+    }
+
     /// The least latency of any link between routers.
     pub fn shortest(&self) -> Time {
         let between_routers = self.kinds.iter().filter(|link| link.tier != Tier::Endpoint);
@@ -181,6 +197,6 @@ impl Index<LinkKind> for Links {
 
     #[inline]
     fn index(&self, kind: LinkKind) -> &Link {
-        &self.kinds[usize::from(kind.0)]
+        &self.kinds[kind.index()]
     }
 }

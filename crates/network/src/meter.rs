@@ -30,8 +30,14 @@ impl Meter {
     /// link was booked up to `was_free_at`.
     #[inline(always)]
     pub fn is_due(port: &Port, was_free_at: Time, network: &Network) -> bool {
+        Self::is_due_between(was_free_at, port.free_at, network)
+    }
+
+    /// The same for a packet that is to be booked, after which the link will be `free_at`.
+    #[inline(always)]
+    pub fn is_due_between(was_free_at: Time, free_at: Time, network: &Network) -> bool {
         let window = network.recording.window;
-        passes(window.from, was_free_at, port) | passes(window.end(), was_free_at, port)
+        passes(window.from, was_free_at, free_at) || passes(window.end(), was_free_at, free_at)
     }
 
     /// Reads the count at the edges that the port's latest packet, of so many `bytes`, has passed.
@@ -40,7 +46,7 @@ impl Meter {
     pub fn read(&mut self, port: &Port, was_free_at: Time, bytes: u32, network: &Network) {
         let count_at = |edge: Time| {
             let unsent = || network.links[port.link].bytes_in(port.free_at - edge).min(bytes.into());
-            if passes(edge, was_free_at, port) { port.bytes_sent - unsent() } else { 0 }
+            if passes(edge, was_free_at, port.free_at) { port.bytes_sent - unsent() } else { 0 }
         };
         let window = network.recording.window;
         self.0 = self.0.wrapping_add(count_at(window.end())).wrapping_sub(count_at(window.from));
@@ -55,6 +61,6 @@ impl Meter {
 }
 
 #[inline(always)]
-fn passes(edge: Time, was_free_at: Time, port: &Port) -> bool {
-    (was_free_at <= edge) & (edge < port.free_at)
+fn passes(edge: Time, was_free_at: Time, free_at: Time) -> bool {
+    edge.0.wrapping_sub(was_free_at.0) < free_at.0.wrapping_sub(was_free_at.0)
 }

@@ -8,6 +8,7 @@ use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Ti
 use crate::Context;
 use crate::endpoint::{Endpoint, Transport};
 use crate::event::Event;
+use crate::express::Express;
 use crate::faults::Faults;
 use crate::link::Links;
 use crate::placement::{Node, Placement};
@@ -35,10 +36,12 @@ pub struct Network {
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,
+    pub(crate) express: Option<Express>,
 }
 
 /// The state of one LP.
 #[derive(Serialize, Deserialize)]
+#[repr(u8)]
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
@@ -114,8 +117,7 @@ impl Model for Network {
         }
     }
 
-    // As a function of its own, it tells the compiler that the design and the device don't overlap.
-    #[inline(never)]
+    #[inline(always)]
     fn handle(&self, device: &mut Device, event: Event, cx: &mut Context) -> Result<(), Impossible> {
         if self.recording.events {
             self.observe_event(event, cx);
@@ -123,6 +125,16 @@ impl Model for Network {
         match device {
             Device::Router(router) => router.handle(event, self, cx),
             Device::Endpoint(endpoint) => endpoint.handle(event, self, cx),
+        }
+    }
+
+    #[inline(always)]
+    fn shortcut(&self, device: &mut Device, event: &Event, cx: &mut Context) -> bool {
+        match (device, event, &self.express) {
+            (Device::Router(router), Event::Arrival(packet), Some(express)) => {
+                router.forward_quickly(express, packet, self, cx).is_some()
+            }
+            _ => false,
         }
     }
 

@@ -11,7 +11,7 @@ use crate::ids::{EndpointId, PortId, RouterId};
 /// A data packet or an acknowledgement. Every hop copies it, so it has no padding.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
-#[repr(Rust, packed(2))]
+#[repr(C, packed(2))]
 pub struct Packet {
     pub source: EndpointId,
     pub destination: EndpointId,
@@ -21,14 +21,14 @@ pub struct Packet {
     /// Its place among all the packets of its source. A retry repeats it.
     pub sequence: u32,
     payload: u32,
-    pub leg: Leg,
     waypoint: u32,
-    /// Its class of virtual channel, which routing raises to keep the network free of deadlock.
-    pub class: u8,
     /// How many routers it has crossed.
     pub hops: u16,
     /// The port by which it enters the router that it is sent to.
     pub input: PortId,
+    pub leg: Leg,
+    /// Its class of virtual channel, which routing raises to keep the network free of deadlock.
+    pub class: u8,
 }
 
 /// The part of its route that a packet is on.
@@ -173,15 +173,20 @@ impl From<Stored> for Packet {
     }
 }
 
-/// Every field, in four words: the digest pays by the word.
+/// Every field, in the words in which they lie in memory: the digest pays by the word.
 impl Hash for Packet {
     #[inline(always)]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let route = u64::from(self.waypoint().0) << 32 | u64::from(self.hops) << 16 | u64::from(self.input.0);
-        hasher.write_u64(self.flow());
+        let word = |low: u32, high: u32| u64::from(high) << 32 | u64::from(low);
+        let (hop, route) = (
+            u32::from(self.input.0) << 16 | u32::from(self.hops),
+            u64::from(self.class) << 8 | self.leg as u64,
+        );
+        hasher.write_u64(word(self.source.0, self.destination.0));
         hasher.write_u64(self.transmission.0);
-        hasher.write_u64(u64::from(self.sequence) << 32 | u64::from(self.payload()) << 8 | self.leg as u64);
-        hasher.write_u64(u64::from(self.class) << 56 | route);
+        hasher.write_u64(word(self.sequence, self.payload));
+        hasher.write_u64(word(self.waypoint, hop));
+        hasher.write_u64(route);
     }
 }
 

@@ -135,7 +135,7 @@ impl Model for Phold {
 
 impl FromScenario for Phold {
     const NAME: &'static str = "phold";
-    const VERSION: u32 = 1;
+    const VERSION: u32 = 2;
     type Scenario = Scenario;
 
     fn build(Scenario { seed, phold, output }: Scenario, _: &mut dyn Inputs) -> Result<Self, Invalid> {

@@ -17,8 +17,9 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub fn read_mail<'m>(
         &mut self,
-        mail: impl Iterator<Item = &'m Mailbox<M::Event>>,
+        mail: impl Iterator<Item = &'m Mailbox<M::Event>> + Clone,
     ) -> Result<(), Malformed> {
+        mail.clone().for_each(Mailbox::touch);
         for mailbox in mail {
             for (events, anti_message) in mailbox.runs() {
                 self.block.calendar.extend(events);
@@ -30,23 +31,9 @@ impl<M: Model> Turn<'_, M> {
         Ok(())
     }
 
-    /// Puts what safe events have sent by the fast path on its way.
+    /// Puts what events have sent by the fast path on its way.
     #[inline(never)]
     pub(super) fn dispatch_fast_path(&mut self) {
-        let (fast_path, last_real) = (&self.worker.effects.fast_path, &mut self.worker.last_real);
-        let ([leaving, staying], [passive_leaving, passive_staying]) =
-            (&fast_path.events, &fast_path.passive);
-        let is_real = |event: &M::Event| !event.is_maintenance();
-        raise_to_latest(last_real, staying, is_real);
-        raise_to_latest(last_real, leaving, is_real);
-        raise_to_latest(last_real, passive_staying, |_| true);
-        raise_to_latest(last_real, passive_leaving, |_| true);
-        self.route_fast_path();
-    }
-
-    /// The same for speculative events, whose sends say nothing about the end of the run.
-    #[inline]
-    pub(super) fn route_fast_path(&mut self) {
         let fast_path = &mut self.worker.effects.fast_path;
         let ([leaving, staying], [passive_leaving, passive_staying]) =
             (&mut fast_path.events, &mut fast_path.passive);
@@ -107,21 +94,6 @@ impl<M: Model> Turn<'_, M> {
         self.output.report.floor = self.output.report.floor.min(earliest);
         self.output.report.exported = self.output.report.exported.min(earliest_exported);
     }
-}
-
-/// Raises `last_real` to the latest of the real events among `sends`.
-#[inline(always)]
-fn raise_to_latest<E>(last_real: &mut Key, sends: &[Envelope<E>], is_real: impl Fn(&E) -> bool) {
-    let mut latest = *last_real;
-    for sent in sends {
-        if sent.key.time() >= latest.time() {
-            std::hint::cold_path();
-            if is_real(&sent.event) {
-                latest = latest.max(sent.key);
-            }
-        }
-    }
-    *last_real = latest;
 }
 
 /// When the first of some events is due, and the first of those that leave the host.

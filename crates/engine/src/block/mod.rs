@@ -37,7 +37,7 @@ use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use calendar::Calendar;
+use calendar::{Calendar, Room, SparePages};
 use cancellation::LazyCancellation;
 use history::History;
 use page::Mark;
@@ -45,7 +45,7 @@ use passive::PassiveQueue;
 pub(crate) use saving_time::SavingTime;
 pub use shard::{Checkpoint, Damaged, Shard};
 use suspension::Suspension;
-use warpsim_model::{Deferred, Effects, Envelope, Hints, Key, LpId, Model, Output, Time};
+use warpsim_model::{Deferred, Effects, Hints, Key, LpId, Model, Output, Time};
 
 use crate::execution::Process;
 use crate::worker::{Activity, Optimism, Options, Pool, RoundOutput, RoundPlan};
@@ -111,7 +111,7 @@ impl Quota {
 }
 
 /// What every event looks at comes first.
-#[repr(C)]
+#[repr(C, align(64))]
 struct Lp<M: Model> {
     /// Its last step in the history.
     mark: Mark,
@@ -123,7 +123,7 @@ struct Lp<M: Model> {
 
 impl<M: Model> Lp<M> {
     fn new(id: LpId, process: Process<M>, pool: &Pool<M>) -> Self {
-        let hints = Hints { neighbours: *pool.lookaheads.neighbours_of(id), deferred: Deferred::END };
+        let hints = Hints { neighbours: *pool.lookaheads.neighbours_of(id), deferred: Deferred::NONE };
         Self { mark: Mark::NOWHERE, hints, was_undone: false, process }
     }
 
@@ -148,7 +148,7 @@ impl<M: Model> Block<M> {
             ids,
             lps: Vec::new(),
             calendar: Calendar::new(start),
-            passive: PassiveQueue::new(),
+            passive: PassiveQueue::new(false),
             floor: Key::ZERO,
             last_cost: 0,
             load: 0,
@@ -208,8 +208,8 @@ pub(crate) struct Workspace<M: Model> {
     /// All that it has done, in events.
     pub work: usize,
     effects: Effects<M>,
-    /// Room for the passive events of a bucket that are not yet due.
-    spare_passive: Vec<Envelope<u32>>,
+    calendar_room: Room<M::Event>,
+    passive_pages: SparePages<u32>,
     /// Takes the observations of speculative events, only to find out whether tallying them fails.
     discarded: Output<M::Statistics>,
 }
@@ -226,7 +226,8 @@ impl<M: Model> Workspace<M> {
             last_real: Key::ZERO,
             work: 0,
             effects,
-            spare_passive: Vec::new(),
+            calendar_room: Room::default(),
+            passive_pages: Vec::new(),
             discarded: Output::default(),
         }
     }
@@ -263,8 +264,25 @@ impl<M: Model> Turn<'_, M> {
         self.plan.limit > self.plan.horizon || !block.history.is_empty() || block.unconfirmed.footprint() > 0
     }
 
-    /// Notes what the block has left to do.
+    /// Lends the block the worker's room for events.
+    pub fn begin(&mut self) {
+        if self.plan.decision.is_none() {
+            self.block.passive = PassiveQueue::new(self.worker.effects.fast_path.defers);
+        }
+        self.block.calendar.borrow_room(&mut self.worker.calendar_room);
+        self.swap_passive_pages();
+    }
+
+    fn swap_passive_pages(&mut self) {
+        if let Some(buckets) = &mut self.block.passive.buckets {
+            buckets.swap_spare_pages(&mut self.worker.passive_pages);
+        }
+    }
+
+    /// Takes that room back, and notes what the block has left to do.
     pub fn end(&mut self) {
+        self.block.calendar.return_room(&mut self.worker.calendar_room);
+        self.swap_passive_pages();
         self.block.floor = self.block.calendar.earliest().min(self.block.passive.earliest());
     }
 }

@@ -30,10 +30,20 @@ pub(super) struct Page<M: Model> {
 }
 
 /// Where a step is. The mark of a step that has been forgotten leads nowhere.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Eq)]
+#[repr(C)]
 pub(super) struct Mark {
     place: u32,
     edition: u32,
+}
+
+/// As one word, since every safe event compares its LP's.
+impl PartialEq for Mark {
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        let word = |mark: &Self| u64::from(mark.edition) << 32 | u64::from(mark.place);
+        word(self) == word(other)
+    }
 }
 
 /// An event that an LP took on speculation.

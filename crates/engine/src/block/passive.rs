@@ -15,24 +15,24 @@ use crate::Totals;
 
 /// A block's pending passive events.
 pub(super) struct PassiveQueue {
-    buckets: Option<Buckets<u32>>,
+    pub buckets: Option<Buckets<u32>>,
     /// The first bucket of the ring. A bucket is `1 << shift` picoseconds long.
     first: u64,
     shift: u32,
 }
 
 impl PassiveQueue {
-    pub fn new() -> Self {
-        Self { buckets: None, first: 0, shift: 0 }
+    /// A model with no passive events needs no buckets.
+    pub fn new(is_used: bool) -> Self {
+        Self { buckets: is_used.then(Buckets::new), first: 0, shift: 0 }
     }
 
     /// Adds events, and shows `reject` those that are outside the ring.
     #[inline]
     pub fn extend(&mut self, events: &[Envelope<u32>], mut reject: impl FnMut(&Envelope<u32>)) {
-        if events.is_empty() {
-            return;
-        }
-        let (first, shift, buckets) = (self.first, self.shift, self.buckets.get_or_insert_with(Buckets::new));
+        let (first, shift, Some(buckets)) = (self.first, self.shift, &mut self.buckets) else {
+            return events.iter().for_each(reject);
+        };
         for envelope in events {
             let bucket = envelope.key.time().0 >> shift;
             if bucket >= first && bucket - first < RING {
@@ -53,30 +53,21 @@ impl PassiveQueue {
         (end <= limit || (Key::at(Time(bucket << self.shift)) < limit && is_due())).then_some(end)
     }
 
-    /// Takes out the events before `limit`, which `read` is shown in no order.
+    /// Moves the events before `limit` to `due`, in no order.
     #[inline]
-    fn take_before(
-        &mut self,
-        limit: Key,
-        later: &mut Vec<Envelope<u32>>,
-        mut read: impl FnMut(&Envelope<u32>),
-    ) {
+    fn take_before(&mut self, limit: Key, due: &mut Vec<Envelope<u32>>) {
         let last = limit.time().0 >> self.shift;
         while let Some(buckets) = &mut self.buckets
             && let Some(bucket) = buckets.first_from(self.first)
             && Key::at(Time(bucket << self.shift)) < limit
         {
-            if bucket < last {
-                buckets.take(bucket, |_, page| page.iter().for_each(&mut read));
-                continue;
+            let start = due.len();
+            buckets.take(bucket, |_, page| due.extend_from_slice(page));
+            if bucket == last {
+                due.extract_if(start.., |envelope| envelope.key >= limit)
+                    .for_each(|late| buckets.push(bucket, &late));
+                break;
             }
-            buckets.take(bucket, |_, page| {
-                page.iter().for_each(|envelope| {
-                    if envelope.key < limit { read(envelope) } else { later.push(*envelope) }
-                });
-            });
-            later.drain(..).for_each(|envelope| buckets.push(bucket, &envelope));
-            break;
         }
         self.first = self.first.max(last);
     }
@@ -101,59 +92,62 @@ impl<M: Model> Turn<'_, M> {
             return;
         }
         self.follow_calendar();
-        let (model, block, worker) = (self.model, &mut *self.block, &mut *self.worker);
-        let (first_lp, lps, deferred) =
-            (block.ids.start, &mut block.lps[..], &mut worker.effects.fast_path.deferred);
-        block.passive.take_before(limit, &mut worker.spare_passive, |envelope| {
+        let (block, Deferred { events, links }) =
+            (&mut *self.block, &mut self.worker.effects.fast_path.deferred);
+        block.passive.take_before(limit, events);
+        links.resize(events.len(), 0);
+        let (model, first_lp, lps) = (self.model, block.ids.start, &mut block.lps[..]);
+        for ((envelope, link), place) in events.iter().zip(links).zip(0..) {
             let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize];
-            if !lp.has_history() & model.can_defer(&lp.process.state, envelope.event) {
-                let next = std::mem::replace(&mut lp.hints.deferred, deferred.len() as u32);
-                deferred.push(Deferred { envelope: *envelope, next, is_pending: true });
-            } else {
-                block.calendar.push(envelope.map(M::Event::from_passive));
+            *link = std::mem::replace(&mut lp.hints.deferred, place);
+            if lp.has_history() || !model.can_defer(&lp.process.state, envelope.event) {
+                std::hint::cold_path();
+                *link += Deferred::TAKEN;
+                block.calendar.push(promote(envelope, &mut self.worker.ledger.totals));
             }
-        });
+        }
     }
 
-    /// Ends a batch: makes the events that were held back happen.
+    /// Ends a batch: makes the events that were held back happen, and counts them.
     #[inline(never)]
     pub(super) fn absorb_deferred_events(&mut self) {
         let (model, first_lp, lps) = (self.model, self.block.ids.start, &mut self.block.lps[..]);
-        let (deferred, mut totals) = (&mut self.worker.effects.fast_path.deferred, self.worker.ledger.totals);
-        for Deferred { envelope, is_pending, .. } in deferred.iter() {
+        let Deferred { events, links } = &mut self.worker.effects.fast_path.deferred;
+        let mut totals = self.worker.ledger.totals;
+        for (envelope, &link) in events.iter().zip(&*links) {
             let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize];
-            lp.hints.deferred = Deferred::END;
-            totals.count_passive::<M::Event>(envelope);
-            if *is_pending {
+            lp.hints.deferred = Deferred::NONE;
+            if link < Deferred::TAKEN {
                 model.absorb(&mut lp.process.state, envelope.event);
             }
+            totals.count_passive(envelope);
         }
-        let events = deferred.len();
-        deferred.clear();
         self.worker.ledger.totals = totals;
-        self.note_safe(events);
+        let count = events.len();
+        events.clear();
+        links.clear();
+        self.note_safe(count);
     }
 
     /// Makes an LP's state exact as of `key`, and promotes what is deferred beyond that.
     pub(super) fn stop_deferring(&mut self, id: LpId, key: Key) {
         let (index, block, worker) = (self.block.index(id), &mut *self.block, &mut *self.worker);
         let lp = &mut block.lps[index];
-        Deferred::for_each(&mut worker.effects.fast_path.deferred, lp.hints.deferred, |deferred| {
-            if deferred.envelope.key < key {
-                deferred.is_pending = false;
-                self.model.absorb(&mut lp.process.state, deferred.envelope.event);
+        worker.effects.fast_path.deferred.take_if(lp.hints.deferred, |envelope| {
+            if envelope.key < key {
+                self.model.absorb(&mut lp.process.state, envelope.event);
             } else {
-                block.calendar.push(promote(deferred, &mut worker.ledger.totals));
+                block.calendar.push(promote(envelope, &mut worker.ledger.totals));
             }
+            true
         });
     }
 
     /// Promotes all passive events before `limit`, so that they may run on speculation.
     pub(super) fn promote_passive_events(&mut self, limit: Key) {
-        let block = &mut *self.block;
-        block.passive.take_before(limit, &mut self.worker.spare_passive, |envelope| {
-            block.calendar.push(envelope.map(M::Event::from_passive));
-        });
+        let (block, events) = (&mut *self.block, &mut self.worker.effects.fast_path.deferred.events);
+        block.passive.take_before(limit, events);
+        events.drain(..).for_each(|envelope| block.calendar.push(envelope.map(M::Event::from_passive)));
     }
 
     /// Keeps the buckets as long as the calendar's. When those change, what is in these is promoted.
@@ -175,18 +169,20 @@ pub(super) fn reconsider_deferred<M: Model>(
     totals: &mut Totals,
 ) -> Time {
     let mut soonest = Time::MAX;
-    Deferred::for_each(&mut effects.fast_path.deferred, lp.hints.deferred, |deferred| {
-        if !model.can_defer(&lp.process.state, deferred.envelope.event) {
-            soonest = soonest.min(deferred.envelope.key.time());
-            effects.sends.push(promote(deferred, totals));
+    effects.fast_path.deferred.take_if(lp.hints.deferred, |envelope| {
+        let is_awaited = !model.can_defer(&lp.process.state, envelope.event);
+        if is_awaited {
+            soonest = soonest.min(envelope.key.time());
+            effects.sends.push(promote(envelope, totals));
         }
+        is_awaited
     });
     soonest
 }
 
 /// It will be counted when it runs, and when its batch ends too, so it is taken off the totals once.
-fn promote<E: Event>(deferred: &mut Deferred, totals: &mut Totals) -> Envelope<E> {
-    deferred.is_pending = false;
-    totals.uncount_passive::<E>(&deferred.envelope);
-    deferred.envelope.map(E::from_passive)
+fn promote<E: Event>(envelope: &Envelope<u32>, totals: &mut Totals) -> Envelope<E> {
+    let promoted = envelope.map(E::from_passive);
+    totals.uncount(&promoted);
+    promoted
 }

@@ -5,13 +5,13 @@
 //! way together afterwards. That keeps each loop small, and spares the processor reading back whole what a handler
 //! has just written piece by piece. A streak ends where an event needs more care.
 
-use warpsim_model::{Context, Effects, Envelope, Event, Impossible, Key, Model, Output, Time};
+use warpsim_model::{Context, Effects, Envelope, Event, Impossible, Key, Model, Output, Time, TimeSpan};
 
 use super::passive::reconsider_deferred;
 use super::{Lp, Turn, Workspace};
 use crate::Totals;
 use crate::breadcrumb::Breadcrumb;
-use crate::execution::check_and_tally;
+use crate::execution::{Process, tally_marked};
 use crate::lookahead::Lookaheads;
 use crate::panics::catch;
 
@@ -97,12 +97,13 @@ impl<M: Model> Turn<'_, M> {
         let block = &mut *self.block;
         let due = block.calendar.due(limit.min(last_real.next()));
         let due = &due[due.len().saturating_sub(LONGEST_STREAK)..];
-        (effects.fast_path.after, effects.fast_path.block) = (limit.time(), block.ids.clone().into());
+        effects.fast_path.times = TimeSpan::between(limit.time(), last_real.time());
+        effects.fast_path.block = block.ids.clone().into();
         effects.needs_attention = false;
         let mut streak = Streak {
             lookaheads: &self.pool.lookaheads,
             output: &mut ledger.output,
-            totals: &mut ledger.totals,
+            totals: Totals::default(),
             first_lp: block.ids.start,
             left: due.len(),
             kept_sends: 0,
@@ -114,13 +115,15 @@ impl<M: Model> Turn<'_, M> {
         };
         let end = end.unwrap_or_else(Break::Failed);
         Breadcrumb::installed().clear();
-        effects.fast_path.after = Time::MAX;
+        effects.fast_path.times = TimeSpan::NONE;
         if matches!(end, Break::Failed(_)) {
             // What the failed event sent by the fast path stands. All of it is later than a bug that is real.
             effects.sends.truncate(streak.kept_sends);
             effects.observations.clear();
+            streak.totals.uncount(&due[streak.left - 1]);
         }
         let (events, left) = (due.len() - streak.left, streak.left);
+        ledger.totals.merge(streak.totals);
         ledger.totals.note_end(due[left..].iter());
         block.calendar.consume(events);
         (events, end)
@@ -190,11 +193,47 @@ impl<M: Model> Turn<'_, M> {
     }
 }
 
+impl<M: Model> Lp<M> {
+    /// Runs an event by the model's shortcut if it can, and otherwise by its handler.
+    #[inline(always)]
+    pub(super) fn run_on_fast_path(
+        &mut self,
+        model: &M,
+        envelope: &Envelope<M::Event>,
+        effects: &mut Effects<M>,
+    ) -> Result<(), Impossible> {
+        let Process { counters, state } = &mut self.process;
+        let mut cx = Context::with_hints(envelope.to, envelope.key, counters, &self.hints, effects);
+        if model.shortcut(state, &envelope.event, &mut cx) {
+            Ok(())
+        } else {
+            self.handle(model, envelope, effects)
+        }
+    }
+
+    /// Out of line, so that the loop keeps its registers for the shortcut.
+    #[inline(never)]
+    fn handle(
+        &mut self,
+        model: &M,
+        envelope: &Envelope<M::Event>,
+        effects: &mut Effects<M>,
+    ) -> Result<(), Impossible> {
+        let Process { counters, state } = &mut self.process;
+        model.handle(
+            state,
+            envelope.event,
+            &mut Context::with_hints(envelope.to, envelope.key, counters, &self.hints, effects),
+        )
+    }
+}
+
 /// The state of a streak, which outlives a handler's panic.
 struct Streak<'a, M: Model> {
     lookaheads: &'a Lookaheads,
     output: &'a mut Output<M::Statistics>,
-    totals: &'a mut Totals,
+    /// Those of the events that have run, but for their end.
+    totals: Totals,
     first_lp: u32,
     /// How many of its events have yet to run.
     left: usize,
@@ -213,10 +252,7 @@ impl<M: Model> Streak<'_, M> {
         effects: &mut Effects<M>,
     ) -> Break {
         let (breadcrumb, first_lp, mut left) = (Breadcrumb::installed(), self.first_lp, events);
-        let mut last = 0;
-        while left.len() > last
-            && let Some((envelope, later)) = left.split_last()
-        {
+        while let Some((envelope, later)) = left.split_last() {
             if FETCHES_AHEAD {
                 crate::fetch::fetch_ahead(model, later, lps, first_lp);
             }
@@ -225,23 +261,22 @@ impl<M: Model> Streak<'_, M> {
                 return Break::History;
             }
             breadcrumb.mark(envelope.key, envelope.to);
-            let mut cx =
-                Context::with_hints(envelope.to, envelope.key, &mut lp.process.counters, &lp.hints, effects);
-            if let Err(reason) = model.handle(&mut lp.process.state, envelope.event, &mut cx) {
+            self.totals.count_without_end(envelope);
+            if let Err(reason) = lp.run_on_fast_path(model, envelope, effects) {
                 return Break::Failed(reason);
             }
+            left = later;
             if effects.needs_attention {
                 match self.attend(model, envelope, lp, effects) {
                     // Events that are not before what it has sent must wait until that is in the calendar.
                     Ok(soonest) if soonest <= events[0].key.time() => {
-                        last = last.max(later.partition_point(|other| other.key.time() >= soonest));
+                        left = &later[later.partition_point(|other| other.key.time() >= soonest)..];
                     }
                     Ok(_) => {}
                     Err(reason) => return Break::Failed(reason),
                 }
             }
-            self.totals.count_without_end(envelope);
-            (left, self.left) = (later, later.len());
+            self.left -= 1;
         }
         Break::Exhausted
     }
@@ -255,11 +290,13 @@ impl<M: Model> Streak<'_, M> {
         lp: &Lp<M>,
         effects: &mut Effects<M>,
     ) -> Result<Time, Impossible> {
-        let sends = &effects.sends[self.kept_sends..];
-        let mut soonest =
-            check_and_tally(model, self.lookaheads, envelope, sends, &effects.observations, self.output)?;
+        let mut soonest = Time::MAX;
+        if effects.sends.len() > self.kept_sends {
+            soonest = self.lookaheads.check(model, envelope, &effects.sends[self.kept_sends..])?;
+        }
+        tally_marked(model, &effects.observations, self.output)?;
         if std::mem::take(&mut effects.fast_path.has_caught_up) {
-            soonest = soonest.min(reconsider_deferred(model, lp, effects, self.totals));
+            soonest = soonest.min(reconsider_deferred(model, lp, effects, &mut self.totals));
         }
         effects.observations.clear();
         (effects.needs_attention, self.kept_sends) = (false, effects.sends.len());

@@ -3,7 +3,7 @@
 //! A streak takes the events that need no special care: each is later than all that its LP has run, and that LP has
 //! nothing to confirm or cancel. Their sends take the fast path, and are logged and put on their way together.
 
-use warpsim_model::{Context, Effects, Envelope, Event, Impossible, Key, Model, Output, Time};
+use warpsim_model::{Effects, Envelope, Event, Impossible, Key, Model, Output, Time, TimeSpan};
 
 use super::history::History;
 use super::page::{Before, Status};
@@ -24,7 +24,8 @@ impl<M: Model> Turn<'_, M> {
         let due = calendar.due(self.plan.limit);
         let many = many.min(history.lines_left()).min(due.len());
         let fast_path = &mut effects.fast_path;
-        (fast_path.after, fast_path.block) = (due[due.len() - many].key.time(), ids.clone().into());
+        fast_path.times = TimeSpan::between(due[due.len() - many].key.time(), Time::MAX);
+        fast_path.block = ids.clone().into();
         // A passive event could not be cancelled.
         let defers = std::mem::take(&mut fast_path.defers);
         effects.needs_attention = false;
@@ -44,7 +45,7 @@ impl<M: Model> Turn<'_, M> {
         let end = catch("the handler", || streak.run(due, many, lps, effects)).flatten();
         let Streak { events, saving, in_hand, .. } = streak;
         Breadcrumb::installed().clear();
-        (effects.fast_path.after, effects.fast_path.defers) = (Time::MAX, defers);
+        (effects.fast_path.times, effects.fast_path.defers) = (TimeSpan::NONE, defers);
 
         let failure = end.err().map(|reason| {
             let InHand { before, sends } = in_hand.unwrap_or_else(|| panic!("a snapshot failed: {reason}"));
@@ -71,7 +72,7 @@ impl<M: Model> Turn<'_, M> {
         let failed = failure.map(|failure| {
             (self.block.calendar.pop_before(Key::MAX).expect("the event that failed is the first"), failure)
         });
-        self.route_fast_path();
+        self.dispatch_fast_path();
         if !self.worker.effects.sends.is_empty() {
             self.dispatch();
         }
@@ -129,9 +130,7 @@ impl<M: Model> Streak<'_, M> {
             self.saving = [self.saving[0] + self.saving[1], saving];
             self.in_hand = Some(InHand { before, sends: effects.fast_path.events.each_ref().map(Vec::len) });
             breadcrumb.mark(envelope.key, envelope.to);
-            let mut cx =
-                Context::with_hints(envelope.to, envelope.key, &mut lp.process.counters, &lp.hints, effects);
-            self.model.handle(&mut lp.process.state, envelope.event, &mut cx)?;
+            lp.run_on_fast_path(self.model, envelope, effects)?;
             if std::mem::take(&mut effects.needs_attention) {
                 self.attend(envelope, effects)?;
             }

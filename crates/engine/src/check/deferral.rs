@@ -114,8 +114,11 @@ impl<'m, M: Model> DeferralCheck<'m, M> {
         let hints = Hints { deferred: 0, ..Hints::NONE };
         let mut cx =
             Context::with_hints(envelope.to, envelope.key, &mut lp.counters, &hints, &mut self.effects);
-        let verdict =
-            catch("the handler", || self.model.handle(&mut lp.state, envelope.event, &mut cx)).flatten();
+        let handle = || match self.model.shortcut(&mut lp.state, &envelope.event, &mut cx) {
+            true => Ok(()),
+            false => self.model.handle(&mut lp.state, envelope.event, &mut cx),
+        };
+        let verdict = catch("the handler", handle).flatten();
         if std::mem::take(&mut self.effects.fast_path.has_caught_up) {
             deferred.clear();
         } else if verdict.is_ok() {
@@ -144,10 +147,11 @@ impl<'m, M: Model> DeferralCheck<'m, M> {
     }
 }
 
-/// The engine's list of `deferred`. It begins with an entry that is not pending, so that it is never empty, and
+/// The engine's list of `deferred`. It begins with an entry that is taken, so that it is never empty, and
 /// a call of `catch_up` always shows.
-fn linked<E: Event>(deferred: &[Envelope<u32>], beside: &Envelope<E>) -> Vec<Deferred> {
-    let envelopes = [beside.map(|_| 0)].into_iter().chain(deferred.iter().rev().copied());
-    let link = |(envelope, next)| Deferred { envelope, next, is_pending: next > 1 };
-    envelopes.zip(1..).map(link).collect()
+fn linked<E: Event>(deferred: &[Envelope<u32>], beside: &Envelope<E>) -> Deferred {
+    let events = Vec::from_iter([beside.map(|_| 0)].into_iter().chain(deferred.iter().rev().copied()));
+    let mut links = Vec::from_iter(1..=events.len() as u32);
+    links[0] += Deferred::TAKEN;
+    Deferred { events, links }
 }

@@ -9,10 +9,10 @@ use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use deferral::DeferralCheck;
-use warpsim_model::{Effects, Envelope, Event, Impossible, Model, Time, impossible, snapshot};
+use warpsim_model::{Context, Effects, Envelope, Event, Impossible, Model, Time, impossible, snapshot};
 
 use crate::execution::Process;
-use crate::panics::attempt;
+use crate::panics::{attempt, catch};
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, Ledger};
 
@@ -68,6 +68,7 @@ impl<'m, M: Model> Checker<'m, M> {
                 restored.state
             ));
         }
+        let shortcut = self.try_shortcut(&saved, envelope, effects)?;
         let rerun = self.run_once(&mut restored, envelope, effects)?;
         effects.clear();
         // The run goes on from the state that was never saved, so what saving loses shows up later.
@@ -79,12 +80,34 @@ impl<'m, M: Model> Checker<'m, M> {
                 restored.state
             ));
         }
+        if shortcut.is_some_and(|shortcut| shortcut != original) {
+            return Err(impossible!("`shortcut` did not do what the handler does"));
+        }
         effects.sends.iter().try_for_each(|sent| check_travel(&sent.event))?;
         if let Some(deferral) = &mut self.deferral {
             effects.sends.iter().try_for_each(|sent| check_passive_form(&sent.event))?;
             deferral.check(&saved, envelope, &original, &effects.sends)?;
         }
         Ok(original.verdict)
+    }
+
+    /// What the model's shortcut does to the LP that was `saved`, if it takes the event.
+    fn try_shortcut(
+        &self,
+        saved: &[u8],
+        envelope: &Envelope<M::Event>,
+        effects: &mut Effects<M>,
+    ) -> Result<Option<Behaviour>, Impossible> {
+        let mut lp: Process<M> = reload(saved)?;
+        let untouched = Behaviour::new(Ok(()), effects, &lp)?;
+        let mut cx = Context::new(envelope.to, envelope.key, &mut lp.counters, effects);
+        let is_taken = catch("`shortcut`", || self.model.shortcut(&mut lp.state, &envelope.event, &mut cx))?;
+        let behaviour = Behaviour::new(Ok(()), effects, &lp)?;
+        effects.clear();
+        if !is_taken && behaviour != untouched {
+            return Err(impossible!("`shortcut` returned false, and yet it did something"));
+        }
+        Ok(is_taken.then_some(behaviour))
     }
 
     fn run_once(

@@ -3,7 +3,7 @@
 //! A worker has a mailbox for every task. What it puts there in one round is read in the next, straight
 //! from its memory, by whichever worker runs that task.
 
-use warpsim_model::{Envelope, Key, LpId};
+use warpsim_model::{Envelope, Key, LpId, prefetch_end, touch};
 
 /// A mailbox keeps room for so many events however few it had.
 const SPARE_ROOM: usize = 256;
@@ -55,6 +55,13 @@ impl<E: Copy> Mailbox<E> {
         self.events.is_empty() && self.passive.is_empty() && self.anti_messages.is_empty()
     }
 
+    /// Brings it into the cache from wherever its sender left it.
+    #[inline]
+    pub fn touch(&self) {
+        touch(&self.events);
+        touch(&self.passive);
+    }
+
     /// The other contents in order: runs of events, each with the anti-message that follows it, if any.
     #[inline]
     pub fn runs(&self) -> impl Iterator<Item = (&[Envelope<E>], Option<AntiMessage>)> {
@@ -89,4 +96,5 @@ fn push<T: Copy>(list: &mut Vec<T>, item: &T) {
         list.reserve_exact(list.len() / 4 + 8);
     }
     list.push(*item);
+    prefetch_end(list);
 }

@@ -226,6 +226,9 @@ impl<'p, M: Model> Worker<'p, M> {
             return Ok((work, None));
         }
         let mut turn = Turn { model, pool, plan, block, worker, output };
+        if work == Work::Messaging {
+            turn.begin();
+        }
         if work == Work::Messaging && plan.decision.is_some() {
             turn.read_mail(mail)?;
         }

@@ -38,7 +38,7 @@ pub(super) enum Task<M: Model> {
 
 /// Which task takes the mail for each LP of the model.
 pub(crate) struct Routes {
-    directory: Directory<u32>,
+    directory: Directory,
     /// The LPs of this host, the first of them, and how many the model has.
     pub host: LpSpan,
     pub first_lp: u32,

@@ -243,14 +243,27 @@ impl Interface {
 
     #[inline(always)]
     fn transmit(&mut self, packet: Packet, network: &Network, cx: &mut Context) -> Time {
-        let (bytes, was_free_at) = (network.transport.wire_bytes(packet.payload()), self.port.free_at);
+        let bytes = network.transport.wire_bytes(packet.payload());
         self.port.used[0] += bytes;
         self.port.reserved = self.port.reserved.wrapping_add(bytes);
-        let gone_at = self.port.transmit(PORT, CHANNEL, packet, network, cx);
+        if network
+            .express
+            .as_ref()
+            .and_then(|express| express.inject(&mut self.port, packet, bytes, network, cx))
+            .is_none()
+        {
+            self.transmit_with_care(packet, bytes, network, cx);
+        }
+        self.port.free_at
+    }
+
+    #[inline(never)]
+    fn transmit_with_care(&mut self, packet: Packet, bytes: u32, network: &Network, cx: &mut Context) {
+        let was_free_at = self.port.free_at;
+        self.port.transmit(PORT, CHANNEL, packet, network, cx);
         if Meter::is_due(&self.port, was_free_at, network) {
             self.meter.read(&self.port, was_free_at, bytes, network);
         }
-        gone_at
     }
 
     #[inline]

@@ -58,7 +58,7 @@ impl Endpoint {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn handle(&mut self, event: Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match event {
             Event::Arrival(ack) if ack.is_ack() => {

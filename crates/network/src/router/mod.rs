@@ -23,6 +23,7 @@ pub use self::ports::Buffered;
 use self::ports::Ports;
 use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
+use crate::express::Express;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::keys::Keys;
 use crate::meter::Meter;
@@ -31,7 +32,7 @@ use crate::port::{Far, Port};
 use crate::report::Observation;
 use crate::routing::route;
 use crate::scenario::{self, Queueing};
-use crate::topology::Trip;
+use crate::topology::Previous;
 use crate::{Context, Network};
 
 const LARGEST_BUFFER: Bytes = Bytes(1 << 30);
@@ -61,7 +62,9 @@ impl RouterDesign {
     }
 }
 
+/// What every packet looks at comes first.
 #[derive(Debug, Serialize, Deserialize)]
+#[repr(C)]
 pub struct Router {
     pub id: RouterId,
     first_endpoint_port: u16,
@@ -132,6 +135,18 @@ impl Router {
         Ok(())
     }
 
+    /// See [`Express::forward`].
+    #[inline(always)]
+    pub fn forward_quickly(
+        &mut self,
+        express: &Express,
+        packet: &Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Option<()> {
+        express.forward((self.id, self.first_endpoint_port), &mut self.ports.all, packet, network, cx)
+    }
+
     #[inline(always)]
     fn on_arrival(&mut self, arrived: Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let channels = &network.routing.channels;
@@ -192,8 +207,8 @@ impl Router {
                 match network.placement.home(packet.destination) {
                     (goal, place) if goal == self.id => fetch(self.first_endpoint_port + place as u16),
                     (to, _) => {
-                        let trip = Trip { at: self.id, to, salt: 0 };
-                        network.topology.next_hops(trip, &mut |ports| fetch(ports.start));
+                        let previous = Previous { input: packet.input, class: packet.class };
+                        network.topology.sole_hop(self.id, to, previous).inspect(|(port, _)| fetch(port.0));
                     }
                 }
             }

@@ -26,6 +26,7 @@ pub struct Buffered {
 }
 
 #[derive(Serialize, Deserialize)]
+#[repr(C)]
 pub struct Ports {
     #[serde(with = "warpsim_model::in_bulk")]
     pub all: Vec<Port>,

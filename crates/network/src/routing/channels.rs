@@ -44,6 +44,11 @@ impl Channels {
         Ok(Self { classes, count, copies: (count.saturating_sub(spare) / classes).max(1), last: count - 1 })
     }
 
+    /// The highest channel, if each class up to that has just one, with the same number.
+    pub fn last_if_one_per_class(&self) -> Option<u8> {
+        (self.copies == 1).then_some(self.last)
+    }
+
     /// The channel that a packet takes between two routers.
     #[inline(always)]
     pub fn of(&self, packet: &Packet) -> Channel {

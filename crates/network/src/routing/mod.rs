@@ -7,6 +7,8 @@ mod channels;
 mod detour;
 mod rules;
 
+use std::hint::select_unpredictable;
+
 use warpsim_model::{Inputs, Invalid, mix};
 
 pub use self::channels::Channels;
@@ -27,7 +29,7 @@ pub struct Routing {
     /// The classes of virtual channel that one leg of a route needs.
     classes_per_leg: u8,
     /// The load of its first link from which a packet may go by a waypoint.
-    waypoints_from: u64,
+    pub waypoints_from: u64,
     keeps_flows_together: bool,
     reads_load: bool,
     salt: u64,
@@ -91,7 +93,7 @@ pub fn route(
     network: &Network,
     cx: &mut Context,
 ) -> Option<PortId> {
-    let previous = from_router.then_some(Previous { input: packet.input, class: packet.class });
+    let previous = Previous { input: packet.input, class: packet.class };
     let sole_hop =
         if packet.leg == Leg::Direct { network.topology.sole_hop(at, goal, previous) } else { None };
     // Deferred credits can only make the load seem higher.
@@ -110,7 +112,8 @@ pub fn route(
     }
     // With a copy for the slow way, the quick way can keep the packet in registers.
     let mut copy = *packet;
-    let output = Junction { network, at, ports }.deliberate(&mut copy, previous, goal, cx);
+    let output =
+        Junction { network, at, ports }.deliberate(&mut copy, from_router.then_some(previous), goal, cx);
     packet.begin(copy.leg, copy.waypoint());
     packet.class = copy.class;
     output
@@ -173,22 +176,17 @@ impl Junction<'_> {
     /// Of the live ports that begin a shortest path, the one that costs least. Ties go by lot.
     #[inline]
     fn cheapest(&self, trip: Trip, cost: impl Fn(PortId) -> u64) -> Option<PortId> {
-        let cost = |port| (cost(PortId(port)), self.lot(trip.salt, PortId(port)));
-        // Most often there is one way, whose cost is never needed.
-        let mut best: Option<(u16, Option<(u64, u64)>)> = None;
+        // No branch depends on a port, since among dozens each would be mispredicted now and then.
+        let mut best = (u128::MAX, 0);
         self.network.topology.next_hops(trip, &mut |offered| {
-            for port in offered.filter(|&port| !self.ports[usize::from(port)].dead) {
-                let Some((rival, known)) = &mut best else {
-                    best = Some((port, None));
-                    continue;
-                };
-                let (to_beat, cost) = (*known.get_or_insert_with(|| cost(*rival)), cost(port));
-                if cost < to_beat {
-                    best = Some((port, Some(cost)));
-                }
-            }
+            let ports = &self.ports[offered.start.into()..offered.end.into()];
+            best = ports.iter().zip(offered).fold(best, |best, (port, number)| {
+                let rank =
+                    u128::from(cost(PortId(number))) << 64 | u128::from(self.lot(trip.salt, PortId(number)));
+                select_unpredictable(!port.dead & (rank < best.0), (rank, number), best)
+            });
         });
-        best.map(|(port, _)| PortId(port))
+        (best.0 < u128::MAX).then_some(PortId(best.1))
     }
 
     #[cold]

@@ -22,6 +22,8 @@ pub struct Dragonfly {
     parallel: Divisor,
     local: LinkKind,
     global: LinkKind,
+    /// By how far another group is ahead, plus `groups`: the router that has the only link to it, and the port.
+    sole_exits: Vec<Option<(u16, u16)>>,
 }
 
 /// A way out of a group.
@@ -80,7 +82,12 @@ impl Dragonfly {
             endpoint_link,
             between_clusters: (groups > 1).then(|| links[global].latency),
         };
+        let sole_exit = |ahead: u32| match (ahead % groups).checked_sub(1) {
+            None => Some((u16::MAX, 0)),
+            Some(slot) => (parallel == 1).then_some(((slot % size) as u16, (size + slot / size) as u16)),
+        };
         Ok(Self {
+            sole_exits: (0..2 * groups).map(sole_exit).collect(),
             shape,
             groups,
             group_size: Divisor::new(size),
@@ -159,14 +166,12 @@ impl Topology for Dragonfly {
         previous.map_or(0, |previous| previous.class) | u8::from(u32::from(output.0) >= self.group_size.get())
     }
 
-    fn sole_hop(&self, at: RouterId, to: RouterId, previous: Option<Previous>) -> Option<(PortId, u8)> {
+    fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
         let ((group, here), (goal, there)) = (self.group_size.split(at.0), self.group_size.split(to.0));
-        if self.parallel.get() > 1 && group != goal {
-            return None;
-        }
-        let (gateway, port) = self.owner(self.slot(group, goal, 0));
-        let output = PortId(select(group == goal, there, select(gateway == here, port, gateway)) as u16);
-        Some((output, self.class(Trip { at, to, salt: 0 }, previous, output)))
+        let &(gateway, port) = self.sole_exits.get((goal + self.groups - group) as usize)?.as_ref()?;
+        let is_global = u32::from(gateway) == here;
+        let output = select(group == goal, there as u16, select(is_global, port, gateway));
+        Some((PortId(output), previous.class | u8::from(is_global)))
     }
 
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {

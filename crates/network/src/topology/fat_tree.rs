@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use warpsim_model::{Invalid, Warning};
 
-use super::{Blueprint, KEYS, Shape, Size, Topology, Trip, Wire, only};
+use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, only};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
@@ -148,6 +148,15 @@ impl Topology for FatTree {
             Switch::Middle { pod, .. } if pod == goal => only(self.half.get() + leaf),
             _ => 0..self.half.get() as u16,
         });
+    }
+
+    fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
+        let (goal, leaf) = self.pod_of(to.0);
+        match self.switch(at) {
+            Switch::Top(_) => Some((PortId(goal as u16), 0)),
+            Switch::Middle { pod, .. } if pod == goal => Some((PortId((self.half.get() + leaf) as u16), 0)),
+            _ => None,
+        }
     }
 
     fn unused_ports(&self) -> Option<Warning> {

@@ -1,5 +1,6 @@
 //! Meshes and tori. In dimension `d`, port `2d` leads up and port `2d + 1` leads down.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use warpsim_model::Invalid;
@@ -110,6 +111,16 @@ impl Topology for Grid {
                 class + directions * u8::from(along().is_some_and(wraps))
             }
         }
+    }
+
+    fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
+        let trip = Trip { at, to, salt: 0 };
+        let way = self.lattice.offsets(trip).next().filter(|_| self.scheme == Scheme::DimensionOrder)?;
+        let (twice, length) = (2 * way.here.abs_diff(way.there), way.axis.length.get());
+        let wraps = self.is_ring(&way.axis) & (twice > length);
+        let output = (way.axis.first_port + u32::from((way.there < way.here) ^ wraps)) as u16;
+        let class = select_unpredictable(previous.input.0 ^ 1 == output, previous.class, wraps.into());
+        (twice != length || !self.is_ring(&way.axis)).then_some((PortId(output), class))
     }
 
     fn bisection_links(&self) -> Option<u64> {

@@ -50,7 +50,7 @@ impl Topology for HyperX {
         previous.filter(|_| self.paths == Paths::Any).map_or(0, |previous| previous.class + 1)
     }
 
-    fn sole_hop(&self, at: RouterId, to: RouterId, _: Option<Previous>) -> Option<(PortId, u8)> {
+    fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
         let first = self.lattice.offsets(Trip { at, to, salt: 0 }).next()?;
         (self.paths == Paths::DimensionOrder)
             .then_some((PortId((first.axis.first_port + first.there) as u16), 0))

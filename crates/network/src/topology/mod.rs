@@ -66,7 +66,8 @@ pub trait Topology: Send + Sync {
     }
 
     /// For speed only: the port and the class, where [`Self::next_hops`] is sure to offer just one port.
-    fn sole_hop(&self, _at: RouterId, _to: RouterId, _previous: Option<Previous>) -> Option<(PortId, u8)> {
+    /// A packet that has come from an endpoint has the class 0, and that endpoint's port as its input.
+    fn sole_hop(&self, _at: RouterId, _to: RouterId, _previous: Previous) -> Option<(PortId, u8)> {
         None
     }
 

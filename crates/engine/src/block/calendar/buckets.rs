@@ -1,70 +1,81 @@
-//! The buckets of a [calendar](super): a ring of unsorted lists that share a pool of pages.
+//! The buckets of a [calendar](super): a ring of unsorted lists, each a chain of pages.
 //!
-//! A page that has just been emptied is the next to be filled, so writes mostly hit the cache, and
-//! memory follows the number of events and not the number of buckets.
+//! Empty pages belong to the worker, which [lends](Buckets::swap_spare_pages) them to each block for its turn. A
+//! page that has just been emptied is the next to be filled, so writes hit the cache, and memory follows the number
+//! of events and not the number of buckets or blocks.
 
-use std::ops::Range;
+use warpsim_model::{Envelope, Key, prefetch_one};
 
-use warpsim_model::{Envelope, Key};
-
-/// How many buckets the ring holds. Bucket `d` shares its place with bucket `d + RING`.
+/// How many buckets the ring holds. Bucket `b` shares its place with bucket `b + RING`.
 pub(crate) const RING: u64 = 1024;
-const PAGE: u32 = 16;
+pub(super) const PAGE: usize = 16;
 const WORDS: usize = RING as usize / 64;
+/// A worker keeps no more empty pages than this from turn to turn.
+const MOST_SPARE: usize = 4096;
 
 pub(crate) struct Buckets<E> {
-    buckets: Box<[Bucket; RING as usize]>,
     /// A bit for each bucket that has events.
     occupied: [u64; WORDS],
-    pool: Vec<Envelope<E>>,
-    /// For each page in use, the bucket's page before it.
-    previous: Vec<u32>,
-    free: Vec<u32>,
+    buckets: Box<[Bucket<E>; RING as usize]>,
+    spare: SparePages<E>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Bucket {
-    /// The place in the pool after its last event. Only that event's page may not be full.
-    end: u32,
-    pages: u32,
+#[repr(C)]
+pub(crate) struct Page<E> {
+    /// The page that was filled before it.
+    previous: Option<Box<Page<E>>>,
+    pub events: [Envelope<E>; PAGE],
+}
+
+/// Pages that hold no events. The last is the most likely to be in the cache.
+pub(crate) type SparePages<E> = Vec<Box<Page<E>>>;
+
+struct Bucket<E> {
+    /// The only page that may not be full.
+    last: Option<Box<Page<E>>>,
+    events: usize,
+}
+
+/// A long chain would overflow the stack if each page dropped the next.
+impl<E> Drop for Bucket<E> {
+    fn drop(&mut self) {
+        while let Some(page) = self.last.take() {
+            self.last = page.previous;
+        }
+    }
 }
 
 impl<E: Copy> Buckets<E> {
     pub fn new() -> Self {
-        Self {
-            buckets: Box::new([Bucket::default(); RING as usize]),
-            occupied: [0; WORDS],
-            pool: Vec::new(),
-            previous: Vec::new(),
-            free: Vec::new(),
-        }
+        let buckets = Box::new(std::array::from_fn(|_| Bucket { last: None, events: 0 }));
+        Self { occupied: [0; WORDS], buckets, spare: Vec::new() }
+    }
+
+    /// Takes a worker's empty pages at the start of a turn, or gives them back at its end.
+    #[inline]
+    pub fn swap_spare_pages(&mut self, pages: &mut SparePages<E>) {
+        self.spare.truncate(MOST_SPARE);
+        std::mem::swap(&mut self.spare, pages);
     }
 
     #[inline(always)]
     pub fn push(&mut self, bucket: u64, envelope: &Envelope<E>) {
-        let bucket = (bucket % RING) as usize;
-        let mut place = self.buckets[bucket].end;
-        if place.is_multiple_of(PAGE) {
-            place = self.add_page(bucket, envelope) * PAGE;
+        let Bucket { last, events } = &mut self.buckets[(bucket % RING) as usize];
+        match last {
+            Some(page) if *events % PAGE != 0 => page.events[*events % PAGE] = *envelope,
+            _ => {
+                let mut page = self.spare.pop().unwrap_or_else(|| new_page(envelope));
+                page.events[0] = *envelope;
+                std::mem::forget(std::mem::replace(&mut page.previous, last.take()));
+                std::mem::forget(last.replace(page));
+                self.occupied[(bucket % RING / 64) as usize] |= 1 << (bucket % 64);
+            }
         }
-        self.buckets[bucket].end = place + 1;
-        self.pool[place as usize] = *envelope;
-    }
-
-    #[inline(never)]
-    fn add_page(&mut self, bucket: usize, filler: &Envelope<E>) -> u32 {
-        let page = self.free.pop().unwrap_or_else(|| {
-            self.pool.extend([*filler; PAGE as usize]);
-            self.previous.push(0);
-            self.previous.len() as u32 - 1
-        });
-        self.previous[page as usize] = self.buckets[bucket].end.wrapping_sub(1) / PAGE;
-        self.buckets[bucket].pages += 1;
-        self.occupied[bucket / 64] |= 1 << (bucket % 64);
-        page
+        *events += 1;
     }
 
     /// The first bucket with events among the [`RING`] that begin with `start`.
+    #[inline]
     pub fn first_from(&self, start: u64) -> Option<u64> {
         let mut bucket = start;
         while bucket - start < RING {
@@ -80,62 +91,65 @@ impl<E: Copy> Buckets<E> {
     /// How many events a bucket has.
     #[inline]
     pub fn size(&self, bucket: u64) -> usize {
-        let Bucket { end, pages } = self.buckets[(bucket % RING) as usize];
-        (pages * PAGE - end.wrapping_neg() % PAGE) as usize
+        self.buckets[(bucket % RING) as usize].events
     }
 
     pub fn events(&self, bucket: u64) -> impl Iterator<Item = &Envelope<E>> {
-        pages_of(self.buckets[(bucket % RING) as usize], &self.previous).flat_map(|places| &self.pool[places])
+        let Bucket { last, events } = &self.buckets[(bucket % RING) as usize];
+        let pages = std::iter::successors(last.as_deref(), |page| page.previous.as_deref());
+        let lengths = [events.wrapping_sub(1) % PAGE + 1].into_iter().chain(std::iter::repeat(PAGE));
+        pages.zip(lengths).flat_map(|(page, length)| &page.events[..length])
     }
 
-    /// Empties a bucket, and shows `read` each of its pages with that page's place in the
-    /// [pool](Self::pool). The events stay there until the next push.
+    /// Empties a bucket, and shows `read` the events of each page with that page's place among the
+    /// [spare ones](Self::spare_pages). The events stay there until the next push.
     #[inline]
     pub fn take(&mut self, bucket: u64, mut read: impl FnMut(usize, &[Envelope<E>])) {
-        let bucket = (bucket % RING) as usize;
-        self.occupied[bucket / 64] &= !(1 << (bucket % 64));
-        for places in pages_of(std::mem::take(&mut self.buckets[bucket]), &self.previous) {
-            self.free.push(places.start as u32 / PAGE);
-            read(places.start, &self.pool[places]);
+        self.occupied[(bucket % RING / 64) as usize] &= !(1 << (bucket % 64));
+        let Bucket { last, events } = &mut self.buckets[(bucket % RING) as usize];
+        let (mut next, mut length) = (last.take(), std::mem::take(events).wrapping_sub(1) % PAGE + 1);
+        while let Some(mut page) = next {
+            next = page.previous.take();
+            next.as_deref().map(prefetch_one);
+            read(self.spare.len(), &page.events[..length]);
+            self.spare.push(page);
+            length = PAGE;
         }
     }
 
     #[inline]
-    pub fn pool(&self) -> &[Envelope<E>] {
-        &self.pool
+    pub fn spare_pages(&self) -> &[Box<Page<E>>] {
+        &self.spare
     }
 
     /// Removes the event at `key` from a bucket, and says whether there was one.
     pub fn remove(&mut self, bucket: u64, key: Key) -> bool {
-        let index = (bucket % RING) as usize;
-        let bucket = &mut self.buckets[index];
-        let found = pages_of(*bucket, &self.previous).flatten().find(|&place| self.pool[place].key == key);
-        let Some(place) = found else { return false };
-        bucket.end -= 1;
-        self.pool[place] = self.pool[bucket.end as usize];
-        if bucket.end.is_multiple_of(PAGE) {
-            let page = bucket.end / PAGE;
-            self.free.push(page);
-            *bucket = Bucket {
-                end: (self.previous[page as usize] + 1).wrapping_mul(PAGE),
-                pages: bucket.pages - 1,
-            };
+        let Bucket { last, events } = &mut self.buckets[(bucket % RING) as usize];
+        let Some(newest) = last.as_deref_mut() else { return false };
+        let (mut length, filler) = ((*events - 1) % PAGE + 1, newest.events[(*events - 1) % PAGE]);
+        let mut next = Some(newest);
+        loop {
+            let Some(page) = next else { return false };
+            if let Some(found) = page.events[..length].iter_mut().find(|envelope| envelope.key == key) {
+                *found = filler;
+                break;
+            }
+            (next, length) = (page.previous.as_deref_mut(), PAGE);
         }
-        if bucket.pages == 0 {
-            self.occupied[index / 64] &= !(1 << (index % 64));
+        *events -= 1;
+        if let Some(mut emptied) = last.take_if(|_| *events % PAGE == 0) {
+            *last = emptied.previous.take();
+            self.spare.push(emptied);
+        }
+        if *events == 0 {
+            self.occupied[(bucket % RING / 64) as usize] &= !(1 << (bucket % 64));
         }
         true
     }
 }
 
-/// The places that are used in each of a bucket's pages.
-#[inline]
-fn pages_of(bucket: Bucket, previous: &[u32]) -> impl Iterator<Item = Range<usize>> {
-    let mut end = bucket.end;
-    (0..bucket.pages).map(move |_| {
-        let page = (end - 1) / PAGE;
-        let places = (page * PAGE) as usize..end as usize;
-        end = (previous[page as usize] + 1).wrapping_mul(PAGE);
-        places
-    })
+#[cold]
+#[inline(never)]
+fn new_page<E: Copy>(filler: &Envelope<E>) -> Box<Page<E>> {
+    Box::new(Page { previous: None, events: [*filler; PAGE] })
 }

@@ -11,12 +11,29 @@ mod sorting;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub(super) use buckets::{Buckets, RING};
+pub(super) use buckets::{Buckets, RING, SparePages};
 use warpsim_model::{Envelope, Key, Time};
 
 /// The most events that one insertion may move, and that one removal may move or look through.
 const MOST_MOVED: usize = 64;
 const MOST_SEARCHED: usize = 1024;
+
+/// A block keeps its own list of current events if that is longer than this.
+const MOST_COPIED: usize = 512;
+
+/// A worker's memory for the calendar of the block in hand. It stays in the cache, where a block's own would not.
+pub(super) struct Room<E> {
+    pages: SparePages<E>,
+    /// It is empty, unless it is lent.
+    list: Vec<Envelope<E>>,
+    is_list_lent: bool,
+}
+
+impl<E> Default for Room<E> {
+    fn default() -> Self {
+        Self { pages: Vec::new(), list: Vec::new(), is_list_lent: false }
+    }
+}
 
 pub(super) struct Calendar<E> {
     /// Events before `next_bucket`, sorted, with the earliest last.
@@ -196,6 +213,27 @@ impl<E: Copy + 'static> Calendar<E> {
         filed.into_iter().chain(outlier).min().map(|bucket| end_of(bucket, self.shift))
     }
 
+    /// Borrows a worker's room at the start of a turn.
+    #[inline]
+    pub fn borrow_room(&mut self, room: &mut Room<E>) {
+        self.buckets.swap_spare_pages(&mut room.pages);
+        room.is_list_lent = self.current.len() <= MOST_COPIED;
+        if room.is_list_lent {
+            room.list.append(&mut self.current);
+            std::mem::swap(&mut self.current, &mut room.list);
+        }
+    }
+
+    /// Gives it back at the end.
+    #[inline]
+    pub fn return_room(&mut self, room: &mut Room<E>) {
+        self.buckets.swap_spare_pages(&mut room.pages);
+        if room.is_list_lent && self.current.len() <= MOST_COPIED {
+            room.list.append(&mut self.current);
+            std::mem::swap(&mut self.current, &mut room.list);
+        }
+    }
+
     /// A bucket is `1 << shift` picoseconds long.
     pub fn shift(&self) -> u32 {
         self.shift
@@ -273,12 +311,11 @@ impl<E: Copy + 'static> Calendar<E> {
         }
         let events: Vec<_> = self.events().copied().collect();
         let now = Time(self.now).min(self.earliest().time());
-        *self = Self {
-            shift: best,
-            next_bucket: now.0 >> best,
-            census: Census::new(events.len()),
-            ..Self::new(now)
-        };
+        (0..RING).for_each(|bucket| self.buckets.take(bucket, |_, _| {}));
+        self.current.clear();
+        (self.outliers, self.first_outlier) = (BTreeMap::new(), Key::MAX);
+        (self.shift, self.next_bucket, self.now, self.census) =
+            (best, now.0 >> best, now.0, Census::new(events.len()));
         self.file(&events);
     }
 
