@@ -201,11 +201,15 @@ impl Epoch {
         Some(Proposal::Commit(self.uncommitted(config)?.clone(), manifest.collect()))
     }
 
-    /// Asks for a checkpoint, if one is due. The interval runs on from the `last` one of an earlier epoch, or
+    /// Asks for a checkpoint, if one is due. The interval runs on from the last one of an earlier epoch, or
     /// failures that came more often would stop all progress.
-    pub fn request_checkpoint(&mut self, last: Duration, cx: &mut Context) {
+    pub fn request_checkpoint(&mut self, cx: &mut Context) {
         let interval = cx.config.checkpoint_every.unwrap_or_else(|| self.interval_by_cost(cx));
-        let first = last.saturating_add(interval).max(self.began + interval.min(timeouts::FIRST_CHECKPOINT));
+        let first = cx
+            .me
+            .recorded_at
+            .saturating_add(interval)
+            .max(self.began + interval.min(timeouts::FIRST_CHECKPOINT));
         let is_due = cx.now >= self.requested.map_or(first, |requested| requested.saturating_add(interval))
             || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));
         if is_due && cx.me.storing.is_none() && self.recording == self.recorded {
@@ -222,7 +226,8 @@ impl Epoch {
             (Some(cost), 1) => cost.saturating_mul(INTERVAL_OVER_COST_ALONE),
             (Some(cost), _) => cost.saturating_mul(INTERVAL_OVER_COST),
         };
-        // The longer nothing has failed, the less likely it is to.
-        by_cost.max((cx.now - self.began) / 20).clamp(least, most)
+        // The longer nothing has failed, the less likely it is to. And each epoch that has ended before its first
+        // checkpoint was stored brings this one's forward.
+        by_cost.max((cx.now - self.began) / 20).clamp(least, most) / cx.me.setbacks.clamp(1, 4)
     }
 }

@@ -24,8 +24,6 @@ pub(crate) struct Leader {
     policy: FailurePolicy,
     /// The load that work was last moved for.
     profile: Option<Arc<Profile>>,
-    /// When the last checkpoint was recorded.
-    last_checkpoint: Duration,
     next_review: Duration,
 }
 
@@ -53,7 +51,6 @@ impl Leader {
             etcd: Session::default(),
             policy: FailurePolicy::default(),
             profile: cx.me.plan.as_ref().and_then(|plan| plan.profile.clone()),
-            last_checkpoint: cx.now,
             next_review: cx.now,
         }
     }
@@ -167,7 +164,6 @@ impl Leader {
         match epoch.works(&self.followers) {
             Err((host, failure)) => return self.recover(host, failure, cx),
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
-                self.last_checkpoint = cx.now;
                 self.policy.note_checkpoint();
             }
             Ok(_) => {}
@@ -180,7 +176,7 @@ impl Leader {
                 self.next_review = cx.now + timeouts::heartbeat(cx.config.host_count()) / 2;
                 epoch.consider_migration(&self.followers, &mut self.evictions, cx);
             }
-            epoch.request_checkpoint(self.last_checkpoint, cx);
+            epoch.request_checkpoint(cx);
         }
         self.consider_leaving(cx)
     }

@@ -29,6 +29,8 @@ pub(crate) struct Participant {
     retention: Option<Retention>,
     resumption: Resumption,
     announced: Option<Time>,
+    /// When this host last recorded a checkpoint.
+    pub recorded_at: Duration,
     /// How many view changes there have been since the last checkpoint.
     pub setbacks: u32,
 }
@@ -183,7 +185,9 @@ impl Participant {
                     self.measurements.copy_times.extend(since.map(|(_, since)| (to, now - since)));
                 }
                 Input::Stored(id, stored) if id.epoch == epoch => _ = work.stored.insert(id.time, stored),
-                Input::Recorded(id) if id.epoch == epoch => work.recorded = Some(id),
+                Input::Recorded(id) if id.epoch == epoch => {
+                    (work.recorded, self.recorded_at) = (Some(id), now)
+                }
                 _ => {}
             },
             _ => {}

@@ -48,6 +48,7 @@ fn a_host_that_keeps_pausing_is_left_out_even_if_it_leads() {
 #[test]
 fn commits_go_on_under_pauses_that_move_from_host_to_host() {
     let mut world = under_way(Setup { checkpoint_every: None, ..Setup::of(7) });
+    world.machines.iter_mut().for_each(|machine| machine.disk_delay = SECOND / 8);
     let pause = |world: &mut World, second: u64| {
         assert!(world.now - world.promises.announced_at < 10 * SECOND);
         if second.is_multiple_of(2) {
@@ -56,7 +57,7 @@ fn commits_go_on_under_pauses_that_move_from_host_to_host() {
         }
     };
     let speed = speed(&mut world, 200, pause);
-    assert!(speed > 0.4, "{speed}");
+    assert!(speed > 0.15, "{speed}");
 }
 
 #[test]
