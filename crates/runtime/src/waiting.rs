@@ -4,10 +4,14 @@
 //! programs want most of the cores, spinning is ruinous: it gives away whole time slices, where a sleeper that is
 //! woken runs at once. And if they want only a few, the workers that share those should sit out, since a worker that
 //! loses its core in the middle of a block holds everyone up for a time slice.
+//!
+//! Where there is exactly one core for each worker, each keeps to its own. The kernel would often wake one worker on
+//! another's core, and be slow to part them.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::HostPlan;
@@ -40,19 +44,44 @@ pub(crate) struct CorePolicy {
     spin: Duration,
     /// How many are woken for an ordinary round.
     pub most_awake: usize,
+    /// Whether they are all of the run's workers.
+    is_alone: bool,
 }
 
 impl CorePolicy {
     /// For a machine with so many `cores`, which run so many workers of this host and others.
     pub fn new(plan: &HostPlan, workers_on_machine: usize, cores: usize) -> Self {
         let spin = if plan.has_peers() { SPIN_IN_A_CLUSTER } else { SPIN_ALONE };
+        let is_alone = !plan.has_peers();
         match workers_on_machine > cores {
             true => Self {
                 spin: Duration::ZERO,
                 most_awake: (plan.workers() * cores).div_ceil(workers_on_machine),
+                is_alone,
             },
-            false => Self { spin, most_awake: plan.workers() },
+            false => Self { spin, most_awake: plan.workers(), is_alone },
         }
+    }
+}
+
+/// The cores that a worker may run on, and the one of them that is its own.
+struct Affinity {
+    all: CpuSet,
+    own: CpuSet,
+}
+
+impl Affinity {
+    /// That of worker `me`, if there are as many cores as `workers`.
+    fn of(me: usize, workers: usize) -> Option<Self> {
+        let all = sched_getaffinity(None).ok().filter(|all| all.count() as usize == workers)?;
+        let mut own = CpuSet::new();
+        own.set((0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).nth(me)?);
+        Some(Self { all, own })
+    }
+
+    /// A crowded worker may go wherever it finds room. A failure costs only speed.
+    fn apply(&self, is_crowded: bool) {
+        _ = sched_setaffinity(None, if is_crowded { &self.all } else { &self.own });
     }
 }
 
@@ -60,6 +89,7 @@ pub(crate) struct Waiter<'r> {
     region: &'r Region,
     me: usize,
     spin: Duration,
+    affinity: Option<Affinity>,
     is_crowded: bool,
     /// The time of the last review, the processor time used by then, and the time spent asleep since.
     reviewed: (Instant, Duration),
@@ -70,10 +100,14 @@ pub(crate) struct Waiter<'r> {
 
 impl<'r> Waiter<'r> {
     pub fn new(region: &'r Region, me: usize, policy: CorePolicy) -> Self {
+        let affinity =
+            Affinity::of(me, region.workers()).filter(|_| policy.is_alone && !policy.spin.is_zero());
+        affinity.iter().for_each(|affinity| affinity.apply(false));
         Self {
             region,
             me,
             spin: policy.spin,
+            affinity,
             is_crowded: false,
             reviewed: (Instant::now(), processor_time()),
             slept: Duration::ZERO,
@@ -144,8 +178,9 @@ impl<'r> Waiter<'r> {
         match (std::mem::replace(&mut self.is_crowded, is_crowded), is_crowded) {
             (false, true) => _ = self.region.crowded_workers().fetch_add(1, Relaxed),
             (true, false) => _ = self.region.crowded_workers().fetch_sub(1, Relaxed),
-            _ => {}
+            _ => return,
         }
+        self.affinity.iter().for_each(|affinity| affinity.apply(is_crowded));
     }
 }
 
