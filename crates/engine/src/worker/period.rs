@@ -10,8 +10,8 @@ use crate::gvt::Report;
 pub(super) const QUICK_EVENT: Duration = Duration::from_nanos(100);
 
 /// Speculation can't pay if each worker has so many events in a round, and waits for less than this share of its time.
-const AMPLE: f64 = 256.0;
-const LITTLE_WAITING: f64 = 0.4;
+const AMPLE: f64 = 128.0;
+const LITTLE_WAITING: f64 = 0.7;
 /// The first guess at a width is no more than so many strides of GVT.
 const WIDEST_GUESS: f64 = 16.0;
 

@@ -20,13 +20,17 @@ const MARGIN: f64 = 1.03;
 const ROUNDS: u64 = 8;
 const FEWEST_ROUNDS: u64 = 3;
 const CLEAR: f64 = 1.7;
-/// A trial that loses is put off for this many times the time that it lost, and a few periods.
-const BACKOFF: u32 = 64;
+/// A trial that loses is put off for a few periods, and for so many times the time that it lost, by its defeats in a row.
+/// The first may have been bad luck. A wider window begins at the second, since it can lose much more.
+const BACKOFF: [u32; 3] = [8, 32, 128];
 const PERIODS_OFF: u32 = 4;
 /// The workload has changed when the events in a stretch of virtual time have grown or shrunk by this factor. Trials
 /// that lost before are then put off for only a part of their time.
 const CHANGE: f64 = 3.0;
 const SOONER: u32 = 16;
+/// A shut window is opened only after so many of the shortest periods in which that looked worthwhile. A run's first
+/// rounds are thin however dense the rest are.
+const PATIENCE: u32 = 8;
 
 /// A window is not widened beyond so many strides of GVT, since the rest is only far ahead of whoever holds GVT back.
 const WIDEST: f64 = 8.0;
@@ -54,6 +58,8 @@ pub(super) struct Window {
     defeats: [Option<Defeat>; 3],
     /// The factor by which defeats have corrected the first guess at a width.
     correction: f64,
+    /// For how long speculation has looked worthwhile, while the window was shut.
+    promise: Duration,
     now: Reading,
 }
 
@@ -69,6 +75,8 @@ enum Trial {
 struct Defeat {
     at: Duration,
     backoff: Duration,
+    /// Its place in [`BACKOFF`].
+    level: usize,
     density: f64,
 }
 
@@ -86,6 +94,7 @@ impl Window {
             trial: None,
             defeats: [None; 3],
             correction: 1.0,
+            promise: Duration::ZERO,
             now: Reading::default(),
         }
     }
@@ -153,7 +162,9 @@ impl Window {
         let (gain, loss) = (period.speedup_over(&reference), reference.speedup_over(&period));
         if is_complete || gain.max(loss) > CLEAR {
             self.trial = None;
-            if gain > MARGIN { self.accept(trial, period) } else { self.reject(trial, &period, &reference) }
+            // Speculation has to prove its worth, so a shut window gets the benefit of any doubt.
+            let wins = if trial == Trial::Shut { gain > loss } else { gain > MARGIN };
+            if wins { self.accept(trial, period) } else { self.reject(trial, &period, &reference) }
         }
     }
 
@@ -168,6 +179,8 @@ impl Window {
         // A period in which a worker lost its core would make any trial look good, so it takes two in a row to count.
         let last = self.reference.replace(period).filter(|last| last.speedup_over(&period) > CLEAR);
         self.measured_from = Some(self.now);
+        let is_promising = self.chosen == 0 && period.is_worth_speculating();
+        self.promise = if is_promising { self.promise.saturating_add(period.time) } else { self.promise / 4 };
         if last.is_none() {
             let order = match period.share_undone() > STORMY {
                 true => [Trial::Narrower, Trial::Shut, Trial::Wider],
@@ -178,7 +191,7 @@ impl Window {
     }
 
     fn is_due(&self, trial: Trial, period: &Period) -> bool {
-        self.defeats[trial as usize].is_none_or(|Defeat { at, backoff, density }| {
+        self.defeats[trial as usize].is_none_or(|Defeat { at, backoff, density, .. }| {
             let has_changed = !(1.0 / CHANGE..CHANGE).contains(&(period.density() / density));
             self.now.elapsed >= at.saturating_add(if has_changed { backoff / SOONER } else { backoff })
         })
@@ -190,9 +203,9 @@ impl Window {
         let has_lost = self.defeats[trial as usize].is_some();
         let step = |is_far: bool| if has_lost { STEPS[0] } else { STEPS[1 + usize::from(is_far)] };
         let width = match trial {
-            Trial::Wider if self.chosen == 0 => {
-                period.is_worth_speculating().then(|| (period.first_width() * self.correction).max(1.0))
-            }
+            Trial::Wider if self.chosen == 0 => (period.is_worth_speculating()
+                && self.promise >= self.shortest_period * PATIENCE)
+                .then(|| (period.first_width() * self.correction).max(1.0)),
             Trial::Wider => (chosen < WIDEST * period.stride()).then_some(chosen * step(undone < CALM)),
             Trial::Narrower => (self.chosen > 1).then_some(chosen / step(undone > STORMY)),
             Trial::Shut => (self.chosen > 0).then_some(0.0),
@@ -214,7 +227,7 @@ impl Window {
             Trial::Narrower | Trial::Shut => Trial::Wider,
         };
         let lost = reference.map_or(Duration::ZERO, |reference| reference.time_lost_against(&period));
-        self.defeats[back as usize] = Some(self.defeat(lost, &period));
+        self.defeats[back as usize] = Some(self.defeat(back, lost, &period));
         self.defeats[trial as usize] = None;
         self.begin(trial, &period);
     }
@@ -226,13 +239,17 @@ impl Window {
         }
         let whole = Period::between(&self.changed, &self.now);
         let lost = whole.time_lost_against(reference).max(period.time_lost_against(reference));
-        self.defeats[trial as usize] = Some(self.defeat(lost, reference));
+        self.defeats[trial as usize] = Some(self.defeat(trial, lost, reference));
         self.set_width(self.chosen);
     }
 
-    fn defeat(&self, lost: Duration, winner: &Period) -> Defeat {
-        let backoff = lost.saturating_mul(BACKOFF).saturating_add(winner.time.saturating_mul(PERIODS_OFF));
-        Defeat { at: self.now.elapsed, backoff, density: winner.density() }
+    fn defeat(&self, trial: Trial, lost: Duration, winner: &Period) -> Defeat {
+        let first = usize::from(trial == Trial::Wider);
+        let level =
+            self.defeats[trial as usize].map_or(first, |last| (last.level + 1).min(BACKOFF.len() - 1));
+        let backoff =
+            lost.saturating_mul(BACKOFF[level]).saturating_add(winner.time.saturating_mul(PERIODS_OFF));
+        Defeat { at: self.now.elapsed, backoff, level, density: winner.density() }
     }
 }
 
