@@ -13,7 +13,7 @@ pub(super) const QUICK_EVENT: Duration = Duration::from_nanos(100);
 const AMPLE: f64 = 128.0;
 const LITTLE_WAITING: f64 = 0.7;
 /// The first guess at a width is no more than so many strides of GVT.
-const WIDEST_GUESS: f64 = 16.0;
+const WIDEST_GUESS: f64 = 8.0;
 
 /// The run's counts after some round.
 #[derive(Clone, Copy, Default)]

@@ -33,7 +33,7 @@ const SOONER: u32 = 16;
 const PATIENCE: u32 = 8;
 
 /// A window is not widened beyond so many strides of GVT, since the rest is only far ahead of whoever holds GVT back.
-const WIDEST: f64 = 8.0;
+const WIDEST: f64 = 3.0;
 /// With less than this share of events undone, a window widens in larger steps. With more than that, it narrows in them.
 const CALM: f64 = 0.02;
 const STORMY: f64 = 0.25;
@@ -234,7 +234,9 @@ impl Window {
 
     fn reject(&mut self, trial: Trial, period: &Period, reference: &Period) {
         if self.chosen == 0 {
-            let step = if period.share_undone() > STORMY / 2.0 { 1.0 / 3.0 } else { 3.0 };
+            let was_too_wide =
+                period.share_undone() > STORMY / 2.0 || self.width as f64 > 1.5 * period.stride();
+            let step = if was_too_wide { 1.0 / 3.0 } else { 3.0 };
             self.correction = (self.correction * step).clamp(1.0 / 9.0, 9.0);
         }
         let whole = Period::between(&self.changed, &self.now);
