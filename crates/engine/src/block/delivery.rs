@@ -7,8 +7,11 @@ use crate::Malformed;
 use crate::worker::{AntiMessage, Mailbox};
 
 impl<M: Model> Block<M> {
+    #[inline(always)]
     fn add_passive(&mut self, events: &[Envelope<u32>]) {
-        self.passive.extend(events, |envelope| self.calendar.push(envelope.map(M::Event::from_passive)));
+        if !events.is_empty() {
+            self.passive.extend(events, |envelope| self.calendar.push(envelope.map(M::Event::from_passive)));
+        }
     }
 }
 

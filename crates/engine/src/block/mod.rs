@@ -207,6 +207,8 @@ pub(crate) struct Workspace<M: Model> {
     pub last_real: Key,
     /// All that it has done, in events.
     pub work: usize,
+    /// Whether the model lets passive events be deferred.
+    defers: bool,
     effects: Effects<M>,
     calendar_room: Room<M::Event>,
     passive_pages: SparePages<u32>,
@@ -218,13 +220,13 @@ impl<M: Model> Workspace<M> {
     pub fn new(model: &M, pool: &Pool<M>) -> Self {
         let mut effects = Effects::new(pool.routes.all_lps);
         effects.fast_path.lookaheads = pool.lookaheads.by_closeness;
-        effects.fast_path.defers = model.defers_passive_events();
         Self {
             ledger: Ledger::default(),
             activity: Activity::default(),
             saving_time: SavingTime::default(),
             last_real: Key::ZERO,
             work: 0,
+            defers: model.defers_passive_events(),
             effects,
             calendar_room: Room::default(),
             passive_pages: Vec::new(),
@@ -264,13 +266,16 @@ impl<M: Model> Turn<'_, M> {
         self.plan.limit > self.plan.horizon || !block.history.is_empty() || block.unconfirmed.footprint() > 0
     }
 
-    /// Lends the block the worker's room for events.
+    /// Lends the block the worker's room for events, unless it will have too few to gain by that.
     pub fn begin(&mut self) {
         if self.plan.decision.is_none() {
-            self.block.passive = PassiveQueue::new(self.worker.effects.fast_path.defers);
+            self.block.passive = PassiveQueue::new(self.worker.defers);
         }
-        self.block.calendar.borrow_room(&mut self.worker.calendar_room);
-        self.swap_passive_pages();
+        self.worker.effects.fast_path.defers = self.worker.defers && !self.plan.is_thin;
+        if !self.plan.is_thin {
+            self.block.calendar.borrow_room(&mut self.worker.calendar_room);
+            self.swap_passive_pages();
+        }
     }
 
     fn swap_passive_pages(&mut self) {
@@ -281,8 +286,12 @@ impl<M: Model> Turn<'_, M> {
 
     /// Takes that room back, and notes what the block has left to do.
     pub fn end(&mut self) {
-        self.block.calendar.return_room(&mut self.worker.calendar_room);
-        self.swap_passive_pages();
-        self.block.floor = self.block.calendar.earliest().min(self.block.passive.earliest());
+        if !self.plan.is_thin {
+            self.block.calendar.return_room(&mut self.worker.calendar_room);
+            self.swap_passive_pages();
+        }
+        let block = &mut *self.block;
+        let passive = if block.passive.is_empty() { Key::MAX } else { block.passive.earliest() };
+        block.floor = block.calendar.earliest().min(passive);
     }
 }

@@ -5,7 +5,8 @@
 //! when the batch ends. A handler that needs to know exactly [catches up](warpsim_model::Context::catch_up)
 //! first. A passive event that can't be deferred is *promoted*: it goes into the calendar, like any other.
 //!
-//! Only safe events send passive events this way, so none is ever cancelled.
+//! Only safe events send passive events this way, so none is ever cancelled. In thin rounds they do not, since
+//! a second queue would then cost more than it saves.
 
 use warpsim_model::{Deferred, Effects, Envelope, Event, Key, LpId, Model, Time};
 
@@ -25,6 +26,11 @@ impl PassiveQueue {
     /// A model with no passive events needs no buckets.
     pub fn new(is_used: bool) -> Self {
         Self { buckets: is_used.then(Buckets::new), first: 0, shift: 0 }
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.buckets.as_ref().is_none_or(Buckets::is_empty)
     }
 
     /// Adds events, and shows `reject` those that are outside the ring.
@@ -88,9 +94,6 @@ impl<M: Model> Turn<'_, M> {
     /// Holds back the passive events before `limit`, or else promotes them.
     #[inline(never)]
     pub(super) fn defer_passive_events(&mut self, limit: Key) {
-        if !self.worker.effects.fast_path.defers {
-            return;
-        }
         self.follow_calendar();
         let (block, Deferred { events, links }) =
             (&mut *self.block, &mut self.worker.effects.fast_path.deferred);

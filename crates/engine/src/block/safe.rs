@@ -41,9 +41,14 @@ impl<M: Model> Turn<'_, M> {
         let enough = self.worker.work + self.pool.tuning.safe_stretch;
         while self.worker.work < enough {
             let Some(limit) = self.end_of_next_batch() else { return true };
-            self.defer_passive_events(limit);
+            let defers = self.worker.effects.fast_path.defers || !self.block.passive.is_empty();
+            if defers {
+                self.defer_passive_events(limit);
+            }
             let is_finished = self.run_batch(limit);
-            self.absorb_deferred_events();
+            if defers {
+                self.absorb_deferred_events();
+            }
             if !is_finished {
                 return true;
             }
@@ -54,6 +59,9 @@ impl<M: Model> Turn<'_, M> {
     fn end_of_next_batch(&mut self) -> Option<Key> {
         let (block, horizon) = (&mut *self.block, self.plan.horizon);
         block.calendar.tune_if_due();
+        if block.passive.is_empty() && !block.calendar.has_before(horizon) {
+            return None;
+        }
         let first =
             block.calendar.first_bucket(horizon).into_iter().chain(block.passive.first_bucket(horizon));
         first.min().map(|end| end.min(horizon))

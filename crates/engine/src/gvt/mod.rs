@@ -77,6 +77,7 @@ impl Report {
 
     /// The report of both.
     #[must_use]
+    #[inline]
     pub fn merge(self, other: Report) -> Report {
         Report {
             floor: self.floor.min(other.floor),
@@ -111,6 +112,7 @@ pub struct Pace {
 }
 
 impl Pace {
+    #[inline]
     fn merge(self, other: Self) -> Self {
         Self {
             workers: self.workers.saturating_add(other.workers),

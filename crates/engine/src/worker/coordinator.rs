@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use warpsim_model::{Key, Model, Time};
+use warpsim_model::{Key, Model, Time, prefetch_one};
 
 use super::Options;
 use super::period::QUICK_EVENT;
@@ -46,6 +46,7 @@ pub(super) struct Coordinator {
     recent_work: u64,
     blocks: u64,
     solo_round: u64,
+    thin_turn: u64,
 }
 
 /// What the worker that closed a round has to know.
@@ -74,6 +75,7 @@ impl Coordinator {
                 limit: Key::ZERO,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
+                is_thin: false,
                 gvt_rounds: 0,
                 senders: Vec::new(),
                 reports: Vec::new(),
@@ -93,6 +95,7 @@ impl Coordinator {
             recent_work: 0,
             blocks: host.blocks.iter().map(|bounds| bounds.len() as u64 - 1).sum(),
             solo_round: options.tuning.solo_round,
+            thin_turn: options.tuning.thin_turn,
         }
     }
 
@@ -102,6 +105,9 @@ impl Coordinator {
         outputs: &Outputs<RoundOutput<M>>,
         clock: Option<fn() -> Instant>,
     ) -> Result<Closure, Malformed> {
+        // The whole host waits for this, and most of what it reads is in other cores' caches.
+        prefetch_one(self);
+        outputs.prefetch();
         let round = self.gather(outputs);
         let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
         self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
@@ -124,6 +130,8 @@ impl Coordinator {
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         let is_long = round.processed >= LONG_ROUND * self.workers as u64;
         self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + self.blocks;
+        self.plan.is_thin =
+            self.exchange.is_none() && self.recent_work / RECENT < self.blocks * self.thin_turn;
         self.long_rounds += u64::from(is_long);
         Ok(Closure {
             run,
@@ -190,8 +198,8 @@ impl Coordinator {
         }
         let is_waiting = self.exchange.as_ref().is_some_and(Exchange::is_waiting);
         if !is_waiting || has_news || !self.plan.reports.is_empty() {
-            let is_thin = self.exchange.is_none() && self.recent_work / RECENT <= self.solo_round;
-            return Some(if is_thin { Demand::Solo } else { Demand::Many });
+            let is_solo = self.exchange.is_none() && self.recent_work / RECENT <= self.solo_round;
+            return Some(if is_solo { Demand::Solo } else { Demand::Many });
         }
         let was_active = round.processed + round.rolled_back > 0 || !self.plan.senders.is_empty();
         was_active.then(|| self.demand_while_waiting())

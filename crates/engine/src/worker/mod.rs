@@ -203,7 +203,7 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         worker.last_real = worker.last_real.max(plan.last_real);
         let mail_for = |task: usize| {
-            let mailboxes = plan.senders.iter().filter_map(|&sender| previous.get(sender));
+            let mailboxes = plan.senders.iter().map(|&sender| previous.of(sender));
             mailboxes.map(move |output| &output.mail[task]).filter(|mailbox| !mailbox.is_empty())
         };
         let block = match task.expect("it has a task") {

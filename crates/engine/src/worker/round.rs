@@ -1,5 +1,6 @@
 //! What goes into a round on one host, and what comes out of it.
 
+use crossbeam_utils::CachePadded;
 use warpsim_model::{Key, Model};
 
 use super::mail::Mailbox;
@@ -18,6 +19,8 @@ pub(crate) struct RoundPlan {
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
+    /// Whether a block has lately had only a few events in a round.
+    pub is_thin: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// The workers that sent mail in the round before.
@@ -31,15 +34,15 @@ pub(crate) struct RoundOutput<M: Model> {
     /// Its counts are of this round alone.
     pub report: Report,
     pub has_mail: bool,
-    /// By task.
-    pub mail: Vec<Mailbox<M::Event>>,
+    /// By task. Every worker reads where this is, so that is kept apart from what changes in each round.
+    pub mail: CachePadded<Vec<Mailbox<M::Event>>>,
     /// The reports that have come from other hosts, each with its sender.
     pub received: Vec<(usize, Report)>,
 }
 
 impl<M: Model> Default for RoundOutput<M> {
     fn default() -> Self {
-        Self { report: Report::EMPTY, has_mail: false, mail: Vec::new(), received: Vec::new() }
+        Self { report: Report::EMPTY, has_mail: false, mail: CachePadded::default(), received: Vec::new() }
     }
 }
 

@@ -23,6 +23,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 use crossbeam_utils::CachePadded;
 use sync::{AtomicBool, AtomicU64, UnsafeCell};
+use warpsim_model::prefetch_one;
 
 /// The state that a host's workers share.
 pub(crate) struct Scheduler<Control, Task, Output> {
@@ -170,10 +171,28 @@ impl<'a, Output> Outputs<'a, Output> {
     /// The output of `worker`, if it worked in that round.
     #[inline]
     pub fn get(&self, worker: usize) -> Option<&'a Output> {
+        let (round, output) = self.cell(worker);
+        (*round == Some(self.round.number())).then_some(output)
+    }
+
+    /// The same for a worker that is known to have worked in it. Not checking saves a cache miss.
+    #[inline]
+    pub fn of(&self, worker: usize) -> &'a Output {
+        debug_assert!(self.get(worker).is_some());
+        &self.cell(worker).1
+    }
+
+    /// Asks for all of them at once, from the caches of the workers that wrote them.
+    #[inline]
+    pub fn prefetch(&self) {
+        (0..self.workers.len()).for_each(|worker| prefetch_one(self.cell(worker)));
+    }
+
+    #[inline]
+    fn cell(&self, worker: usize) -> &'a (Option<u64>, Output) {
         // SAFETY: that round has closed, and its outputs are next written two rounds later. `self` borrows
         // from a participant that keeps the round in between from closing, or from being opened.
-        let (round, output) = unsafe { self.workers[worker].outputs[self.round.parity()].get() };
-        (*round == Some(self.round.number())).then_some(output)
+        unsafe { self.workers[worker].outputs[self.round.parity()].get() }
     }
 
     /// Those that there are, each with its worker.

@@ -4,18 +4,22 @@
 //! page that has just been emptied is the next to be filled, so writes hit the cache, and memory follows the number
 //! of events and not the number of buckets or blocks.
 
+use std::num::NonZero;
 use warpsim_model::{Envelope, Key, prefetch_one};
 
 /// How many buckets the ring holds. Bucket `b` shares its place with bucket `b + RING`.
 pub(crate) const RING: u64 = 1024;
 pub(super) const PAGE: usize = 16;
 const WORDS: usize = RING as usize / 64;
+const _: () = assert!(WORDS == u16::BITS as usize);
 /// A worker keeps no more empty pages than this from turn to turn.
 const MOST_SPARE: usize = 4096;
 
 pub(crate) struct Buckets<E> {
     /// A bit for each bucket that has events.
     occupied: [u64; WORDS],
+    /// A bit for each of those words that is not zero.
+    occupied_words: u16,
     buckets: Box<[Bucket<E>; RING as usize]>,
     spare: SparePages<E>,
 }
@@ -48,7 +52,7 @@ impl<E> Drop for Bucket<E> {
 impl<E: Copy> Buckets<E> {
     pub fn new() -> Self {
         let buckets = Box::new(std::array::from_fn(|_| Bucket { last: None, events: 0 }));
-        Self { occupied: [0; WORDS], buckets, spare: Vec::new() }
+        Self { occupied: [0; WORDS], occupied_words: 0, buckets, spare: Vec::new() }
     }
 
     /// Takes a worker's empty pages at the start of a turn, or gives them back at its end.
@@ -69,6 +73,7 @@ impl<E: Copy> Buckets<E> {
                 std::mem::forget(std::mem::replace(&mut page.previous, last.take()));
                 std::mem::forget(last.replace(page));
                 self.occupied[(bucket % RING / 64) as usize] |= 1 << (bucket % 64);
+                self.occupied_words |= 1 << (bucket % RING / 64);
             }
         }
         *events += 1;
@@ -77,15 +82,25 @@ impl<E: Copy> Buckets<E> {
     /// The first bucket with events among the [`RING`] that begin with `start`.
     #[inline]
     pub fn first_from(&self, start: u64) -> Option<u64> {
-        let mut bucket = start;
-        while bucket - start < RING {
-            let ahead = self.occupied[(bucket / 64) as usize % WORDS] >> (bucket % 64);
-            if ahead != 0 {
-                return Some(bucket + u64::from(ahead.trailing_zeros()));
-            }
-            bucket = (bucket | 63).checked_add(1)?;
+        let word = (start / 64) as usize % WORDS;
+        let ahead = self.occupied[word] >> (start % 64);
+        if ahead != 0 {
+            return Some(start + u64::from(ahead.trailing_zeros()));
         }
-        None
+        let skipped = NonZero::new(self.occupied_words.rotate_right(word as u32 + 1))?.trailing_zeros();
+        let within = self.occupied[(word + 1 + skipped as usize) % WORDS].trailing_zeros();
+        (start | 63).checked_add(u64::from(1 + 64 * skipped + within))
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.occupied_words == 0
+    }
+
+    #[inline]
+    fn vacate(&mut self, place: usize) {
+        self.occupied[place / 64] &= !(1 << (place % 64));
+        self.occupied_words &= !(u16::from(self.occupied[place / 64] == 0) << (place / 64));
     }
 
     /// How many events a bucket has.
@@ -105,7 +120,7 @@ impl<E: Copy> Buckets<E> {
     /// [spare ones](Self::spare_pages). The events stay there until the next push.
     #[inline]
     pub fn take(&mut self, bucket: u64, mut read: impl FnMut(usize, &[Envelope<E>])) {
-        self.occupied[(bucket % RING / 64) as usize] &= !(1 << (bucket % 64));
+        self.vacate((bucket % RING) as usize);
         let Bucket { last, events } = &mut self.buckets[(bucket % RING) as usize];
         let (mut next, mut length) = (last.take(), std::mem::take(events).wrapping_sub(1) % PAGE + 1);
         while let Some(mut page) = next {
@@ -142,7 +157,7 @@ impl<E: Copy> Buckets<E> {
             self.spare.push(emptied);
         }
         if *events == 0 {
-            self.occupied[(bucket % RING / 64) as usize] &= !(1 << (bucket % 64));
+            self.vacate((bucket % RING) as usize);
         }
         true
     }
