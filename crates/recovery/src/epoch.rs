@@ -28,6 +28,8 @@ pub(crate) struct Epoch {
     pub is_durable: bool,
     /// Whether it is sure not to begin before an announced commit: etcd says so, or every host was asked.
     pub is_up_to_date: bool,
+    /// Whether every member has printed where it resumes. One that did so after a commit would seem to go back.
+    have_all_resumed: bool,
     /// The time of the last commit that another epoch has made. Only later ones are news.
     pub floor: Time,
     /// When a checkpoint was last asked for.
@@ -57,6 +59,7 @@ impl Epoch {
             floor: plan.floor,
             is_durable: config.has_room_for_copies(plan.members.iter().map(|member| member.host)),
             is_up_to_date: has_every_disk,
+            have_all_resumed: false,
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(
                 now,
@@ -104,6 +107,7 @@ impl Epoch {
 
     /// Takes the next checkpoint one step further. Returns whether all members have just recorded it.
     pub fn advance(&mut self, now: Duration, works: &[&Work], followers: &Followers) -> Result<bool, String> {
+        self.have_all_resumed = works.iter().all(|work| work.has_resumed);
         if self.roster.is_none() {
             let pids = self
                 .plan
@@ -198,7 +202,8 @@ impl Epoch {
         }
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
         let manifest = self.plan.working().filter(|_| !config.shared_store).map(holders);
-        Some(Proposal::Commit(self.uncommitted(config)?.clone(), manifest.collect()))
+        let commit = self.uncommitted(config).filter(|_| self.have_all_resumed)?;
+        Some(Proposal::Commit(commit.clone(), manifest.collect()))
     }
 
     /// Asks for a checkpoint, if one is due. The interval runs on from the last one of an earlier epoch, or

@@ -165,6 +165,11 @@ impl Leader {
             Err((host, failure)) => return self.recover(host, failure, cx),
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
                 self.policy.note_checkpoint();
+                // Others may have committed while a lost checkpoint was computed again, so ask etcd once more.
+                let is_everyone = epoch.plan.members.len() == cx.config.host_count();
+                if epoch.recorded_time() == epoch.plan.lost() && !is_everyone {
+                    (epoch.is_up_to_date, self.etcd.state) = (false, None);
+                }
             }
             Ok(_) => {}
         }

@@ -106,6 +106,8 @@ pub(crate) struct Report {
 pub(crate) struct Work {
     pub pids: Option<Pids>,
     pub has_roster: bool,
+    /// Whether it has told the user where the epoch resumes.
+    pub has_resumed: bool,
     /// Its parts of the checkpoints that are not yet recorded.
     pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,

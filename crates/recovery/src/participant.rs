@@ -147,6 +147,9 @@ impl Participant {
             self.resumption = Resumption::Told;
             out.announce(Announcement::Resumed(lost));
         }
+        if let Activity::Working(_, work) = &mut self.activity {
+            work.has_resumed = self.resumption == Resumption::Told;
+        }
         commit.into_iter().for_each(|commit| self.announce_commit(commit, out));
     }
 

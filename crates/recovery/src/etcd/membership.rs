@@ -82,13 +82,19 @@ impl EtcdCluster {
     }
 
     /// Whether to start stopped members from their disks. It takes one more than a quorum, so that one old
-    /// disk can't hide every host that knows of the last commit.
-    pub(crate) fn should_restart(&self, followers: &Followers) -> bool {
+    /// disk can't hide every host that knows of the last commit. Two can't either, if all five members are
+    /// there, or three hosts of any majority, or a shared store with the records.
+    pub(crate) fn should_restart(&self, followers: &Followers, config: &Config) -> bool {
         let is_ready = |voter: &&EtcdMember| {
             state_of(voter, followers).is_some() && followers[&voter.host].status.floor.is_some()
         };
         let with_data = self.voters.iter().filter(is_ready).count();
-        !self.has_quorum(followers) && with_data >= self.voters.len().min(self.voters.len() / 2 + 2)
+        let (voters, all) = (self.voters.len(), config.host_count());
+        let listed = followers.values().filter(|follower| follower.status.floor.is_some()).count();
+        let outlives_two = with_data >= voters / 2 + 3 || listed >= all.min(all.div_ceil(2) + 2);
+        !self.has_quorum(followers)
+            && with_data >= voters.min(voters / 2 + 2)
+            && (outlives_two || config.shared_store)
     }
 }
 

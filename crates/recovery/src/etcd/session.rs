@@ -55,7 +55,7 @@ impl Session {
         let mut is_lost = self.outage.as_ref().is_some_and(|it| cx.now - it.since >= timeouts::ETCD_STUCK);
         if let Some(etcd) = self.cluster.as_mut().filter(|etcd| etcd.is_founded()) {
             let is_own = cx.config.etcd != EtcdMode::Site;
-            self.restart_members = is_own && etcd.should_restart(followers);
+            self.restart_members = is_own && etcd.should_restart(followers, cx.config);
             is_lost = is_own && (is_lost || !etcd.has_quorum(followers) && !self.restart_members);
             // If a disk is old, Raft may elect a member with an old log. So the hosts' own records count too.
             if self.restart_members && etcd.floor < latest_floor(followers) {

@@ -77,9 +77,10 @@ fn members_spread_over_the_racks_again_when_one_comes_back() {
 
 #[test]
 fn after_a_power_cut_etcd_starts_from_its_disks_though_a_machine_stays_away() {
-    let mut world = under_way(Setup::of(5));
+    let mut world = under_way(Setup::of(6));
+    let away = world.etcd_hosts()[0];
     world.cut_power();
-    hosts([1, 2, 3, 4]).into_iter().for_each(|host| world.boot(host));
+    world.hosts().filter(|&host| host != away).for_each(|host| world.boot(host));
     assert!(world.commits_within(8 * SECOND));
     assert_eq!(generation(&world), 1);
 }

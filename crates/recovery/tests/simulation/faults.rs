@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use warpsim_recovery::{Failure, HostId, Input, timeouts};
 
-use crate::machine::Disk;
+use crate::machine::{Disk, DiskTask};
 use crate::world::{STEP, World};
 
 #[derive(Default)]
@@ -17,9 +17,14 @@ struct Losses {
 }
 
 impl World {
+    /// The write in hand is torn, and those behind it are lost.
     pub fn crash(&mut self, host: HostId) {
         self.log(format_args!("{host} crashes"));
-        self.machines[host.index()].process = None;
+        let machine = &mut self.machines[host.index()];
+        let in_hand = machine.process.take().and_then(|mut process| process.disk_queue.pop_front());
+        if let Some(DiskTask::Write(file, false)) = in_hand {
+            machine.disk.files.entry(file).or_insert(false);
+        }
     }
 
     pub fn destroy(&mut self, host: HostId) {
@@ -75,7 +80,7 @@ impl World {
     /// Mends everything that is not lost for good.
     pub fn heal(&mut self) {
         self.log(format_args!("all is mended"));
-        (self.cuts, self.loss, self.is_etcd_down) = Default::default();
+        (self.cuts, self.one_way_cuts, self.loss, self.is_etcd_down) = Default::default();
         for machine in &mut self.machines {
             (machine.paused_until, machine.is_starved, machine.disk_delay) = Default::default();
         }
@@ -254,7 +259,7 @@ impl World {
         (picked, others)
     }
 
-    fn pick_host(&mut self) -> HostId {
+    pub fn pick_host(&mut self) -> HostId {
         HostId(self.random.below(self.machines.len() as u64) as u32)
     }
 

@@ -12,6 +12,8 @@ mod moves;
 mod promises;
 mod random;
 mod recoveries;
+mod regressions;
+mod storms;
 mod workers;
 mod world;
 

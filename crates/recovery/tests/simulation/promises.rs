@@ -26,6 +26,8 @@ pub struct Promises {
     /// The checkpoints that etcd has accepted, each with its manifest.
     accepted: BTreeMap<CheckpointId, Vec<Vec<HostId>>>,
     by_host: BTreeMap<HostId, Time>,
+    /// The latest commit that was announced in each epoch.
+    by_epoch: BTreeMap<EpochId, Time>,
     /// What had been announced when each view change began.
     floors: BTreeMap<EpochId, Time>,
     positions: u64,
@@ -54,25 +56,42 @@ impl Promises {
         }
     }
 
-    pub fn check(&mut self, now: Duration, host: HostId, epoch: Option<EpochId>, announcement: Announcement) {
-        let before = self.by_host.get(&host).copied().unwrap_or_default();
+    /// Each commit is later than those before it. Only the one that a run stops at may be announced again.
+    pub fn check_commit_line(&mut self, now: Duration, host: HostId, commit: &Commit, until: Option<Time>) {
+        let (time, epoch) = (commit.time(), commit.checkpoint.epoch);
+        let floor = self.floors[&epoch].max(self.by_host.insert(host, time).unwrap_or_default());
+        let may_repeat = until.is_some_and(|until| time >= until);
+        assert!(time > floor || time == floor && may_repeat, "{host} announced {time} after {floor}");
+        self.check_commit(commit);
+        let latest = self.by_epoch.entry(epoch).or_default();
+        *latest = time.max(*latest);
+        if time > self.announced {
+            (self.announced, self.announced_at) = (time, now);
+        }
+    }
+
+    /// Takes any other announcement, from a host that may be working in an epoch.
+    pub fn check_line(&mut self, host: HostId, epoch: Option<EpochId>, announcement: Announcement) {
         match announcement {
-            Announcement::Commit(commit) => {
-                let (time, floor) = (commit.time(), self.floors[&commit.checkpoint.epoch].max(before));
-                assert!(time >= floor, "{host} announced {time} after {floor}");
-                self.check_commit(&commit);
-                self.by_host.insert(host, time);
-                if time > self.announced {
-                    (self.announced, self.announced_at) = (time, now);
-                }
-            }
             Announcement::Resumed(time) => {
-                let floor = self.floors[&epoch.expect("it works")].max(before);
+                let (epoch, own) = (epoch.expect("it works"), self.by_host.get(&host).copied());
+                let floor = self.floors[&epoch].max(self.announced_up_to(epoch)).max(own.unwrap_or_default());
                 assert!(time >= floor, "{host} resumed from {time} after {floor} was announced");
             }
             Announcement::Notice(text) => self.notices.push(text),
             _ => {}
         }
+    }
+
+    /// The latest commit announced so far in this epoch or in one before it. Later epochs can't count: a host
+    /// may be paused just before it prints a line, and be left out of them.
+    fn announced_up_to(&self, epoch: EpochId) -> Time {
+        let earlier = self.plans.iter().map(|plan| plan.epoch).take_while(|&other| other != epoch);
+        earlier
+            .chain([epoch])
+            .filter_map(|epoch| self.by_epoch.get(&epoch).copied())
+            .max()
+            .unwrap_or_default()
     }
 
     fn check_commit(&self, commit: &Commit) {

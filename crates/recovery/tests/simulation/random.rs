@@ -66,9 +66,10 @@ fn no_faults_keep_a_run_from_stopping_at_a_durable_commit_even_if_it_is_past_the
     });
 }
 
-/// Starts the hosts that exit again, as a launcher does. None may give up.
-fn keep_running(world: &mut World, is_done: impl Fn(&World) -> bool) -> bool {
-    world.failures.clear();
+/// Starts the hosts that exit again, as a launcher does. None may give up, unless it was for lack of other
+/// hosts or of etcd, before the faults were mended.
+pub fn keep_running(world: &mut World, is_done: impl Fn(&World) -> bool) -> bool {
+    world.failures.retain(|why| !why.contains("hosts could be reached") && !why.contains("can't commit it"));
     let is_done = world.run_until(200 * SECOND, |world| {
         if world.now.as_millis().is_multiple_of(1000) {
             world.boot_all();
@@ -94,7 +95,7 @@ fn draw_setup(seed: u64) -> Setup {
     }
 }
 
-fn for_each_seed(trial: fn(&mut World)) {
+pub fn for_each_seed(trial: fn(&mut World)) {
     let seeds = std::env::var("WARPSIM_SEEDS").unwrap_or("0..2000".into());
     let (first, end) = seeds.split_once("..").expect("a range such as 0..100");
     let seeds: std::ops::Range<u64> = first.parse().unwrap()..end.parse().unwrap();

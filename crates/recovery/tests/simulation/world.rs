@@ -59,6 +59,8 @@ pub struct World {
     pub is_etcd_down: bool,
     /// Nothing gets through between these pairs of hosts.
     pub cuts: BTreeSet<(HostId, HostId)>,
+    /// Nothing gets from the first host to the second, so only messages get the other way.
+    pub one_way_cuts: BTreeSet<(HostId, HostId)>,
     /// The chance that a message is lost, and that one is late.
     pub loss: f64,
     pub layout: Arc<[Segment]>,
@@ -98,6 +100,7 @@ impl World {
             site_etcd: setup.has_site_etcd.then(BTreeMap::new),
             is_etcd_down: false,
             cuts: BTreeSet::new(),
+            one_way_cuts: BTreeSet::new(),
             loss: 0.0,
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),
             hot_spot: None,
@@ -222,11 +225,11 @@ impl World {
     }
 
     pub fn reaches(&self, a: HostId, b: HostId) -> bool {
-        self.is_awake(b) && !self.is_cut(a, b)
+        self.is_awake(b) && !self.is_cut(a, b) && !self.is_cut(b, a)
     }
 
     fn is_cut(&self, a: HostId, b: HostId) -> bool {
-        self.cuts.contains(&(a, b)) || self.cuts.contains(&(b, a))
+        self.cuts.contains(&(a, b)) || self.cuts.contains(&(b, a)) || self.one_way_cuts.contains(&(a, b))
     }
 
     fn use_disk(&mut self, host: HostId) {
@@ -331,9 +334,9 @@ impl World {
                 if machine.backup.commits.is_empty() || self.random.chance(0.02) {
                     machine.backup = machine.disk.clone();
                 }
-                self.promises.check(self.now, host, None, Announcement::Commit(commit));
+                self.promises.check_commit_line(self.now, host, &commit, self.setup.until);
             }
-            Action::Announce(line) => self.promises.check(self.now, host, plan.map(|plan| plan.epoch), line),
+            Action::Announce(line) => self.promises.check_line(host, plan.map(|plan| plan.epoch), line),
             Action::End(Ending::Published(bytes)) => self.machines[host.index()].disk.published = Some(bytes),
             Action::End(Ending::Reached(commit)) => {
                 assert_eq!(

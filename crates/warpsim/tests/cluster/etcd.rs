@@ -61,16 +61,16 @@ fn members_that_are_lost_one_after_another_are_replaced_through_learners() {
 
 #[test]
 fn after_a_power_cut_the_same_etcd_starts_from_its_disks_though_a_machine_stays_away() {
-    let mut site = Site::under_way(Wiring::loopback(5));
-    await_voters(&mut site, 5, &[]);
+    let mut site = Site::under_way(Wiring::loopback(6));
+    let voters = await_voters(&mut site, 5, &[]);
     // The last members to start have their logs by then.
     (0..3).for_each(|_| site.await_commit());
-    let id = remembered(&site, 1)["id"].clone();
-    site.survive(4, |site| {
+    let id = remembered(&site, voters[1])["id"].clone();
+    site.survive(5, |site| {
         site.cut_power();
-        (1..5).for_each(|host| site.start(host));
+        (0..6).filter(|&host| host != voters[0]).for_each(|host| site.start(host));
     });
-    assert_eq!(remembered(&site, 1)["id"], id);
+    assert_eq!(remembered(&site, voters[1])["id"], id);
     site.finish();
 }
 
