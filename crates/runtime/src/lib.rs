@@ -12,6 +12,7 @@ mod gateway;
 mod job;
 mod load;
 mod memory;
+mod memory_gauge;
 mod pause_point;
 mod pool;
 mod pool_event;

@@ -15,7 +15,7 @@ pub struct Usage {
     pub cpu: Duration,
     /// The most memory that any one of them had resident, in bytes.
     pub peak_rss: u64,
-    /// Their peaks, added up. What workers share is counted for the one that allocated it.
+    /// Their peaks, added up. Shared memory counts more than once, as it does not in [`WorkerStats`](crate::WorkerStats).
     pub total_rss: u64,
 }
 
@@ -24,12 +24,8 @@ impl Usage {
     pub fn own() -> Self {
         // `getrusage` would report the parent's peak, if that was higher when it forked.
         let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-        Self { cpu, ..Self::default() }.with_memory(memory_status("VmHWM:"))
-    }
-
-    /// The same usage of one process, with another figure for its memory.
-    pub(crate) fn with_memory(self, bytes: u64) -> Self {
-        Self { peak_rss: bytes, total_rss: bytes, ..self }
+        let bytes = memory_status("VmHWM:");
+        Self { cpu, peak_rss: bytes, total_rss: bytes }
     }
 
     /// What this process has resident outside shared memory and files.

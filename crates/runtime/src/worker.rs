@@ -14,6 +14,7 @@ use warpsim_model::{Model, Random};
 
 use crate::control::{self, WorkerConfig, WorkerMessage};
 use crate::gateway::WorkerTransport;
+use crate::memory_gauge::MemoryGauge;
 use crate::shared::{Region, SharedHeap, Sleep};
 use crate::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::timeline::Timeline;
@@ -88,12 +89,10 @@ impl Template {
             stopwatch,
             time: TimeBreakdown::default(),
             timeline,
+            memory: MemoryGauge::new(heap, me, workers, inherited),
         };
         let ledger = worker_loop.run()?;
-        // What all workers have in common is counted once among them.
-        let common = (inherited + heap.resident_bytes(workers)) / workers as u64;
-        let memory = heap.resident_bytes(me) + Usage::private_bytes().saturating_sub(inherited) + common;
-        worker_loop.send_result(ledger, memory)?;
+        worker_loop.send_result(ledger)?;
         // Ending the process frees millions of allocations faster than dropping them would.
         signal_hook::low_level::exit(0)
     }
@@ -114,6 +113,7 @@ struct WorkerLoop<'a, M: Model> {
     stopwatch: Stopwatch,
     time: TimeBreakdown,
     timeline: Option<Timeline>,
+    memory: MemoryGauge,
 }
 
 impl<M: Model> WorkerLoop<'_, M> {
@@ -156,13 +156,14 @@ impl<M: Model> WorkerLoop<'_, M> {
         }
     }
 
-    fn send_result(&self, ledger: FinalLedger<M>, memory: u64) -> io::Result<()> {
+    fn send_result(&mut self, ledger: FinalLedger<M>) -> io::Result<()> {
         let mut result = WorkerResult::default();
         if let Some(mut ledger) = ledger {
             result.rows = ledger.output.take_rows();
             result.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
         }
-        (result.stats, result.usage) = (self.stats(), Usage::own().with_memory(memory));
+        self.memory.measure();
+        (result.stats, result.usage) = (self.stats(), Usage::own());
         control::write(&self.host, &WorkerMessage::Done(result))
     }
 
@@ -213,11 +214,13 @@ impl<M: Model> WorkerLoop<'_, M> {
     }
 
     fn stats(&self) -> WorkerStats {
-        WorkerStats { activity: self.worker.activity(), time: self.time }
+        let bytes = self.memory.bytes;
+        WorkerStats { activity: self.worker.activity(), time: self.time, peak_rss: bytes, total_rss: bytes }
     }
 
     fn send_stats(&mut self) -> io::Result<()> {
         self.next_stats = self.stopwatch.last() + 2 * PROGRESS_EVERY;
+        self.memory.measure_if_due(self.stopwatch.last(), self.worker.activity().memory_stalls > 0);
         control::write(&self.host, &WorkerMessage::WorkerStats(self.stats()))
     }
 

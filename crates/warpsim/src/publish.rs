@@ -109,6 +109,8 @@ pub(crate) fn outcome(
         worker_time_s: Spending::new(stats.time, stats.activity),
         network_bytes: network_by_host.iter().map(|host| host.bytes).sum(),
         network_by_host,
+        peak_worker_rss_bytes: stats.peak_rss,
+        total_worker_rss_bytes: stats.total_rss,
         ..Account::new(workers, stats.activity, worker_result.usage)
     };
     match outcome {

@@ -75,13 +75,29 @@ fn the_others_keep_to_their_memory_while_one_worker_is_paused() {
 /// The workers of one host keep in step, so only another host can run ahead until its memory is full.
 #[test]
 fn the_others_keep_to_their_memory_while_one_host_is_held_back() {
+    hold_first_host_back(|_| sleep(Duration::from_secs(10)));
+}
+
+/// That host is evicted, so the last epoch has one host, which needs little memory.
+#[test]
+fn the_peak_of_memory_covers_the_epochs_before_the_last() {
+    hold_first_host_back(|host| {
+        sleep(Duration::from_secs(10));
+        for (signal, millis) in [(Signal::STOP, 150), (Signal::CONT, 50)].repeat(15) {
+            kill_process(host, signal).unwrap();
+            sleep(Duration::from_millis(millis));
+        }
+    });
+}
+
+fn hold_first_host_back(meanwhile: impl FnOnce(Pid)) {
     let leash = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&leash, "10us").unwrap();
     let flags = format!("{FAR_AHEAD} --hosts 2 --checkpoint-every 1h --leash {}", leash.path().display());
     let mut run = Program::phold(LOOSELY_COUPLED).start(&flags);
     // It may be held back before it has printed any progress.
-    run.wait_for("started");
-    sleep(Duration::from_secs(10));
+    let first_host = run.wait_for("started")["hosts"][0]["pid"].as_i64().unwrap();
+    meanwhile(Pid::from_raw(first_host as i32).unwrap());
     drop(leash);
     let run = run.finish();
     let peak = peak_of_undisturbed(&run);
