@@ -129,21 +129,25 @@ def no_rack_holds_all_copies(record, _):
 
 @check
 def a_commits_record_is_synced_before_it_is_announced(record, _):
-    """By a majority of all hosts, or by all of a smaller epoch; and to the store, or by three hosts at least."""
+    """By every host of its epoch; and to the store, or by three hosts at least."""
     if not record.of("watching-disks"):
         return
     launches, members, holders = {}, {}, defaultdict(set)
+    stops = {end["until_ps"] for end in record.of("exited")}
     for entry in record.entries:
         if entry["kind"] == "launched":
             launches[entry["stream"]] = entry
         elif entry["kind"] == "started":
-            members[entry["stream"]] = len(entry["hosts"])
+            members[entry["stream"]] = {f"hosts/{host['host']}" for host in entry["hosts"]}
         elif entry["kind"] == "synced" and (file := COMMIT_RECORD.search(entry["path"])):
             holders[int(file["time"])].add(file["disk"])
         elif entry["kind"] == "commit":
             launch, disks = launches[entry["stream"]], holders[entry["time_ps"]]
-            needed = max(launch["copies"], min(launch["hosts"] // 2 + 1, members.get(entry["stream"], launch["hosts"])))
-            if len(disks - {"store"}) < needed or (launch["store"] and "store" not in disks):
+            epoch = members.get(entry["stream"], range(launch["hosts"]))
+            needed = max(launch["copies"], min(launch["hosts"] // 2 + 1, len(epoch)))
+            # A host prints the commit at `--until` even if it had no part in that epoch.
+            lacking = entry["time_ps"] not in stops and members.get(entry["stream"], set()) - disks
+            if lacking or len(disks - {"store"}) < needed or (launch["store"] and "store" not in disks):
                 yield f"{entry['time_ps']} ps was announced by {launch['hosts']} hosts with records on {sorted(disks)}"
 
 

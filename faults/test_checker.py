@@ -120,8 +120,13 @@ class Checker(unittest.TestCase):
             stream = record.of("commit")[which]["stream"]
             next(launch for launch in record.of("launched") if launch["stream"] == stream).update(shape)
             for started in record.of("started"):
-                started["hosts"] *= 2 if "hosts" in shape else 1
+                started["hosts"] += [{"host": 3, "pid": 0}] * ("hosts" in shape)
             self.assertEqual(self.caught(), {RECORD_UNSYNCED})
+
+    def test_a_record_that_one_host_of_its_epoch_lacks_is_caught(self):
+        for started in self.given(CRASHED).of("started"):
+            started["hosts"].append({"host": 3, "pid": 0})
+        self.assertEqual(self.caught(), {RECORD_UNSYNCED})
 
     def test_copies_that_are_all_in_one_rack_are_caught(self):
         for racks, caught in [("aaab", {"no_rack_holds_all_copies"}), ("aab", set())]:

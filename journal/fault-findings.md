@@ -292,3 +292,38 @@ that writes files syncs only the folders that it makes, so the next leader never
 Opening a store now makes both of its folders, before the sync that it already did.
 
 Test: `no_folder_is_left_for_a_writer_to_make_who_may_die_before_it_is_synced`.
+
+## The tests changed since 47b31c8, checked independently
+
+Every test that was removed, replaced or loosened was read beside its old form.
+
+| change | verdict |
+| --- | --- |
+| A runaway handler is exit 1, in `verdicts.rs` and in the simulation | Required, since exit 3 depends on the scenario alone. It must still be named, and publish nothing. |
+| An overstated lookahead in the check mode | Stricter: it must also equal the plain run's diagnostic. |
+| A host with another scenario waits, and does not exit with 2 | Required, since a stranger must not end a run. It must still take no part. |
+| The launcher's test, the queue's tests, the engine's tests and the fuzzers on new interfaces | As strict: the same cases, limits and assertions. The engine's simulation keeps its 8 rounds, 50,000 turns and 30,000 seeds. |
+| A host may leave tables of over 8 MiB to others | As strict. The rule was documented before, and only the new load reaches it. |
+| The paused worker's memory | Split in two, with every bound kept. It found a bug: see below. |
+| The site's etcd; a file with no copy left; two etcd members destroyed, which are no longer most | As strict, or required by the new design. Losing most members has tests of its own. |
+| `await_epoch` counts hosts that the run says it evicted | Required, so that a starved host fails no test. A host that is absent unannounced still fails it. |
+| The survivor of two, and the halves, print no `resumed` | Required, but nothing checked any longer that they go on from the last commit. Their logs are now held to that. |
+| A commit's record needs no majority | Required: with etcd, a minority may commit. But the check only counted, and now demands every host of the epoch. |
+| A random run hangs only if it gets no further | Weaker: endless maintenance events would have passed for progress. Going past the sequential run's count is now a hang. |
+| A random run may be `unfinished` for a late acknowledgement | Weaker: it took the program's word, which is the last case of a `match`. The job must now end when it is given 20 retries. |
+| `accepted_load` is capped at 1 | By reading, the excess is real, and at most a packet a link. But the cap left its check with nothing to catch, so the figure must now agree with the time series, which has no cap. |
+| The recovery simulation | Stronger in its aimed faults and its etcd, but weaker in five ways. |
+
+The simulation had lost one-way cuts and torn writes, the dense mix of faults, all tests with 100 hosts, some fifteen tests of earlier bugs, and the strict forms of its checks
+of `commit` and `resumed` lines. It also let only one disk come back old. All are back (`storms.rs`, `regressions.rs`), but for a third lost disk, which nothing promises to outlive,
+and ill-formed plans, which are left to the fuzzer. They found three bugs, none of which gave a wrong result:
+
+- **`resumed` came after the epoch's first commit**, from a host whose heartbeat was late: [an old bug](#resumed-from-a-minority-that-never-stopped), back again. Eight random tests failed.
+  A commit now waits until every member has printed the line.
+- **`resumed` came after other hosts' commits** (seed 739), from hosts that were cut off while they computed a lost checkpoint again. They now ask etcd once more before they print it.
+- **Two old disks took commits back.** Of five hosts two miss some commits, the power fails, and those two restart with two whose disks are old: `resumed` at 175 ps after a commit at 245.
+  47b31c8 outlived that. The hosts can't tell it from a plain power cut after which one stays away, so no rule can have both, and the promise comes first. etcd now restarts only with all five members,
+  or with as many hosts as 47b31c8 needed. The two tests of a machine that stays away went from five hosts to six. Two old disks can still hide a commit that half of the hosts or fewer made.
+
+The test of a held-back host failed twice on a loaded machine, with a peak of 2.6 MB after stalls at 32 MiB. Stopping that host until it was evicted gave the same: `run.json` had the memory of
+the last epoch alone. Workers now report their memory as they go (`the_peak_of_memory_covers_the_epochs_before_the_last`).

@@ -90,6 +90,7 @@ fn the_one_survivor_of_two_finishes_but_announces_no_more() {
     site.destroy(0);
     site.await_epoch(1, |_| true);
     let before = site.committed();
+    assert!(site.logged_start(1) >= before);
     site.finish();
     assert_eq!(site.committed(), before);
 }

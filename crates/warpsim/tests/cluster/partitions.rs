@@ -75,5 +75,6 @@ fn halves_that_never_meet_again_announce_nothing_and_publish_the_same_result() {
     site.await_epoch(2, |_| true);
     let before = site.committed();
     site.finish();
+    assert!((0..4).all(|host| site.logged_start(host) >= before));
     assert_eq!(site.committed(), before);
 }

@@ -221,6 +221,14 @@ impl Site {
         fs::read_to_string(self.path("stderr")).unwrap_or_default()
     }
 
+    /// The time from which a host's latest epoch began. Without etcd only its log says so.
+    pub fn logged_start(&self, host: usize) -> u64 {
+        let log = fs::read_to_string(self.disk(host).join(format!("hosts/{host}/log"))).unwrap();
+        let line = log.lines().rfind(|line| line.contains("starting an epoch")).unwrap();
+        let time = line.split_whitespace().find_map(|word| word.strip_prefix("from=")).unwrap();
+        time.parse::<warpsim_model::Time>().unwrap().0
+    }
+
     /// The hosts that have been relieved of work. A busy machine may starve any, so no test can rule it out.
     pub fn relieved(&self) -> Vec<usize> {
         let moves = self.lines().into_iter().filter(|(_, line)| line["reason"] == "slow");

@@ -1,9 +1,10 @@
 //! What must hold of any run, whatever the scenario: nothing is lost or made up, and the files agree with each other.
 
 use serde_json::Value;
+use warpsim_model::Time;
 
 use crate::generator::Scenario;
-use crate::trial::Run;
+use crate::trial::{Run, Trial};
 
 /// Asserts a comparison, and shows its text and both sides if it fails.
 macro_rules! law {
@@ -36,9 +37,19 @@ pub fn check(scenario: &Scenario, run: &Run) {
     latencies(network);
     totals_of_tables(run, network);
     utilisations(run, network);
+    accepted_load(scenario, run, network);
     message_records(run, network);
     if let Some(events) = run.table("events") {
         law!(events.rows as u64, ==, count(&result, "events/real") + count(&result, "events/maintenance"));
+    }
+}
+
+/// A job that is unfinished although nothing can be lost must end once its senders are patient enough.
+pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
+    if reference.outcome() == "unfinished" && !trial.scenario.may_drop && !trial.scenario.has_stuck_trace {
+        let patient = trial.run("patient", "--sequential --set transport.max_retries=20");
+        assert_ne!(patient.outcome(), "unfinished", "more retries do not help");
+        check(&trial.scenario, &patient);
     }
 }
 
@@ -85,7 +96,8 @@ fn outcome(scenario: &Scenario, network: &Value) {
     law!(&network["deadlocked"], ==, &Value::from(outcome == "deadlocked"));
 }
 
-/// An acknowledgement that is merely late ends a trace too, if the sender has no retry left.
+/// An acknowledgement that is merely late ends a trace too, if the sender has no retry left. That is only the
+/// program's own explanation, which [`check_with_more_retries`] puts to the test.
 fn has_sender_that_gave_up(network: &Value) -> bool {
     let entries = network["traffic"].as_array().unwrap().iter();
     let mut waiting = entries.filter_map(|entry| entry["trace"]["waiting"].as_array()).flatten();
@@ -133,6 +145,27 @@ fn utilisations(run: &Run, network: &Value) {
     }
     let accepted = network["accepted_load"].as_f64().unwrap();
     assert!((0.0..=1.0).contains(&accepted), "the accepted load is {accepted}");
+}
+
+/// The figure is capped at 1, which could hide a wrong one. So it must agree with the time series, which is not.
+fn accepted_load(scenario: &Scenario, run: &Run, network: &Value) {
+    let every = scenario.keys["output"]["sample_every"].as_str().unwrap_or("10us").parse::<Time>().unwrap().0;
+    let [from, to] = ["from", "to"].map(|edge| count(&network["measuring_window_ps"], edge));
+    if from >= to {
+        return;
+    }
+    let series = run.table("time_series").unwrap();
+    let load_of = |counts: &dyn Fn(u64) -> bool| {
+        let rows = series.values("time_ps").zip(series.values("accepted_load"));
+        let sum: f64 = rows.filter(|(start, _)| counts(*start as u64)).map(|(_, load)| load).sum();
+        (sum * every as f64 / (to - from) as f64).min(1.0)
+    };
+    let has_no_end = scenario.keys["output"]["measure"]["to"].is_null();
+    let of_whole_intervals = load_of(&|start| from <= start && (has_no_end || start + every <= to));
+    let of_touched_intervals = load_of(&|start| from < start + every && start <= to);
+    let accepted = network["accepted_load"].as_f64().unwrap();
+    law!(of_whole_intervals, <=, accepted + 1e-9);
+    law!(accepted, <=, of_touched_intervals + 1e-9);
 }
 
 fn message_records(run: &Run, network: &Value) {

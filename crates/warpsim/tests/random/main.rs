@@ -65,6 +65,7 @@ fn parallel_runs_equal_sequential_runs_and_nothing_is_lost_or_made_up() {
     let outcomes = for_each_seed(|trial| {
         let reference = trial.run("sequential", "--sequential");
         conservation::check(&trial.scenario, &reference);
+        conservation::check_with_more_retries(trial, &reference);
         execution::compare(trial, &reference);
         reference.outcome()
     });

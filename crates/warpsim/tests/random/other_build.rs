@@ -74,7 +74,7 @@ fn assert_includes(ours: &Value, theirs: &Value, path: &str) {
                 .for_each(|(key, theirs)| assert_includes(&ours[key], theirs, &format!("{path}.{key}")));
         }
         // Explanations may be reworded.
-        Value::String(_) => {}
+        Value::String(_) if path.ends_with("waits_for") => {}
         Value::Array(items) if ours.as_array().map(Vec::len) == Some(items.len()) => {
             (0..items.len()).for_each(|at| assert_includes(&ours[at], &items[at], &format!("{path}.{at}")));
         }

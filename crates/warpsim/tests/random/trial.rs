@@ -82,7 +82,7 @@ impl Trial {
             if last_look.elapsed() > STALL_TIMEOUT {
                 let latest =
                     json_lines(&self.read("stdout")).filter_map(|line| line["events"].as_u64()).max();
-                if latest <= events {
+                if latest <= events || latest > self.reference_events() {
                     _ = child.kill().and(child.wait());
                     panic!("the last command hangs");
                 }
@@ -97,6 +97,13 @@ impl Trial {
             stderr: self.read("stderr"),
             stdout: self.read("stdout"),
         }
+    }
+
+    /// How many events the sequential run took, once it has ended. Going past them is no progress, since
+    /// maintenance events could go on for ever.
+    fn reference_events(&self) -> Option<u64> {
+        let text = fs::read(self.folder.path().join("sequential/run.json")).ok()?;
+        serde_json::from_slice::<Value>(&text).ok()?["events_processed"].as_u64()
     }
 
     fn read(&self, name: &str) -> String {
