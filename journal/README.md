@@ -14,8 +14,9 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [How few events a packet can cost](router-events.md)
 - [What UGAL compares](ugal.md)
 - [Detours that always arrive and never deadlock](detours.md)
-- [etcd: never restart a member, and keep it off the critical path](etcd.md)
-- [Recovery: anyone may compute, and only a quorum may announce](recovery.md)
+- [Recovery with etcd as the one authority](one-authority.md)
+- [etcd: never restart a member, and keep it off the critical path](etcd.md) (replaced)
+- [Recovery: anyone may compute, and only a quorum may announce](recovery.md) (replaced)
 - [The first version that does the whole job](first-version.md)
 - [What the fault campaigns found](fault-findings.md)
 - [The fault campaigns on earlier versions](earlier-campaigns.md)

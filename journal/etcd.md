@@ -1,5 +1,7 @@
 # etcd: never restart a member, and keep it off the critical path
 
+This is the first design. [Another has replaced it](one-authority.md).
+
 **The problem.** A run that starts its own etcd must cope with members that come back with old or empty disks, with the loss of most
 members for good, and with a restart on other machines altogether.
 

@@ -1,5 +1,7 @@
 # Recovery: anyone may compute, and only a quorum may announce
 
+This is the first design. [Another has replaced it](one-authority.md).
+
 **The problem.** A run must survive any failure, and recover in a second or two on 100 machines. A message costs about
 150 µs of CPU, so the leader can afford a few hundred a second.
 
