@@ -325,5 +325,7 @@ and ill-formed plans, which are left to the fuzzer. They found three bugs, none 
   47b31c8 outlived that. The hosts can't tell it from a plain power cut after which one stays away, so no rule can have both, and the promise comes first. etcd now restarts only with all five members,
   or with as many hosts as 47b31c8 needed. The two tests of a machine that stays away went from five hosts to six. Two old disks can still hide a commit that half of the hosts or fewer made.
 
+With these changes `scripts/weakened-rules` missed one rule, that only all hosts may replace a lost etcd, which seed 839 had caught by luck. A random test now aims at it, and catches it at seed 6.
+
 The test of a held-back host failed twice on a loaded machine, with a peak of 2.6 MB after stalls at 32 MiB. Stopping that host until it was evicted gave the same: `run.json` had the memory of
 the last epoch alone. Workers now report their memory as they go (`the_peak_of_memory_covers_the_epochs_before_the_last`).

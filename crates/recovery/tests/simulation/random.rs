@@ -66,6 +66,22 @@ fn no_faults_keep_a_run_from_stopping_at_a_durable_commit_even_if_it_is_past_the
     });
 }
 
+/// The others can't tell that etcd from a lost one, and may be most of the hosts.
+#[test]
+fn no_commit_goes_back_while_a_few_hosts_are_cut_off_with_most_of_etcd() {
+    for_each_seed(|world| {
+        world.boot_all();
+        world.run_for(4 * SECOND);
+        let members = world.etcd_hosts();
+        world.cut_off(&members[members.len() / 2..]);
+        world.run_for(15 * SECOND);
+        world.suffer(5 * SECOND);
+        world.heal();
+        let before = world.promises.announced;
+        assert!(keep_running(world, |world| world.promises.announced > before), "commits never resume");
+    });
+}
+
 /// Starts the hosts that exit again, as a launcher does. None may give up, unless it was for lack of other
 /// hosts or of etcd, before the faults were mended.
 pub fn keep_running(world: &mut World, is_done: impl Fn(&World) -> bool) -> bool {
