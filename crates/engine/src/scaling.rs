@@ -9,7 +9,7 @@ use warpsim_model::{Segment, Time};
 use crate::gvt::Grid;
 
 /// A machine runs so many events, and sends its share of them, in the time that it takes to exchange one frame.
-const EVENTS_IN_A_FRAME: f64 = 12_000.0;
+const EVENTS_IN_A_FRAME: f64 = 6_000.0;
 /// Each step of a round waits anew for the slowest host.
 const FRAMES_IN_A_STEP: f64 = 30.0;
 /// For a model that can't say how many events it has: so many in a round for each unit of its weight.
@@ -51,7 +51,7 @@ mod tests {
     #[test]
     fn more_events_in_a_round_can_use_more_machines() {
         assert_eq!(machines(9, 20_000), 1);
-        assert!((12..=24).contains(&machines(460, 4_000_000)));
+        assert!((20..=32).contains(&machines(460, 4_000_000)));
         assert!(machines(1184, 40_000_000) >= 100);
     }
 

@@ -12,6 +12,8 @@ pub(super) const QUICK_EVENT: Duration = Duration::from_nanos(100);
 /// Speculation can't pay if each worker has so many events in a round, and waits for less than this share of its time.
 const AMPLE: f64 = 128.0;
 const LITTLE_WAITING: f64 = 0.7;
+/// Nor can it with so many, however long they wait. They then wait for a slower host, which speculation slows further.
+const PLENTY: f64 = 2048.0;
 /// The first guess at a width is no more than so many strides of GVT.
 const WIDEST_GUESS: f64 = 8.0;
 
@@ -95,7 +97,8 @@ impl Period {
     /// For a period without speculation: whether its rounds were short, or its workers had time to spare.
     pub fn is_worth_speculating(&self) -> bool {
         let events_in_a_round = self.committed / self.workers / self.rounds as f64;
-        events_in_a_round < AMPLE || self.waited.div_duration_f64(self.time) > LITTLE_WAITING * self.workers
+        let has_waited = self.waited.div_duration_f64(self.time) > LITTLE_WAITING * self.workers;
+        events_in_a_round < if has_waited { PLENTY } else { AMPLE }
     }
 
     /// For a period without speculation: the width that holds as much work as would fill its rounds twice.
