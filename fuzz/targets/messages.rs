@@ -44,6 +44,7 @@ impl Host {
             locations: (0..HOSTS).map(|host| Location { machine: HostId(host), rack: HostId(0) }).collect(),
             incarnation: u64::from(me) << 32,
             workers: 1,
+            most_working: usize::MAX,
             layout: Default::default(),
             etcd: EtcdMode::Own(Ports { client: 1, peer: 2 }),
             shared_store: false,

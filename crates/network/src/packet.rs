@@ -114,7 +114,7 @@ impl Packet {
         let [early, late] = Packed::split(self.transmission.0);
         let hop = self.payload() << 16 | hops << 10 | input;
         let route = self.waypoint().0 << 8 | class << 2 | self.leg as u32;
-        let fits = self.payload() >> 16 | hops >> 6 | input >> 10 | class >> 6 == 0;
+        let fits = self.payload() >> 16 | hops >> 6 | input >> 10 | class >> 6 | self.waypoint().0 >> 24 == 0;
         fits.then_some([hop, self.source.0, self.destination.0, early, late, self.sequence, route])
     }
 
