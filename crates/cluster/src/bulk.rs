@@ -4,7 +4,6 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_catalog::EpochId;
@@ -27,9 +26,6 @@ pub(crate) enum Request {
     Publication,
 }
 
-/// A checkpoint's copies share the network with the run's events, so they are spread over this long.
-const COPY_SPAN: Duration = Duration::from_millis(400);
-
 /// Opens a link, and sends the request alone.
 pub(crate) async fn open(context: &Context, peer: HostId, request: Request) -> Result<Link, Failure> {
     let link = context.network().dial(peer, Channel::Bulk, timeouts::TRANSFER).await;
@@ -43,14 +39,9 @@ pub(crate) async fn ask(
     request: Request,
     payload: &[u8],
 ) -> Result<Vec<u8>, Failure> {
-    let is_behind_the_run = matches!(request, Request::Put(FileId::Checkpoint(_)));
     let mut link = open(context, peer, request).await?;
     let exchange = async {
-        if is_behind_the_run {
-            link.send_paced(payload, COPY_SPAN).await?
-        } else {
-            link.send(payload).await?
-        }
+        link.send(payload).await?;
         io::Result::Ok((link.receive_value::<Result<(), Failure>>().await?, link.receive().await?))
     };
     match exchange.await.map_err(|_| Failure::Unreachable(peer))? {

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most of the system calls.
@@ -19,9 +19,6 @@ pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 const COPY_LIMIT: usize = 1 << 20;
 /// Memory is reserved as a frame arrives, since its stated length may be false.
 const RESERVE_LIMIT: u64 = 1 << 24;
-/// A paced frame leaves in pieces of this size, and never more slowly than one in each pause.
-const PIECE: usize = 128 << 10;
-const LONGEST_PAUSE: Duration = Duration::from_millis(8);
 
 /// A connection to a host that has proved that it belongs to the run.
 pub struct Link {
@@ -52,24 +49,6 @@ impl Link {
     /// Sends a frame.
     pub async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         self.writer.send(frame).await
-    }
-
-    /// Sends a frame evenly over so much time, or less if it is short. A burst would fill the network's queues,
-    /// and hold up the frames of other links.
-    pub async fn send_paced(&mut self, frame: &[u8], span: Duration) -> io::Result<()> {
-        let pieces = frame.chunks(PIECE);
-        let (pause, mut due) = (LONGEST_PAUSE.min(span / pieces.len().max(1) as u32), Instant::now());
-        let stream = &mut self.writer.stream;
-        stream.write_u64_le(frame.len() as u64).await?;
-        for piece in pieces {
-            if due > Instant::now() {
-                sleep_until(due).await;
-            }
-            stream.write_all(piece).await?;
-            stream.flush().await?;
-            due += pause;
-        }
-        self.writer.finish(frame).await
     }
 
     /// Receives a frame, however long that takes. It fails if the peer's kernel stops answering.
@@ -109,11 +88,7 @@ impl Writer {
         let (head, tail) = frame.split_at(frame.len().min(COPY_LIMIT));
         self.stream.write_all(&[&length, head].concat()).await?;
         self.stream.write_all(tail).await?;
-        self.finish(frame).await
-    }
-
-    async fn finish(&mut self, frame: &[u8]) -> io::Result<()> {
-        self.counters.bytes.fetch_add((size_of::<u64>() + frame.len()) as u64, Relaxed);
+        self.counters.bytes.fetch_add((length.len() + frame.len()) as u64, Relaxed);
         self.counters.frames.fetch_add(1, Relaxed);
         self.stream.flush().await
     }

@@ -53,22 +53,6 @@ async fn dial(mesh: Mesh) -> Result<(), DialError> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_paced_frame_arrives_like_any_other() {
-    let (pair, (arrived, mut links)) = (Pair::new(), mpsc::unbounded_channel());
-    let network = pair.mesh(1, "a").network;
-    let listener = network.bind().await.unwrap();
-    tokio::spawn(network.serve(listener, move |_, _, link| _ = arrived.send(link)));
-    let mut sender = pair.mesh(0, "a").network.dial(HostId(1), Channel::Bulk, TIMEOUT).await.unwrap();
-    let mut receiver = links.recv().await.unwrap();
-    for length in [0, 1, 700_001] {
-        let frame = Vec::from_iter((0..length).map(|place| (place % 251) as u8));
-        let (sent, received) =
-            tokio::join!(sender.send_paced(&frame, Duration::from_millis(10)), receiver.receive());
-        assert!(sent.is_ok() && received.unwrap() == frame);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn frames_arrive_whole_and_in_order() {
     let pair = Pair::new();
     let (arrived, mut frames) = mpsc::unbounded_channel();
