@@ -23,6 +23,8 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Fuzzing, strangers and the ends of time](fuzzing.md)
 - [The first work on speed](speed.md)
 - [The cost of a safe event: streaks, the queue and the size of a block](safe-events.md)
+- [Workers that steal blocks](work-stealing.md)
+- [Credits that are counted late, and cheaper events](cheaper-events.md)
 - [Moving work: slow hosts, uneven load and busy neighbours](balance.md)
 - [A routing rule in one file](routing-rules.md)
 - [One comment for the editor, the reference and the error](schema.md)

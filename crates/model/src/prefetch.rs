@@ -21,8 +21,10 @@ pub fn prefetch<T>(list: &[T]) {
 #[inline]
 pub fn prefetch_one<T>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
-    let bytes = size_of::<T>() + CACHE_LINE.saturating_sub(align_of::<T>());
-    (0..bytes).step_by(CACHE_LINE).for_each(|offset| fetch_line(start.wrapping_add(offset)));
+    (0..size_of::<T>()).step_by(CACHE_LINE).for_each(|offset| fetch_line(start.wrapping_add(offset)));
+    if align_of::<T>() < CACHE_LINE {
+        fetch_line(start.wrapping_add(size_of::<T>().saturating_sub(1)));
+    }
 }
 
 /// Starts to bring in the place where a list's next items will go.

@@ -98,11 +98,13 @@ impl<M: Model> Turn<'_, M> {
         let (block, Deferred { events, links }) =
             (&mut *self.block, &mut self.worker.effects.fast_path.deferred);
         block.passive.take_before(limit, events);
-        links.resize(events.len(), 0);
         let (model, first_lp, lps) = (self.model, block.ids.start, &mut block.lps[..]);
-        for ((envelope, link), place) in events.iter().zip(links).zip(0..) {
-            let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize];
-            *link = std::mem::replace(&mut lp.hints.deferred, place);
+        let index = |envelope: &Envelope<u32>| envelope.to.0.wrapping_sub(first_lp) as usize;
+        // With no branch in this loop, the processor waits for many LPs at once.
+        let link = |(envelope, place)| std::mem::replace(&mut lps[index(envelope)].hints.deferred, place);
+        links.extend(events.iter().zip(0..u32::MAX).map(link));
+        for (envelope, link) in events.iter().zip(links) {
+            let lp = &lps[index(envelope)];
             if lp.has_history() || !model.can_defer(&lp.process.state, envelope.event) {
                 std::hint::cold_path();
                 *link += Deferred::TAKEN;

@@ -21,14 +21,15 @@ const PORT: PortId = PortId(0);
 const CHANNEL: Channel = Channel(0);
 
 #[derive(Debug, Serialize, Deserialize)]
+#[repr(C)]
 pub struct Interface {
-    pub id: EndpointId,
     pub port: Port,
+    pub id: EndpointId,
+    status: Status,
     pub meter: Meter,
     /// When the last data packet will have left. The next is not booked before then, so that
     /// acknowledgements can get in ahead of it.
     data_gone_at: Time,
-    status: Status,
     /// Acknowledgements that wait for a credit.
     acks: VecDeque<Packet>,
     outbox: Outbox,
@@ -36,8 +37,8 @@ pub struct Interface {
     /// When the retransmission timer will next go off, or [`Time::MAX`]. It is not moved when packets are
     /// acknowledged.
     timeout_at: Time,
-    pub next_sequence: u32,
     pub messages_sent: u64,
+    pub next_sequence: u32,
     pub retransmitted: u32,
 }
 

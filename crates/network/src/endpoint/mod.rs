@@ -22,7 +22,9 @@ use crate::report::{Delivery, Message, Observation};
 use crate::traffic::{Host, PatternTally, Role};
 use crate::{Context, Network};
 
+/// Its port comes first, beside what the engine keeps for it, since a credit touches nothing else.
 #[derive(Debug, Serialize, Deserialize)]
+#[repr(C)]
 pub struct Endpoint {
     pub interface: Interface,
     inbox: Inbox,

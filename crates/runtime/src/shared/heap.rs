@@ -75,6 +75,14 @@ fn owner_of(pointer: *mut u8) -> Option<&'static Arena> {
     Some(&heap.arenas[heap.granules.owner_of(pointer)?])
 }
 
+/// A list that fills whole cache lines, such as a router's ports, begins at one, so that no item lies across two.
+#[inline]
+fn alignment_for(layout: Layout) -> usize {
+    const CACHE_LINE: usize = 64;
+    let fills_lines = layout.size() >= 4 * CACHE_LINE && layout.size().is_multiple_of(CACHE_LINE);
+    if fills_lines { layout.align().max(CACHE_LINE) } else { layout.align() }
+}
+
 /// The shared heap in a process that has entered it, and the system's allocator everywhere else.
 pub(crate) struct SharedOrSystem;
 
@@ -85,7 +93,7 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         // SAFETY: the caller's promises are passed on.
         unsafe {
             match current_arena() {
-                Some(arena) => arena.lock().malloc(layout.size(), layout.align()),
+                Some(arena) => arena.lock().malloc(layout.size(), alignment_for(layout)),
                 None => System.alloc(layout),
             }
         }
