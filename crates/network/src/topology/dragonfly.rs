@@ -9,7 +9,9 @@ use std::ops::Range;
 
 use warpsim_model::{Invalid, Warning};
 
-use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, largest, links_between_halves, only};
+use super::{
+    Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, largest, links_between_halves, only,
+};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};

@@ -50,7 +50,9 @@ impl Graph {
             let fix = "packets that have no path will be dropped";
             inputs.warn(KEYS.invalid("file", format!("the routers of {path} are not all connected"), fix));
         }
-        if let Some((last, _)) = graph.endpoint_links.last_key_value().filter(|(last, _)| last.0 >= graph.shape.endpoints) {
+        if let Some((last, _)) =
+            graph.endpoint_links.last_key_value().filter(|(last, _)| last.0 >= graph.shape.endpoints)
+        {
             let problem = format!("{path} goes up to {last:?}, but names only {}", graph.shape.endpoints);
             let fix = "they keep their numbers, so rank i of a trace is not always endpoint i";
             inputs.warn(KEYS.invalid("file", problem, fix));
@@ -82,14 +84,16 @@ impl Graph {
                 routers[cable.ends[near] as usize].wires.push(wire);
             }
         }
-        let mut attached: Vec<_> = wiring.endpoints.iter().map(|(&endpoint, &home)| (endpoint, home)).collect();
+        let mut attached: Vec<_> =
+            wiring.endpoints.iter().map(|(&endpoint, &home)| (endpoint, home)).collect();
         attached.sort_by_key(|&(_, (router, _))| router);
         let mut each = 0;
         if attached.is_empty() {
             each = KEYS.count("endpoints_per_router", given.endpoints_per_router.or(Some(1)))?;
             Size::regular(wiring.routers.into(), 0.0, each).check("topology.endpoints_per_router")?;
         }
-        let implied = (0..wiring.routers * each).map(|endpoint| (endpoint, (endpoint / each, Rating::default())));
+        let implied =
+            (0..wiring.routers * each).map(|endpoint| (endpoint, (endpoint / each, Rating::default())));
         let (mut endpoints, mut endpoint_links) = (Vec::new(), BTreeMap::new());
         for (endpoint, (router, rating)) in attached.into_iter().chain(implied) {
             routers[router as usize].endpoints += 1;

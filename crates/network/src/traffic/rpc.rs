@@ -52,8 +52,14 @@ impl Rpc {
         let asking = each * (think_time.0 as f64 + request.wire_time);
         let packets = request.packets + response.packets;
         let end = entry.end("requests", each * packets, serving.max(asking))?;
-        let volume =
-            Volume { messages: 2.0 * all, packets: all * packets, at_once: clients.count.into(), wire_time: all * (request.wire_time + response.wire_time), start, end };
+        let volume = Volume {
+            messages: 2.0 * all,
+            packets: all * packets,
+            at_once: clients.count.into(),
+            wire_time: all * (request.wire_time + response.wire_time),
+            start,
+            end,
+        };
         // One server may get nearly all the requests. Even then it must be done by half of the `HORIZON`.
         entry.end("service_time", 0.0, all * service_time.0 as f64 / 32.0)?;
         let popularity = Zipf::new(servers.count, entry)?;

@@ -83,11 +83,13 @@ impl Stream {
         let end = entry.end("messages", each * cost.packets, each * gap)?;
         let wire_time = all * cost.wire_time;
         let end = end.max(start + Time((wire_time / destinations.count(&members)) as u64).min(LONGEST));
-        let volume = Volume { messages: all, packets: all * cost.packets, at_once: 0.0, wire_time, start, end };
+        let volume =
+            Volume { messages: all, packets: all * cost.packets, at_once: 0.0, wire_time, start, end };
         let bit_picoseconds = gap * network.links.given.bandwidth.0 as f64;
         let bandwidth = network.links[network.topology.endpoint_link(members.at(0))].bandwidth;
         let drain = first_decile_of_gaps(messages) * bit_picoseconds / bandwidth.0 as f64;
-        let drain_start = if messages < FEWEST_FOR_A_LOAD { start } else { start + Time(drain as u64).min(LONGEST) };
+        let drain_start =
+            if messages < FEWEST_FOR_A_LOAD { start } else { start + Time(drain as u64).min(LONGEST) };
         Ok(Self { members, start, drain_start, messages, sizes, bit_picoseconds, destinations, volume })
     }
 
@@ -100,9 +102,7 @@ impl Stream {
             }
             Destinations::Permutation(circle) => circle.at((circle.place_of(rank) + 1) % count),
             Destinations::Shift(by) => (rank + by) % count,
-            Destinations::Zipf(zipf, ranking) => {
-                ranking.at(zipf.draw(Some(ranking.place_of(rank)), random))
-            }
+            Destinations::Zipf(zipf, ranking) => ranking.at(zipf.draw(Some(ranking.place_of(rank)), random)),
             Destinations::Incast(to) => return to[rank as usize % to.len()],
         })
     }
@@ -143,7 +143,9 @@ fn first_decile_of_gaps(gaps: u32) -> f64 {
 impl Pattern for Stream {
     fn start(&self, host: &mut Host) -> Option<Role> {
         let rank = self.members.rank_of(host.me()).filter(|_| self.messages > 0)?;
-        if matches!(self.destinations, Destinations::Incast(_)) && self.destination(rank, host.cx.random()) == host.me() {
+        if matches!(self.destinations, Destinations::Incast(_))
+            && self.destination(rank, host.cx.random()) == host.me()
+        {
             return None;
         }
         self.await_next(self.start, rank, host);

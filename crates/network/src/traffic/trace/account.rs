@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 
-use super::outcome::{Outcome, Plight};
 use super::operation::{Action, Milestone, OpId, Selector};
+use super::outcome::{Outcome, Plight};
 use crate::report::roughly;
 
 /// How many waits `result.json` lists, and the terminal.

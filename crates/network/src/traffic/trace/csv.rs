@@ -1,8 +1,8 @@
 //! Reads a list of messages and their times.
 
+use super::draft::Draft;
 use super::fields::{Flaw, Terms, at, whole};
-use super::draft::{Draft};
-use super::operation::{Action};
+use super::operation::Action;
 use crate::text_file;
 
 const COLUMNS: [&str; 4] = ["time_ps", "source", "destination", "bytes"];

@@ -49,7 +49,9 @@ impl Draft {
             _ => false,
         };
         let signals_trigger = |milestone| {
-            self.dependencies.iter().any(|each| each.milestone == milestone && action(each.waiter).is_trigger())
+            self.dependencies
+                .iter()
+                .any(|each| each.milestone == milestone && action(each.waiter).is_trigger())
         };
         Header {
             ranks: self.ranks,
@@ -73,7 +75,8 @@ impl Draft {
             *number += 1;
         }
         for dependency in &mut self.dependencies {
-            (dependency.on, dependency.waiter) = (numbers[dependency.on.index()], numbers[dependency.waiter.index()]);
+            (dependency.on, dependency.waiter) =
+                (numbers[dependency.on.index()], numbers[dependency.waiter.index()]);
         }
         self.dependencies.sort_by_key(|dependency| dependency.on);
         order
@@ -83,7 +86,8 @@ impl Draft {
         let mut waiters = 0;
         for (number, &place) in (0..).map(OpId).zip(order) {
             let Operation { action, line, label_end, .. } = self.operations[place as usize];
-            let label_start = place.checked_sub(1).map_or(0, |before| self.operations[before as usize].label_end);
+            let label_start =
+                place.checked_sub(1).map_or(0, |before| self.operations[before as usize].label_end);
             tables.labels.extend_from_slice(&self.labels.as_bytes()[label_start..label_end]);
             tables.origins.push(Origin { line, label_end: tables.labels.len() as u64 });
             waiters += self.dependencies[waiters..].iter().take_while(|each| each.on == number).count();
@@ -99,11 +103,13 @@ impl Draft {
 
     fn fill_roots(&self, order: &[u32], tables: &mut Tables) {
         let operation = |number: u32| &self.operations[order[number as usize] as usize];
-        let is_root = |&op: &u32| tables.records[op as usize].inputs == 0 && !operation(op).action.is_trigger();
+        let is_root =
+            |&op: &u32| tables.records[op as usize].inputs == 0 && !operation(op).action.is_trigger();
         tables.roots = (0..order.len() as u32).filter(is_root).collect();
         tables.first_roots = starts(self.ranks, tables.roots.iter().map(|&op| operation(op).rank));
         for rank in tables.first_roots.windows(2) {
-            tables.roots[rank[0] as usize..rank[1] as usize].sort_by_key(|&op| tables.records[op as usize].not_before);
+            tables.roots[rank[0] as usize..rank[1] as usize]
+                .sort_by_key(|&op| tables.records[op as usize].not_before);
         }
     }
 }

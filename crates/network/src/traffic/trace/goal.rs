@@ -6,8 +6,8 @@ use std::iter::Peekable;
 use foldhash::HashMap;
 use warpsim_model::Bytes;
 
+use super::draft::Draft;
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
-use super::draft::{Draft};
 use super::operation::{Action, Dependency, Milestone, OpId, Selector};
 
 const HEAD: &str = "begin with a line such as `num_ranks 16`";

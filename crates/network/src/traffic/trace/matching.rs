@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::operation::{OpId, Selector};
-use super::schedule::{Schedule};
+use super::schedule::Schedule;
 
 /// First-come queues, one for each key. The second part of an entry's key is its turn.
 type Queues<K> = BTreeMap<(K, u32), OpId>;

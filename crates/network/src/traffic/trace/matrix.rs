@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use super::draft::Draft;
 use super::fields::{self, Flaw, Terms, at, unexpected, whole};
-use super::draft::{Draft};
 use super::operation::{Action, Dependency, Milestone, OpId};
 use crate::text_file;
 

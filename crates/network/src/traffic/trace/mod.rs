@@ -30,13 +30,13 @@ use warpsim_model::{Bytes, Impossible, Inputs, Invalid, SharedBytes, Summary, Ti
 use self::account::Account;
 use self::draft::Draft;
 use self::fields::{Flaw, Terms};
+use self::operation::{Action, OpId};
 use self::outcome::Outcome;
 use self::outcome::Remains;
 pub use self::outcome::RemainsTally;
 pub use self::rank::Rank;
 use self::rank::{Stimulus, Surroundings};
-use self::operation::{Action, OpId};
-use self::schedule::{Schedule};
+use self::schedule::Schedule;
 use self::signal::Signal;
 use super::members::Members;
 use super::{Conclusion, Entry, Host, LONGEST, Pattern, PatternTally, PatternTotals, Role, Volume, miscast};
@@ -107,7 +107,8 @@ impl Trace {
 /// The file is compiled once on each host, and the host's workers share the result.
 fn compile(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<SharedBytes, Invalid> {
     let key = format!("{}.file", entry.keys.0);
-    let unmapped = |error| entry.keys.invalid("file", format!("can't map {path}: {error}"), "free some memory");
+    let unmapped =
+        |error| entry.keys.invalid("file", format!("can't map {path}: {error}"), "free some memory");
     if let Some(bytes) = inputs.compiled(&key).map_err(unmapped)? {
         return Ok(bytes);
     }
@@ -165,7 +166,8 @@ fn volume(draft: &Draft, entry: &Entry) -> Result<Volume, Invalid> {
         computing: f64,
         last_start: f64,
     }
-    let (mut volume, mut ranks) = (Volume { start: entry.start, ..Volume::default() }, vec![Work::default(); draft.ranks as usize]);
+    let (mut volume, mut ranks) =
+        (Volume { start: entry.start, ..Volume::default() }, vec![Work::default(); draft.ranks as usize]);
     for operation in &draft.operations {
         let work = &mut ranks[operation.rank as usize];
         if let Some((_, size)) = operation.action.message() {
@@ -235,7 +237,10 @@ impl Pattern for Trace {
     fn conclude(&self, totals: &PatternTotals) -> Option<Conclusion> {
         let account = self.account(totals.trace.get(&self.entry).unwrap_or(&Remains::default()));
         let json = [("trace".to_owned(), json!(account))].into_iter().collect();
-        Some(Conclusion { summary: Summary { json, text: account.verdict(&self.path) }, is_stuck: account.is_stuck })
+        Some(Conclusion {
+            summary: Summary { json, text: account.verdict(&self.path) },
+            is_stuck: account.is_stuck,
+        })
     }
 }
 

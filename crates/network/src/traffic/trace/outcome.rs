@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use warpsim_model::{Max, Set, Time, statistics};
 
 use super::operation::{Action, Dependency, Milestone, OpId};
-use super::schedule::{Schedule};
+use super::schedule::Schedule;
 
 statistics! {
     /// What ranks and the network are left with when nothing more can happen.

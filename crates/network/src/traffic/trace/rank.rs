@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Time};
 
 use super::matching::Matching;
-use super::outcome::RemainsTally;
 use super::operation::{Action, Milestone, OpId};
-use super::schedule::{Schedule};
+use super::outcome::RemainsTally;
+use super::schedule::Schedule;
 use super::signal::{Resource, Signal};
 use crate::capacity::ReleaseSpare;
 

@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use warpsim_model::{Bytes, Statistics, Impossible, Time};
+use warpsim_model::{Bytes, Impossible, Statistics, Time};
 
 use super::LONGEST;
+use super::operation::OpId;
 use super::outcome::{Remains, RemainsTally};
 use super::rank::{Rank, Stimulus, Surroundings};
-use super::operation::{OpId};
-use super::schedule::{Schedule};
+use super::schedule::Schedule;
 use super::signal::Signal;
 
 /// It loses nothing, and a message takes only the time that it needs to leave.

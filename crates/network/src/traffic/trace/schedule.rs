@@ -103,7 +103,11 @@ impl Schedule {
     /// All dependencies, by what they are on.
     pub fn dependencies(&self) -> impl Iterator<Item = Dependency> {
         self.operations().flat_map(|on| {
-            self.all_waiters(on).map(move |each| Dependency { on, milestone: each.milestone(), waiter: each.op() })
+            self.all_waiters(on).map(move |each| Dependency {
+                on,
+                milestone: each.milestone(),
+                waiter: each.op(),
+            })
         })
     }
 
@@ -111,9 +115,10 @@ impl Schedule {
     /// another, that one gets an input.
     pub fn released_by(&self, op: OpId, nth: u32) -> Option<OpId> {
         match self.action(op) {
-            Action::Multishot => {
-                self.places_of_waiters(op).nth(nth as usize - 1).map(|place| self.compiled.waiters.get(place).op())
-            }
+            Action::Multishot => self
+                .places_of_waiters(op)
+                .nth(nth as usize - 1)
+                .map(|place| self.compiled.waiters.get(place).op()),
             Action::Barrier { count } => (nth == count).then_some(op),
             _ => (nth == self.inputs(op)).then_some(op),
         }
