@@ -94,3 +94,11 @@ That was not worth a C library, so it was not committed or timed on VMs.
 **Replaying only the lost share** from logged messages was weighed and not built. Of a failure's cost, about 1 s is work done again, and by estimate replay would cut that to 0.1 s. The
 rest is the wait for the silent host, and one machine fewer. But every host would have to keep a second of its committed output, survivors would have to take on LPs without
 a new epoch, and a second failure during the replay would need the present path anyway.
+
+## Open: `scripts/faults commits 7` failed once
+
+On 0cc59d9 one of 40 `commits` runs ended with fewer than 3 commits (`a_quorum_announces_commits`). Its result was right. Three hosts on a leash lost a supervisor, and then the leader paused. Nothing is mended yet. The hosts' logs show three causes:
+
+1. A killed host is blamed for the failed epoch, and `Evictions::note_silence` then counts the same failure again, so it is evicted at its first. Offences within a second should count as one.
+2. The woken leader's `Unreachable` was a second blamed failure, so a host that commits needed was quarantined for 10 s.
+3. `replication::repair` copies inherited pieces one by one, before the epoch's first checkpoint is stored. With slow syncs that took 7 s, while the leader went on asking for checkpoints, since `Storing` had not been told. Copy several at once, and ask for none meanwhile.
