@@ -312,6 +312,7 @@ Every test that was removed, replaced or loosened was read beside its old form.
 | A random run hangs only if it gets no further | Weaker: endless maintenance events would have passed for progress. Going past the sequential run's count is now a hang. |
 | A random run may be `unfinished` for a late acknowledgement | Weaker: it took the program's word, which is the last case of a `match`. The job must now end when it is given 20 retries. |
 | `accepted_load` is capped at 1 | By reading, the excess is real, and at most a packet a link. But the cap left its check with nothing to catch, so the figure must now agree with the time series, which has no cap. |
+| Under moving pauses, the least speed went from 0.4 to 0.15, with slower disks | Weaker without need. The test now has both cases. |
 | The recovery simulation | Stronger in its aimed faults and its etcd, but weaker in five ways. |
 
 The simulation had lost one-way cuts and torn writes, the dense mix of faults, all tests with 100 hosts, some fifteen tests of earlier bugs, and the strict forms of its checks

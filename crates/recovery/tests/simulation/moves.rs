@@ -47,17 +47,19 @@ fn a_host_that_keeps_pausing_is_left_out_even_if_it_leads() {
 
 #[test]
 fn commits_go_on_under_pauses_that_move_from_host_to_host() {
-    let mut world = under_way(Setup { checkpoint_every: None, ..Setup::of(7) });
-    world.machines.iter_mut().for_each(|machine| machine.disk_delay = SECOND / 8);
-    let pause = |world: &mut World, second: u64| {
-        assert!(world.now - world.promises.announced_at < 10 * SECOND);
-        if second.is_multiple_of(2) {
-            let host = HostId(world.random.below(7) as u32);
-            world.pause(host, 3 * SECOND);
-        }
-    };
-    let speed = speed(&mut world, 200, pause);
-    assert!(speed > 0.15, "{speed}");
+    for (disk_delay, least_speed) in [(Duration::ZERO, 0.4), (SECOND / 8, 0.15)] {
+        let mut world = under_way(Setup { checkpoint_every: None, ..Setup::of(7) });
+        world.machines.iter_mut().for_each(|machine| machine.disk_delay = disk_delay);
+        let pause = |world: &mut World, second: u64| {
+            assert!(world.now - world.promises.announced_at < 10 * SECOND);
+            if second.is_multiple_of(2) {
+                let host = HostId(world.random.below(7) as u32);
+                world.pause(host, 3 * SECOND);
+            }
+        };
+        let speed = speed(&mut world, 200, pause);
+        assert!(speed > least_speed, "{speed}");
+    }
 }
 
 #[test]
