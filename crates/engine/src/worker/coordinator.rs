@@ -7,7 +7,6 @@ use std::time::Instant;
 use warpsim_model::{Key, Model, Time, prefetch_one};
 
 use super::Options;
-use super::period::QUICK_EVENT;
 use super::round::{RoundOutput, RoundPlan};
 use super::scheduler::{Demand, Outputs};
 use super::window::Window;
@@ -20,6 +19,8 @@ const LONG_ROUND: u64 = 1024;
 const SORT_EVERY: u64 = 4;
 /// About how many rounds make up the moving average of their work.
 const RECENT: u64 = 8;
+/// About what an event takes, for a host that has no clock.
+const NANOSECONDS_AN_EVENT: u64 = 100;
 /// With so many bytes in a round's frames, it pays to wake all workers to read them.
 const WORTH_SHARING: usize = 32 << 10;
 
@@ -161,8 +162,7 @@ impl Coordinator {
         pace.elapsed = match clock.filter(|_| self.window.is_adaptive()).map(|clock| clock()) {
             Some(now) => (now - *self.began.get_or_insert(now)).as_nanos() as u64,
             None => {
-                let work =
-                    (round.processed + round.rolled_back + self.blocks) * QUICK_EVENT.as_nanos() as u64;
+                let work = (round.processed + round.rolled_back + self.blocks) * NANOSECONDS_AN_EVENT;
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };

@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | who runs what | `scheduler` and `pool` |
 //! | what a round is given and gives back | `round` and `mail` |
-//! | planning the next round | `coordinator`, and `window` and `period` for how far to run ahead |
+//! | planning the next round | `coordinator`, and `window` for how far to run ahead |
 //! | other hosts | `link` |
 
 mod activity;
@@ -17,7 +17,6 @@ mod coordinator;
 mod link;
 mod mail;
 mod options;
-mod period;
 mod pool;
 mod round;
 mod scheduler;

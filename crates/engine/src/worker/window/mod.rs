@@ -6,11 +6,15 @@
 //!
 //! It goes by the reports of the whole run alone. All hosts see the same ones, and so choose the same widths.
 
+mod period;
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
+use period::{Period, Reading};
 use warpsim_model::{Key, Time};
 
-use super::period::{Period, Reading};
 use super::{Optimism, Tuning};
 use crate::gvt::{Report, horizon};
 
@@ -34,11 +38,11 @@ const PATIENCE: u32 = 8;
 
 /// A window is not widened beyond so many strides of GVT, since the rest is only far ahead of whoever holds GVT back.
 const WIDEST: f64 = 3.0;
-/// With less than this share of events undone, a window widens in larger steps. With more than that, it narrows in them.
-const CALM: f64 = 0.02;
-const STORMY: f64 = 0.25;
-/// The factors by which a trial changes the width. After a defeat it takes the smallest.
+/// The factors by which a trial changes the width: the smallest after repeated defeats, and the largest in a calm or a storm.
 const STEPS: [f64; 3] = [1.4, 2.0, 3.0];
+/// A width that is the widest yet needs new memory, which is slow to touch for the first time. So it is not rejected
+/// until each worker has run so many events with it, unless it causes a storm.
+const WARM_UP: f64 = 8192.0;
 
 pub(super) struct Window {
     optimism: Optimism,
@@ -60,6 +64,9 @@ pub(super) struct Window {
     correction: f64,
     /// For how long speculation has looked worthwhile, while the window was shut.
     promise: Duration,
+    /// The widest window yet, and the events that each worker has yet to run to warm up for it.
+    widest: u64,
+    warm_up: f64,
     now: Reading,
 }
 
@@ -95,6 +102,8 @@ impl Window {
             defeats: [None; 3],
             correction: 1.0,
             promise: Duration::ZERO,
+            widest: 0,
+            warm_up: 0.0,
             now: Reading::default(),
         }
     }
@@ -135,6 +144,9 @@ impl Window {
     }
 
     fn set_width(&mut self, width: u64) {
+        if width > self.widest {
+            (self.widest, self.warm_up) = (width, WARM_UP);
+        }
         self.old_limit = self.now.gvt.saturating_add(Time(if width < self.width { self.width } else { 0 }));
         (self.width, self.changed, self.measured_from) = (width, self.now, None);
     }
@@ -142,9 +154,18 @@ impl Window {
     /// Begins to measure, once the last change of width has taken effect.
     fn settle(&mut self) {
         let since = Period::between(&self.changed, &self.now);
-        let is_overdue = self.reference.is_some_and(|reference| since.time > 2 * reference.time);
-        if since.rounds >= 2 && (self.now.gvt >= self.old_limit || is_overdue) {
-            self.measured_from = Some(self.now);
+        if since.rounds < 2 {
+            return;
+        }
+        let overdue = self.reference.filter(|reference| since.time > 2 * reference.time);
+        match self.trial.zip(overdue) {
+            Some((trial @ (Trial::Narrower | Trial::Shut), reference))
+                if reference.speedup_over(&since) > CLEAR =>
+            {
+                self.reject(trial, &since, &reference);
+            }
+            _ if overdue.is_some() || self.now.gvt >= self.old_limit => self.measured_from = Some(self.now),
+            _ => {}
         }
     }
 
@@ -160,11 +181,24 @@ impl Window {
             return;
         };
         let (gain, loss) = (period.speedup_over(&reference), reference.speedup_over(&period));
-        if is_complete || gain.max(loss) > CLEAR {
-            self.trial = None;
+        if !is_complete && gain.max(loss) <= CLEAR {
+            return;
+        }
+        let wins = match trial {
             // Speculation has to prove its worth, so a shut window gets the benefit of any doubt.
-            let wins = if trial == Trial::Shut { gain > loss } else { gain > MARGIN };
-            if wins { self.accept(trial, period) } else { self.reject(trial, &period, &reference) }
+            Trial::Shut => gain > loss,
+            // So does a longer round that costs no rollbacks, though its gain may be too small to measure.
+            Trial::Wider if self.chosen > 0 && period.was_calm(self.width) => loss < MARGIN,
+            Trial::Wider | Trial::Narrower => gain > MARGIN,
+        };
+        let is_cold = trial == Trial::Wider && self.warm_up > 0.0 && !period.was_stormy();
+        self.warm_up -= period.events_per_worker();
+        if wins {
+            self.accept(trial, period);
+        } else if is_cold {
+            (self.changed, self.measured_from) = (self.now, Some(self.now));
+        } else {
+            self.reject(trial, &period, &reference);
         }
     }
 
@@ -182,7 +216,7 @@ impl Window {
         let is_promising = self.chosen == 0 && period.is_worth_speculating();
         self.promise = if is_promising { self.promise.saturating_add(period.time) } else { self.promise / 4 };
         if last.is_none() {
-            let order = match period.share_undone() > STORMY {
+            let order = match period.was_stormy() {
                 true => [Trial::Narrower, Trial::Shut, Trial::Wider],
                 false => [Trial::Wider, Trial::Shut, Trial::Narrower],
             };
@@ -199,15 +233,15 @@ impl Window {
 
     /// Begins a trial, unless it makes no sense after such a `period`.
     fn begin(&mut self, trial: Trial, period: &Period) -> bool {
-        let (chosen, undone) = (self.chosen as f64, period.share_undone());
-        let has_lost = self.defeats[trial as usize].is_some();
-        let step = |is_far: bool| if has_lost { STEPS[0] } else { STEPS[1 + usize::from(is_far)] };
+        let (chosen, was_calm) = (self.chosen as f64, period.was_calm(self.chosen));
+        let is_near_best = self.defeats[trial as usize].is_some_and(|last| last.level + 1 == BACKOFF.len());
+        let step = |is_far: bool| STEPS[if is_near_best { 0 } else { 1 + usize::from(is_far) }];
         let width = match trial {
             Trial::Wider if self.chosen == 0 => (period.is_worth_speculating()
                 && self.promise >= self.shortest_period * PATIENCE)
                 .then(|| (period.first_width() * self.correction).max(1.0)),
-            Trial::Wider => (chosen < WIDEST * period.stride()).then_some(chosen * step(undone < CALM)),
-            Trial::Narrower => (self.chosen > 1).then_some(chosen / step(undone > STORMY)),
+            Trial::Wider => (chosen < WIDEST * period.stride()).then_some(chosen * step(was_calm)),
+            Trial::Narrower => (self.chosen > 1 && !was_calm).then_some(chosen / step(period.was_stormy())),
             Trial::Shut => (self.chosen > 0).then_some(0.0),
         };
         let Some(width) = width else { return false };
@@ -219,7 +253,7 @@ impl Window {
     /// Keeps the width of a trial, and goes on in the same direction.
     fn accept(&mut self, trial: Trial, period: Period) {
         let (was_shut, reference) = (self.chosen == 0, self.reference.replace(period));
-        (self.chosen, self.measured_from) = (self.width, Some(self.now));
+        (self.trial, self.chosen, self.measured_from) = (None, self.width, Some(self.now));
         // The width that has just lost need not be tried again at once.
         let back = match trial {
             Trial::Wider if was_shut => Trial::Shut,
@@ -234,14 +268,13 @@ impl Window {
 
     fn reject(&mut self, trial: Trial, period: &Period, reference: &Period) {
         if self.chosen == 0 {
-            let was_too_wide =
-                period.share_undone() > STORMY / 2.0 || self.width as f64 > 1.5 * period.stride();
-            let step = if was_too_wide { 1.0 / 3.0 } else { 3.0 };
+            let step = if period.was_too_wide(self.width) { 1.0 / 3.0 } else { 3.0 };
             self.correction = (self.correction * step).clamp(1.0 / 9.0, 9.0);
         }
         let whole = Period::between(&self.changed, &self.now);
         let lost = whole.time_lost_against(reference).max(period.time_lost_against(reference));
         self.defeats[trial as usize] = Some(self.defeat(trial, lost, reference));
+        self.trial = None;
         self.set_width(self.chosen);
     }
 
@@ -252,83 +285,5 @@ impl Window {
         let backoff =
             lost.saturating_mul(BACKOFF[level]).saturating_add(winner.time.saturating_mul(PERIODS_OFF));
         Defeat { at: self.now.elapsed, backoff, level, density: winner.density() }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::gvt::Pace;
-
-    const LOOKAHEAD: u64 = 1000;
-
-    /// A made-up run on one worker. Times are in nanoseconds of wall time.
-    #[derive(Clone, Copy)]
-    struct Workload {
-        events_in_a_lookahead: u64,
-        round_time: u64,
-        /// GVT moves no further in a round, and what runs beyond is undone.
-        longest_stride: u64,
-    }
-
-    const THIN: Workload = Workload { events_in_a_lookahead: 4, round_time: 20_000, longest_stride: 100_000 };
-    const DENSE: Workload =
-        Workload { events_in_a_lookahead: 1000, round_time: 200_000, longest_stride: 1000 };
-
-    impl Workload {
-        /// Adds a round with a window of `width` to `run`.
-        fn run_round(&self, width: u64, run: &mut Report) {
-            let stride = (LOOKAHEAD + width).min(self.longest_stride);
-            let [committed, processed] =
-                [stride, LOOKAHEAD + width].map(|span| span * self.events_in_a_lookahead / LOOKAHEAD);
-            run.floor = Key::at(run.floor.time() + Time(stride));
-            run.committed += committed;
-            run.rolled_back += processed - committed;
-            run.pace.waited += self.round_time;
-            run.pace.elapsed += self.round_time + processed * if width == 0 { 100 } else { 200 };
-        }
-
-        /// Events a nanosecond with a fixed window.
-        fn rate_at(&self, width: u64) -> f64 {
-            let mut run = no_rounds();
-            self.run_round(width, &mut run);
-            run.committed as f64 / run.pace.elapsed as f64
-        }
-    }
-
-    fn no_rounds() -> Report {
-        Report { floor: Key::ZERO, pace: Pace { workers: 1, ..Pace::default() }, ..Report::EMPTY }
-    }
-
-    /// Runs each workload for two seconds, and checks that the last went nearly as fast as with the best fixed window.
-    fn assert_nearly_best(workloads: &[Workload]) {
-        let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default()), no_rounds());
-        let mut share = 0.0;
-        for workload in workloads {
-            let start = run;
-            while run.pace.elapsed < start.pace.elapsed + 2_000_000_000 {
-                workload.run_round(window.width, &mut run);
-                window.adapt(&run, true);
-            }
-            let rate = (run.committed - start.committed) as f64 / 2e9;
-            share = rate / workload.rate_at(0).max(workload.rate_at(workload.longest_stride - LOOKAHEAD));
-        }
-        assert!(share > 0.85, "it ran at {share} of the best rate");
-    }
-
-    #[test]
-    fn it_opens_as_far_as_pays_when_rounds_are_thin() {
-        assert_nearly_best(&[THIN]);
-    }
-
-    #[test]
-    fn it_stays_shut_when_speculation_is_undone_however_long_the_workers_wait() {
-        assert_nearly_best(&[DENSE]);
-    }
-
-    #[test]
-    fn it_follows_a_workload_that_changes() {
-        assert_nearly_best(&[DENSE, THIN]);
-        assert_nearly_best(&[THIN, DENSE]);
     }
 }

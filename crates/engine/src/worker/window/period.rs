@@ -1,4 +1,4 @@
-//! What the whole run did in some rounds of GVT, as the [window](super::window) measures it.
+//! What the whole run did in some rounds of GVT, as the [window](super) measures it.
 
 use std::time::Duration;
 
@@ -6,16 +6,16 @@ use warpsim_model::Time;
 
 use crate::gvt::Report;
 
-/// About the time that a quick event takes.
-pub(super) const QUICK_EVENT: Duration = Duration::from_nanos(100);
-
 /// Speculation can't pay if each worker has so many events in a round, and waits for less than this share of its time.
 const AMPLE: f64 = 128.0;
 const LITTLE_WAITING: f64 = 0.7;
 /// Nor can it with so many, however long they wait. They then wait for a slower host, which speculation slows further.
 const PLENTY: f64 = 2048.0;
 /// The first guess at a width is no more than so many strides of GVT.
-const WIDEST_GUESS: f64 = 8.0;
+const WIDEST_GUESS: f64 = 16.0;
+/// Events undone for each that is committed.
+const LITTLE_UNDONE: f64 = 0.02;
+const MUCH_UNDONE: f64 = 0.125;
 
 /// The run's counts after some round.
 #[derive(Clone, Copy, Default)]
@@ -96,14 +96,31 @@ impl Period {
 
     /// For a period without speculation: whether its rounds were short, or its workers had time to spare.
     pub fn is_worth_speculating(&self) -> bool {
-        let events_in_a_round = self.committed / self.workers / self.rounds as f64;
+        let events_in_a_round = self.events_per_worker() / self.rounds as f64;
         let has_waited = self.waited.div_duration_f64(self.time) > LITTLE_WAITING * self.workers;
         events_in_a_round < if has_waited { PLENTY } else { AMPLE }
     }
 
-    /// For a period without speculation: the width that holds as much work as would fill its rounds twice.
+    /// For a period without speculation: a first guess at a width, which holds ample work if that is not far to go.
     pub fn first_width(&self) -> f64 {
-        let capacity = self.workers * self.time.div_duration_f64(QUICK_EVENT);
-        self.stride() * (2.0 * capacity / self.committed).clamp(1.0, WIDEST_GUESS)
+        self.stride() * (AMPLE * self.rounds as f64 / self.events_per_worker()).clamp(1.0, WIDEST_GUESS)
+    }
+
+    pub fn events_per_worker(&self) -> f64 {
+        self.committed / self.workers
+    }
+
+    /// Whether a window of this `width` was wider than GVT could follow, or had much undone.
+    pub fn was_too_wide(&self, width: u64) -> bool {
+        self.share_undone() > MUCH_UNDONE || width as f64 > 1.5 * self.stride()
+    }
+
+    /// Whether GVT kept up with a window of this `width`, and next to nothing was undone.
+    pub fn was_calm(&self, width: u64) -> bool {
+        self.share_undone() < LITTLE_UNDONE && !self.was_too_wide(width)
+    }
+
+    pub fn was_stormy(&self) -> bool {
+        self.share_undone() > 2.0 * MUCH_UNDONE
     }
 }

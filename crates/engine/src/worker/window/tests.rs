@@ -1,0 +1,75 @@
+//! The window against made-up runs, whose best width is known.
+
+use super::*;
+use crate::gvt::Pace;
+
+const LOOKAHEAD: u64 = 1000;
+
+/// A made-up run on one worker. Times are in nanoseconds of wall time.
+#[derive(Clone, Copy)]
+struct Workload {
+    events_in_a_lookahead: u64,
+    round_time: u64,
+    /// GVT moves no further in a round, and what runs beyond is undone.
+    longest_stride: u64,
+}
+
+const THIN: Workload = Workload { events_in_a_lookahead: 4, round_time: 20_000, longest_stride: 100_000 };
+const DENSE: Workload = Workload { events_in_a_lookahead: 1000, round_time: 200_000, longest_stride: 1000 };
+
+impl Workload {
+    /// Adds a round with a window of `width` to `run`.
+    fn run_round(&self, width: u64, run: &mut Report) {
+        let stride = (LOOKAHEAD + width).min(self.longest_stride);
+        let [committed, processed] =
+            [stride, LOOKAHEAD + width].map(|span| span * self.events_in_a_lookahead / LOOKAHEAD);
+        run.floor = Key::at(run.floor.time() + Time(stride));
+        run.committed += committed;
+        run.rolled_back += processed - committed;
+        run.pace.waited += self.round_time;
+        run.pace.elapsed += self.round_time + processed * if width == 0 { 100 } else { 200 };
+    }
+
+    /// Events a nanosecond with a fixed window.
+    fn rate_at(&self, width: u64) -> f64 {
+        let mut run = no_rounds();
+        self.run_round(width, &mut run);
+        run.committed as f64 / run.pace.elapsed as f64
+    }
+}
+
+fn no_rounds() -> Report {
+    Report { floor: Key::ZERO, pace: Pace { workers: 1, ..Pace::default() }, ..Report::EMPTY }
+}
+
+/// Runs each workload for two seconds, and checks that the last went nearly as fast as with the best fixed window.
+fn assert_nearly_best(workloads: &[Workload]) {
+    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default()), no_rounds());
+    let mut share = 0.0;
+    for workload in workloads {
+        let start = run;
+        while run.pace.elapsed < start.pace.elapsed + 2_000_000_000 {
+            workload.run_round(window.width, &mut run);
+            window.adapt(&run, true);
+        }
+        let rate = (run.committed - start.committed) as f64 / 2e9;
+        share = rate / workload.rate_at(0).max(workload.rate_at(workload.longest_stride - LOOKAHEAD));
+    }
+    assert!(share > 0.85, "it ran at {share} of the best rate");
+}
+
+#[test]
+fn it_opens_as_far_as_pays_when_rounds_are_thin() {
+    assert_nearly_best(&[THIN]);
+}
+
+#[test]
+fn it_stays_shut_when_speculation_is_undone_however_long_the_workers_wait() {
+    assert_nearly_best(&[DENSE]);
+}
+
+#[test]
+fn it_follows_a_workload_that_changes() {
+    assert_nearly_best(&[DENSE, THIN]);
+    assert_nearly_best(&[THIN, DENSE]);
+}
