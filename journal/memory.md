@@ -24,17 +24,18 @@ With the old and the new program sharing one core, `corvane-19k` took 9.26 and 9
 ## Other large states
 
 Short queues at the sources were not enough. With `router.buffer = "16MiB"` the routers' own queues are long, and the incast took 3.7 s for 2,000 messages and over 30 s
-for 8,000. The window does count saving as waste, but it forgives waste up to the time that a worker waits, and workers were waiting for each other's saving.
+for 8,000. The window of that time counted saving as waste, but forgave waste up to the time that a worker waited, and workers were waiting for each other's saving.
 Now the part of a snapshot above 8 KiB is a debt, which only running events repays. The same runs take 0.25 and 1.4 s.
 
-The plain incast is now linear, but **missed its target** of twice the sequential time on 4 workers: 9.2 s against 1.7 s, and 17.3 against 3.5 with acknowledgements.
+The plain incast was then linear, but at first missed its target of twice the sequential time on 4 workers: 9.2 s against 1.7 s, and 17.3 against 3.5 with acknowledgements.
 It has 4.4 events in each lookahead, so there is nothing to share. At a fifth of the size, where the sequential run takes 0.37 s, no window helped:
 
 | `--optimism` | `none` | `200ns` | `1us` | `5us` | `unbounded` |
 | --- | --- | --- | --- | --- | --- |
 | seconds | 1.26 | 2.10 | 2.55 | 1.73 | 1.45 |
 
-Such a run should be left to one worker.
+Such a run is now left to one worker, in solo rounds, and [those were made cheaper](window.md#the-cost-of-a-thin-round). **It meets the target.** On a quiet machine it took 2.95 and 3.01 s on 4 workers against
+1.78 and 1.79 s sequentially. With acknowledgements it took 4.47 and 4.60 s against 3.26 and 3.29 s.
 
 ## Lost transmissions
 

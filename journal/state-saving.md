@@ -35,7 +35,7 @@ a long backlog. They are the next thing to try, with a pass that only counts byt
 
 **The wrong guess** was that the format did not matter. Writing a port's numbers short, byte by byte, took three times as long as the model's handlers did.
 
-A snapshot is taken before an LP's first speculative event, and then after one event for each 256 bytes of the last snapshot, so that saving never
+A snapshot is taken before an LP's first speculative event, and then after one event for each 64 bytes of the last snapshot, so that saving never
 costs much more than the events do. Loading waits until the LP next runs, since in a storm one rollback is
 often followed by a deeper one. A suspended LP keeps what its handler changed until it is woken, so a diagnostic shows the state
 at the point where the handler stopped, with no snapshot needed in a safe event or a sequential run.
@@ -53,3 +53,27 @@ committed and freed in order without touching an LP. On the same machine, with t
 | `phold-remote` to 20 µs, on four hosts | 0.86 s | 0.29 s | 2,176, then 23 |
 
 The price is memory: an undone event keeps its place until its whole page is settled. The limit counts that.
+
+## Streaks, and snapshots in bulk
+
+Once safe events ran in streaks, a speculative one cost several times as much: 560 ns on the 5 ns dragonfly (8 workers of a shared machine), of which 210 went on saving. Four things changed together.
+
+- Speculative events run in streaks too, with the fast path for their sends. Only an LP that has been rolled back is compared with what is unconfirmed.
+- A list that a model marks with `in_bulk`, such as a router's ports, is saved by one copy of memory. The rest still goes through serde, so no field can be forgotten and the size is known.
+  `Clone` would allocate for each list, and a hand-written save would have to be kept in step with each struct, so neither was built.
+- The old format's library allocated while it wrote maps, which nobody had noticed. Snapshots now use `bincode`. The clock is read for one snapshot in 61, and not twice for each.
+- A worker keeps its last 256 KiB of committed history, so that a snapshot can be shared across rounds.
+
+Sends are still logged. With them in the fast path's lists that takes 2% of the time, and running events again to find them would make each rollback dearer.
+
+**The cost of a speculative event** is measured on one worker, so that nobody waits. The run is timed with `--optimism none` and with a fixed window, and the extra time is put down to the events that
+speculated. So it includes saving, committing and undoing. These are the means of two runs on a quiet machine.
+
+| | window | events speculated | a safe event | a speculative one | ratio |
+| --- | --- | --- | --- | --- | --- |
+| quiet torus | 25 ns | 98% | 152 ns | 289 ns | 1.9 |
+| 5 ns dragonfly | 50 ns | 97% | 100 ns | 273 ns | 2.7 |
+| `corvane-1k` | 2 µs | 10% | 76 ns | 430 ns | 5.6 |
+
+**The target of twice a safe event is met on the torus only.** Saving is no longer the main cost: in instructions on the dragonfly it is about a fifth, and the streak's own bookkeeping and committing are a third.
+A speculative credit is also an ordinary event, where a safe one is passive. `corvane-1k` is the worst case, since few LPs run enough speculative events in a row to share a snapshot, and each one's next safe event leaves the fast loop.
