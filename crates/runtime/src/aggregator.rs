@@ -19,10 +19,10 @@ struct State {
     /// The parts of checkpoints and of the result that have come so far, each with their count.
     checkpoints: BTreeMap<Time, (usize, Vec<Shard>)>,
     done: Option<(usize, WorkerResult)>,
-    /// Which workers have handed in their part of a checkpoint that others have yet to.
-    is_past_checkpoint: Vec<bool>,
-    /// Their later rows, which must not be taken for that checkpoint's.
-    held_rows: Vec<RowBatch>,
+    /// For each worker, of how many checkpoints it has handed in its part while others have yet to.
+    checkpoints_ahead: Vec<usize>,
+    /// Rows that are later than so many of those checkpoints, and must not be taken for theirs.
+    held_rows: Vec<(usize, RowBatch)>,
 }
 
 impl Aggregator {
@@ -34,7 +34,7 @@ impl Aggregator {
             stats,
             checkpoints: BTreeMap::new(),
             done: None,
-            is_past_checkpoint: vec![false; workers],
+            checkpoints_ahead: vec![0; workers],
             held_rows: Vec::new(),
         }))
     }
@@ -67,7 +67,7 @@ impl Aggregator {
     pub fn close(&self) {
         let mut state = self.lock();
         state.emit = Box::new(drop);
-        state.is_past_checkpoint.clear();
+        state.checkpoints_ahead.clear();
         state.held_rows.clear();
     }
 
@@ -88,15 +88,14 @@ impl Aggregator {
 
 impl State {
     fn add_rows(&mut self, worker: usize, batch: RowBatch) {
-        if self.is_past_checkpoint.get(worker) == Some(&true) {
-            self.held_rows.push(batch);
-        } else {
-            (self.emit)(PoolEvent::Rows(batch));
+        match self.checkpoints_ahead.get(worker) {
+            Some(&ahead) if ahead > 0 => self.held_rows.push((ahead, batch)),
+            _ => (self.emit)(PoolEvent::Rows(batch)),
         }
     }
 
     fn add_checkpoint(&mut self, worker: usize, Checkpoint { time, shards: part }: Checkpoint) {
-        self.is_past_checkpoint.get_mut(worker).into_iter().for_each(|is_past| *is_past = true);
+        self.checkpoints_ahead.get_mut(worker).into_iter().for_each(|ahead| *ahead += 1);
         let (parts, shards) = self.checkpoints.entry(time).or_default();
         *parts += 1;
         shards.extend(part);
@@ -105,8 +104,10 @@ impl State {
             shards.sort_by_key(|shard| shard.lps.start);
             self.checkpoints.remove(&time);
             (self.emit)(PoolEvent::Checkpoint(Checkpoint { time, shards }));
-            self.is_past_checkpoint.fill(false);
-            self.held_rows.drain(..).for_each(|batch| (self.emit)(PoolEvent::Rows(batch)));
+            self.checkpoints_ahead.iter_mut().for_each(|ahead| *ahead -= 1);
+            self.held_rows.iter_mut().for_each(|(ahead, _)| *ahead -= 1);
+            let due = self.held_rows.extract_if(.., |(ahead, _)| *ahead == 0);
+            due.for_each(|(_, batch)| (self.emit)(PoolEvent::Rows(batch)));
         }
     }
 
@@ -117,5 +118,26 @@ impl State {
         if *parts == self.workers {
             (self.emit)(PoolEvent::Done(std::mem::take(result)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rows_of_a_worker_that_is_two_checkpoints_ahead_come_after_both() {
+        let (sender, events) = mpsc::channel();
+        let aggregator =
+            Aggregator::new(2, move |event| _ = sender.send(matches!(event, PoolEvent::Rows(_))));
+        let hand_in_both = |worker| {
+            for time in [Time(1), Time(2)] {
+                aggregator.lock().add_checkpoint(worker, Checkpoint { time, shards: Vec::new() });
+            }
+        };
+        hand_in_both(0);
+        aggregator.lock().add_rows(0, RowBatch { rows: Rows::default(), _release: mpsc::channel().0 });
+        hand_in_both(1);
+        assert_eq!(Vec::from_iter(events.try_iter()), [false, false, true]);
     }
 }
