@@ -54,3 +54,9 @@ so go to only five hosts. The checker had assumed that all tables are small. It 
 
 Only a read finds a damaged piece. So damage may go unnoticed until the end, and if it has then reached every copy, the run is computed again from zero.
 All pieces pass through the leader, whose network and disk set the pace of publishing on a large cluster.
+
+## Rows written twice after a crash
+
+Random scenario 180 failed once on a heavily loaded machine: after a crash, a table had 119 rows where the run had recorded 115. Two checkpoints had come close together. A host held back the rows of
+a worker that was one checkpoint ahead of the others, but not of one that was two ahead, so the second checkpoint could take in later rows, which the resumed run wrote again. Each held batch now counts
+the checkpoints before it. A unit test in `aggregator.rs` showed that order and failed first. The count of rows at publishing had kept the wrong table from being published.

@@ -135,7 +135,7 @@ So where a lone host has exactly one core for each worker, each keeps to its own
 (0.92 s against 0.72 s, with workers not yet kept to their cores), so their size stays.
 
 A turn with a handful of events spent most of its instructions on finding the next bucket in two queues. Below 16 events a turn, passive events now go through the calendar like any other,
-and the next bucket is found with no loop. A round of [the plain incast](memory.md#other-large-states) fell from about 14,000 instructions to 11,000.
+and the next bucket is found with no loop. A round of [the plain incast](memory.md#other-large-states) fell from about 15,000 instructions to 11,000.
 
 ## The table today
 
