@@ -13,6 +13,8 @@ use crate::context::{Context, offload};
 
 /// How many files a host fetches at once.
 pub(crate) const FETCHES: usize = 4;
+/// How many lost copies it makes at once. Each spends most of its time waiting for a sync.
+const REPAIRS: usize = 8;
 
 /// The disks on which a host puts its new files. There are none if the run has a shared store.
 pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec<HostId> {
@@ -119,9 +121,9 @@ pub(crate) async fn repair(
     let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
     let is_short = !new_holders.is_empty() || context.shared.is_some();
     if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
-        for id in ids {
-            replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await?;
-        }
+        let copy =
+            async |id| replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await;
+        stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>().await?;
     }
     Ok(())
 }

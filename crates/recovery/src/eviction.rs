@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use warpsim_catalog::EpochId;
 
 use crate::message::{Measurements, Outbox};
 use crate::view_change::Followers;
@@ -28,6 +29,8 @@ struct Record {
     penalty: Option<Penalty>,
     /// When the penalty ends, or else when the last offence was.
     until: Duration,
+    /// The epoch that it made fail, if that was the last offence.
+    blamed_for: Option<EpochId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,7 +79,7 @@ impl Evictions {
     fn offend(&mut self, (host, incarnation): Offender, age: Duration) -> &mut Record {
         let record = self.0.entry(host).or_default();
         let offences = if record.incarnation == incarnation { record.offences.saturating_add(1) } else { 1 };
-        *record = Record { incarnation, offences, penalty: None, until: age };
+        *record = Record { incarnation, offences, penalty: None, until: age, blamed_for: None };
         record
     }
 
@@ -91,22 +94,37 @@ impl Evictions {
         out.announce(Announcement::Moving(Move::Evict(offender.0, why.into())));
     }
 
-    /// Notes that a host has fallen silent. If it has offended before, it is evicted.
-    pub fn note_silence(&mut self, offender: Offender, working: usize, out: &mut Outbox) {
-        let is_habit = self.0.get(&offender.0).is_some_and(|record| record.incarnation == offender.1);
-        match is_habit && self.has_room(working) {
-            true => self.evict(offender, "it keeps falling silent", out),
-            false => _ = self.offend(offender, out.age),
+    /// Notes that a member of this epoch has fallen silent. If it has offended before, it is evicted.
+    pub fn note_silence(&mut self, offender: Offender, epoch: EpochId, working: usize, out: &mut Outbox) {
+        match self.0.get(&offender.0).filter(|record| record.incarnation == offender.1) {
+            // A host that dies breaks its links first, and that is one failure.
+            Some(record) if record.blamed_for == Some(epoch) => {}
+            Some(_) if self.has_room(working) => self.evict(offender, "it keeps falling silent", out),
+            _ => _ = self.offend(offender, out.age),
         }
     }
 
-    /// Notes that one of these hosts has made an epoch fail. If failures `are_repeated`, the one that was in
-    /// most of them is quarantined.
-    pub fn blame(&mut self, suspects: impl Iterator<Item = Offender>, are_repeated: bool, age: Duration) {
-        let worst = suspects
-            .map(|suspect| (self.offend(suspect, age).offences, suspect.0))
-            .max_by_key(|(count, _)| *count);
-        if let Some(record) = worst.filter(|_| are_repeated).and_then(|(_, host)| self.0.get_mut(&host)) {
+    /// Notes that one of these hosts has made the epoch fail. Returns the one that has offended most.
+    pub fn blame(
+        &mut self,
+        suspects: impl Iterator<Item = Offender>,
+        epoch: EpochId,
+        age: Duration,
+    ) -> Option<HostId> {
+        let offences = suspects.map(|suspect| {
+            let record = self.offend(suspect, age);
+            record.blamed_for = Some(epoch);
+            (record.offences, suspect.0)
+        });
+        offences.max_by_key(|(count, _)| *count).map(|(_, host)| host)
+    }
+
+    /// Quarantines a host that has just been blamed, if enough epochs `in_a_row` have failed. That takes two,
+    /// or three if commits need the host, since they then stop for as long as it is out.
+    pub fn consider_quarantine(&mut self, host: HostId, in_a_row: u32, do_commits_need_it: bool) {
+        let excused = u32::from(do_commits_need_it);
+        if let Some(record) = self.0.get_mut(&host).filter(|_| in_a_row > 1 + excused) {
+            record.offences = record.offences.saturating_sub(excused).max(1);
             record.punish(Penalty::Quarantined, timeouts::QUARANTINE, 3);
         }
     }

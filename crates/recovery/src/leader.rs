@@ -8,7 +8,7 @@ use warpsim_model::Time;
 
 use crate::epoch::Epoch;
 use crate::etcd::Session;
-use crate::eviction::{Evictions, few};
+use crate::eviction::{Evictions, Penalty, few};
 use crate::failure_policy::FailurePolicy;
 use crate::message::{Activity, Heartbeat, Orders, Outbox, Stage};
 use crate::migration::Migration;
@@ -132,12 +132,13 @@ impl Leader {
                 self.evictions.evict((host, follower.incarnation), "its disk does not answer", cx.out);
             }
         }
-        let last = cx.me.plan.as_ref().map_or(&[][..], |last| &last.members);
-        let silent = Vec::from_iter(
-            last.iter().filter(|it| plan.member(it.host).is_none() && !self.evictions.contains(it.host)),
-        );
-        for member in silent.iter().filter(|_| silent.len() <= few(last.len())) {
-            self.evictions.note_silence((member.host, member.incarnation), last.len(), cx.out);
+        if let Some(Plan { epoch, members: last, .. }) = cx.me.plan.as_deref() {
+            let silent = Vec::from_iter(
+                last.iter().filter(|it| plan.member(it.host).is_none() && !self.evictions.contains(it.host)),
+            );
+            for member in silent.iter().filter(|_| silent.len() <= few(last.len())) {
+                self.evictions.note_silence((member.host, member.incarnation), *epoch, last.len(), cx.out);
+            }
         }
         (plan.profile, plan.cautious_until) =
             (self.profile.clone(), self.policy.cautious_until(plan.start()));
@@ -192,11 +193,14 @@ impl Leader {
         if !suspects.is_empty() && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
             self.policy.blamed += 1;
             let others = suspects.into_iter().filter(|&host| host != cx.config.me);
-            self.evictions.blame(
-                others.map(|host| (host, self.followers[&host].incarnation)),
-                self.policy.blamed > 1,
-                cx.out.age,
-            );
+            let others = others.map(|host| (host, self.followers[&host].incarnation));
+            if let Some(worst) = self.evictions.blame(others, epoch.plan.epoch, cx.out.age) {
+                let rest = self.followers.keys().copied().filter(|&host| {
+                    host != worst && self.evictions.penalty(host) != Some(Penalty::Quarantined)
+                });
+                let do_commits_need_it = !cx.config.has_room_for_copies(rest);
+                self.evictions.consider_quarantine(worst, self.policy.blamed, do_commits_need_it);
+            }
         }
         cx.out.notice(format!("recovering, because of {host}: {why}"));
         self.change_view(false, cx);

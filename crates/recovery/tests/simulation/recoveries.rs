@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use warpsim_model::Time;
-use warpsim_recovery::HostId;
+use warpsim_recovery::{Failure, HostId, Input};
 
 use crate::workers::Runaway;
 use crate::world::{Setup, World};
@@ -87,6 +87,42 @@ fn two_hosts_that_cannot_reach_each_other_do_not_stall_the_run() {
         let before = world.promises.announced;
         world.run_for(100 * SECOND);
         assert!(world.promises.announced > before + Time(3500));
+    }
+}
+
+/// The host reports that a link has broken, which ends the epoch.
+fn break_link(world: &mut World, host: u32, peer: u32) {
+    let epoch = world.last_plan().epoch;
+    world.tell(HostId(host), Input::Failed(epoch, Failure::Unreachable(HostId(peer))));
+    assert!(world.run_until(SECOND, |world| world.last_plan().epoch != epoch));
+}
+
+#[test]
+fn a_host_that_breaks_a_link_by_falling_silent_is_not_evicted_for_that_one_failure() {
+    let mut world = under_way(Setup::of(4));
+    world.pause(HostId(2), 2 * SECOND);
+    break_link(&mut world, 1, 2);
+    assert_eq!(world.working(), [0, 1, 3]);
+    assert!(world.run_until(8 * SECOND, |world| world.working() == [0, 1, 2, 3]));
+}
+
+#[test]
+fn a_host_that_commits_need_is_not_quarantined_after_two_failures() {
+    let mut world = under_way(Setup::of(3));
+    break_link(&mut world, 1, 2);
+    world.run_for(SECOND / 5);
+    break_link(&mut world, 0, 1);
+    assert!(world.working() == [0, 1, 2] && world.commits_within(3 * SECOND));
+}
+
+#[test]
+fn a_run_of_three_ends_although_one_host_cannot_work_or_cannot_reach_another() {
+    for is_cut in [false, true] {
+        let mut world = under_way(Setup { end: Time(1000), ..Setup::of(3) });
+        world.cuts.extend(is_cut.then_some((HostId(1), HostId(2))));
+        world.machines[2].cannot_start_workers = !is_cut;
+        world.kill_worker(HostId(1));
+        assert!(world.publishes_within(60 * SECOND, HostId(0)));
     }
 }
 
