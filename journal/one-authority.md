@@ -95,10 +95,15 @@ That was not worth a C library, so it was not committed or timed on VMs.
 rest is the wait for the silent host, and one machine fewer. But every host would have to keep a second of its committed output, survivors would have to take on LPs without
 a new epoch, and a second failure during the replay would need the present path anyway.
 
-## Open: `scripts/faults commits 7` failed once
+## Two failures that stopped commits for too long
 
-On 0cc59d9 one of 40 `commits` runs ended with fewer than 3 commits (`a_quorum_announces_commits`). Its result was right. Three hosts on a leash lost a supervisor, and then the leader paused. Nothing is mended yet. The hosts' logs show three causes:
+On 0cc59d9 one of 40 `commits` runs, seed 7, ended with fewer than 3 commits (`a_quorum_announces_commits`). Its result was right. Three hosts on a leash lost a supervisor, and then the leader paused. The hosts' logs showed three causes.
 
-1. A killed host is blamed for the failed epoch, and `Evictions::note_silence` then counts the same failure again, so it is evicted at its first. Offences within a second should count as one.
-2. The woken leader's `Unreachable` was a second blamed failure, so a host that commits needed was quarantined for 10 s.
-3. `replication::repair` copies inherited pieces one by one, before the epoch's first checkpoint is stored. With slow syncs that took 7 s, while the leader went on asking for checkpoints, since `Storing` had not been told. Copy several at once, and ask for none meanwhile.
+1. **One failure counted as two offences.** A killed host was blamed for the broken link and then for its silence, and so was evicted at its first failure. Its record now names the epoch that it was blamed for, and silence in that epoch adds nothing.
+2. **A host that commits needed was quarantined** for 10 s, because the woken leader's broken link was a second failure in a row. Such a host now gets one more try. It can't be spared for good: if it can't work, or can't reach another, the run would never end.
+3. **Inherited pieces were copied one by one,** before the epoch's first checkpoint could be stored. With slow syncs that took 7 s. Eight are now copied at once. This has no test of its own, and the gain was not measured.
+
+The first two each have a test in the simulation that failed first. Afterwards seeds 0 to 39 of `commits` passed, once each, on a shared machine, and so did seeds 0 to 6,999 of the simulation.
+Seed 7 had 6 commits. How its faults fall depends on timing, so one pass is weak evidence.
+
+**Not mended.** Three failures with no checkpoint between them still quarantine a host that commits need, and commits stop until its term is over. And a leader that is copying inherited pieces still asks for checkpoints, which wait in memory until it is done.
