@@ -3,8 +3,7 @@
 ## The problem
 
 At `47b31c8` each worker owned its LPs for a whole epoch, and each round waited for the slowest worker. On 32 cores `run.json` put 25 to 34% of the
-main job's time down to waiting. In our own three runs it was 81 to 104 of about 495 core-seconds. The slowest worker was not always the same one,
-since virtual cores change speed from one millisecond to the next, so no fixed partition could have helped.
+main job's time down to waiting. In our own three runs it was 81 to 104 of about 495 core-seconds.
 
 ## The options
 
@@ -40,8 +39,5 @@ The fat tree shows the limit. Its pods make only three blocks for each worker, s
 
 ## Wrong guesses
 
-- We expected a stolen block to be slow because it is in another core's cache. On the main job a worker's own blocks have left its cache by their
-  next turn anyway.
 - Giving each worker its own free list of queue pages was meant to save time. It saved only memory.
 - The first version was *more* instructions an event than the baseline, 867 against 685, together with the new checks on what handlers send.
-  Removing the waiting gained nothing until that was won back.
