@@ -49,7 +49,7 @@ None of these was kept.
 | Fetch eight events ahead, not four | No gain. |
 | Build for x86-64-v3 | 3% fewer instructions, and the program would no longer run everywhere. |
 | Forward a packet in place, without copying it | No gain. |
-| Pass the route from `anticipate` to `shortcut`, so that it is worked out once | The first attempt gave wrong results, and was dropped before it was timed. It should save about 40 instructions. |
+| Pass the route from `anticipate` to `shortcut`, so that it is worked out once | 500 instructions against 504, and no gain in time that could be told from noise. Keeping and unpacking the route costs what it saves. |
 
 One bug was found on the way. Passive events were read before the anti-messages that free their keys, so an event that was sent again could be cancelled
 in place of its predecessor (`b735105`). The simulation test's model now has passive events, but finds that bug in only one seed of 5,000.
