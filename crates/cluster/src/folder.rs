@@ -80,7 +80,9 @@ impl Folder {
     pub(crate) fn start_log(&self) -> Option<impl Drop + use<>> {
         let file = File::options().create(true).append(true).open(self.path.join("log")).ok()?;
         let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(1024).finish(file);
-        tracing_subscriber::fmt().with_writer(writer).with_target(false).try_init().ok().map(|()| guard)
+        // Any crate in the build can turn colours on, and a file should have none.
+        let subscriber = tracing_subscriber::fmt().with_writer(writer).with_target(false).with_ansi(false);
+        subscriber.try_init().ok().map(|()| guard)
     }
 
     /// Notes how the run ended, so that this host need not work on it when it is started again.
