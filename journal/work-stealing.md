@@ -35,7 +35,14 @@ On 32 cores, in turn with the baseline, at `0c62328`. That commit has the [cheap
 | `hyperx-hot-spots`, one run | 42.5 s | 23.8 s |
 | `fat-tree-collectives`, one run | 28.0 s | 23.9 s, with 232 core-seconds idle |
 
-The fat tree shows the limit. Its pods make only three blocks for each worker, so the last block of a round is a large part of that round.
+The fat tree showed a limit. Its pods made only three blocks for each worker, so the last block of a round was a large part of that round.
+So a lone host now cuts its blocks at shorter seams where each worker would otherwise have fewer than six, and those large. The lookahead then falls to that of a local link, and
+still it pays. Three runs in turn on 32 cores:
+
+| `fat-tree-collectives` | wall, s | idle core-seconds |
+| --- | --- | --- |
+| a block is a pod | 26.1, 23.6, 21.1 | 277, 228, 204 |
+| pods are cut | 17.8, 16.9, 16.3 | 85, 78, 78 |
 
 ## Wrong guesses
 

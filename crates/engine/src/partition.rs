@@ -300,6 +300,16 @@ mod tests {
     }
 
     #[test]
+    fn a_few_large_blocks_are_cut_so_that_workers_can_steal_them() {
+        let local = Time::from_ns(125);
+        let segment =
+            |i| Segment { lps: 49, weight: 400, lookahead: if i % 96 == 95 { GLOBAL } else { local } };
+        let pods = Vec::from_iter((0..96 * 96).map(segment));
+        let near = |workers| Partition::new(&pods, &Shape::even(1, workers)).plan(0, 8000).near;
+        assert_eq!([8, 32].map(near), [GLOBAL, local]);
+    }
+
+    #[test]
     fn hosts_get_whole_groups_even_when_their_workers_cannot() {
         let plan = Partition::new(&dragonfly(), &Shape::even(100, 1600)).plan(0, 8000);
         assert_eq!((plan.near, plan.far), (LOCAL, GLOBAL));

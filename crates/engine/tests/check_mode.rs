@@ -29,6 +29,8 @@ enum Flaw {
     Unpacking(Habit),
     TooFast,
     DroppedBaton,
+    ShortcutForgetsToSend,
+    ShortcutGivesUpHalfWay,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, Serialize, Deserialize)]
@@ -121,6 +123,15 @@ impl Model for Relay {
         Ok(())
     }
 
+    fn shortcut(&self, runner: &mut Runner, baton: &Baton, cx: &mut Context<Self>) -> bool {
+        let is_flawed = matches!(self.flaw, Flaw::ShortcutForgetsToSend | Flaw::ShortcutGivesUpHalfWay);
+        if !is_flawed || (cx.me(), baton.lap) != (LpId(1), FLAWED_LAP) {
+            return false;
+        }
+        runner.distance += cx.random().below(100) as u32;
+        self.flaw == Flaw::ShortcutForgetsToSend
+    }
+
     fn name(&self, lp: LpId) -> String {
         format!("runner {}", lp.0)
     }
@@ -152,6 +163,12 @@ fn a_handler_that_is_not_deterministic_is_named() {
     for flaw in [Flaw::HiddenInputToState, Flaw::HiddenInputToDelay, Flaw::HiddenInputToObservation] {
         assert_named(flaw, FLAWED_LAP, "not deterministic");
     }
+}
+
+#[test]
+fn a_shortcut_that_differs_from_the_handler_is_named() {
+    assert_named(Flaw::ShortcutForgetsToSend, FLAWED_LAP, "did not do what the handler does");
+    assert_named(Flaw::ShortcutGivesUpHalfWay, FLAWED_LAP, "returned false, and yet");
 }
 
 #[test]
