@@ -34,6 +34,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Events on the wire, and where a round's time goes](wire.md)
 - [Direct links, or relaying over a grid](relaying.md)
 - [How many machines: the runs on 400 and 800 cores](large-clusters.md)
+- [Half the bytes, overlapping rounds and spares, and why clusters got no faster](more-machines.md)
 - [Slurm, signals and sweeps](slurm.md)
 - [The report: a million links on one page](report.md)
 - [Tables larger than memory](rows.md)

@@ -25,3 +25,5 @@ Above 256 hosts the grid is a cube, which has 25 peers where a square of 800 has
 digest. On 400 one-core VMs the cube ran the main job in 40.3 and 33.1 s, with 690 rounds and 19 GB sent. A square was not timed there.
 
 **The wrong guess** was that a cube would shorten the tail's rounds at 100 hosts, with 11 messages for 18.
+
+Since frames [became half as long](more-machines.md), direct links end at 48 hosts. That is an estimate from the thirty messages above, and was not timed.

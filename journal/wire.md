@@ -65,3 +65,5 @@ also had the faster event loop, the new window and the relief of slow hosts, and
 
 Not tried: a dictionary of links on each connection, which should take 12 bytes to 9; and having the gateway's thread do its own reading and writing,
 which would save four wake-ups a round.
+
+The dictionary [was built later](more-machines.md), and replaced both forms.
