@@ -7,7 +7,7 @@
 
 ## A timeline
 
-`WARPSIM_TIMELINE` records each round. These are single runs at `edf6fc0` on one set of 100 VMs. Each cell has the rounds, their time, and the median round.
+`WARPSIM_TIMELINE` records each round. These are single runs at `edf6fc0` on one set of 100 VMs: the median of three, but the quickest on 8 and 16. Each cell has the rounds, their time, and the median round.
 
 | working hosts | before | dense, to 205 µs | thinning, to 250 µs | thin | after | the skeleton |
 | --- | --- | --- | --- | --- | --- | --- |
