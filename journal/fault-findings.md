@@ -330,3 +330,15 @@ With these changes `scripts/weakened-rules` missed one rule, that only all hosts
 
 The test of a held-back host failed twice on a loaded machine, with a peak of 2.6 MB after stalls at 32 MiB. Stopping that host until it was evicted gave the same: `run.json` had the memory of
 the last epoch alone. Workers now report their memory as they go (`the_peak_of_memory_covers_the_epochs_before_the_last`).
+
+## The independent check of `1716526`
+
+The promises were checked independently, from the documents and the built program alone, on a heavily loaded machine. There were 70 cases: 26 on one host,
+and the rest on three, five and six. They killed workers 221 times and stopped them 140 times, killed hosts 62 times, and cut links, stopped etcd and damaged files.
+Every result, table and diagnostic equalled the sequential run's, all 3,955 commits matched a replay, and none was taken back.
+
+- **One case is slow, and not mended.** A hot spot with a long thin tail, on five hosts, twice overran the check's limit on an earlier build, and only just kept to it on this one.
+  It always advanced. With no faults it takes 68 s there, and 42 s sequentially.
+- **Not checked:** syncs, full or slow disks, racks, `--store`, `--etcd`, launchers and more than six hosts. Only our own tests cover those.
+- **Suspected, from reading:** etcd restarts from disk when all five members are back. If two have old disks, two lag, and the fifth was evicted and holds no commit record,
+  an old log might win. No test tries that yet.

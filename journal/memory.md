@@ -59,7 +59,7 @@ On `corvane-19k` with fifty times its traffic and 4 workers, the workers togethe
 | after | 168 | 166 | 166 | 166 | 166 |
 
 A checkpoint adds up to 10 MiB for a moment. The earlier program ran on busier cores, and so took more checkpoints on the way.
-`corvane-long` itself has not been run again.
+The first 30% of `corvane-long` itself [shows no trend](../docs/performance.md) after its second minute on 8 workers. The rest has not been run again.
 
 ## The time series
 

@@ -60,5 +60,7 @@ An explicit `--workers` is obeyed, and every host then works. Starting 800 worke
 
 - **`corvane-wide` is slower than at the baseline**: 79 s against 52 s on 100 VMs. Its rounds slow down abruptly at 71 µs, when the failed links are noticed, and take 50 to 70 ms even at 230 µs, with little to send.
   Our guess, not confirmed, is the maps of detours: each worker process computes its own, and a block may now run on any of eight. Its 35 checkpoints also make two thirds of its bytes.
+  On one machine with 24 workers, a microsecond takes 1.6 times as long from 71 to 78 µs as before it. We tried keeping each map's distances in a byte, so that all 400 maps fit in a worker's cache.
+  That gave 1.5, in one run, and was not kept. Each worker still computes each map once, so the next thing to try is one cache for the host, or a search that stops early.
 - With 800 workers the window still opens too wide as traffic thins: 30 to 90 million events are rolled back, and single rounds take 100 ms.
 - A frame still passes through the gateway's thread and a socket task. Together they used under a third of a core on 16 VMs.
