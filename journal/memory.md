@@ -59,7 +59,8 @@ On `corvane-19k` with fifty times its traffic and 4 workers, the workers togethe
 | after | 168 | 166 | 166 | 166 | 166 |
 
 A checkpoint adds up to 10 MiB for a moment. The earlier program ran on busier cores, and so took more checkpoints on the way.
-The first 30% of `corvane-long` itself [shows no trend](../docs/performance.md) after its second minute on 8 workers. The rest has not been run again.
+The first 30% of `corvane-long` itself showed no trend after its second minute on 8 workers. But on 32 workers, the first 78% [still grew by 11%](../docs/performance.md), ever more slowly.
+The cause has not been measured. Each worker's arena keeps its own peak, and the time series grows, so those are the next things to look at.
 
 ## The time series
 
