@@ -248,7 +248,7 @@ impl Seams {
         cuts
     }
 
-    /// The lookahead between the blocks of `workers`. It is shorter than `near` if that would leave each worker
+    /// The lookahead between the blocks of `workers`. It is shorter than `near` if `near` would leave each worker
     /// only a few large blocks, since all would then wait for a round's last block.
     fn lookahead_for_stealing(&self, workers: &[usize], near: Time, block_weight: u64) -> Time {
         let all = workers[0]..workers[workers.len() - 1];

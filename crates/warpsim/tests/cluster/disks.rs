@@ -157,12 +157,7 @@ fn a_shared_store_outlives_every_machine() {
     site.flags = format!("--store file://{}", site.path("store").display());
     site.start_all();
     assert_eq!(checkpoint_files_in(&site.disk(0)), [] as [PathBuf; 0]);
-    site.survive(2, |site| {
-        site.cut_power();
-        (0..3).for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
-        site.list_hosts(2);
-        (0..2).for_each(|host| site.start(host));
-    });
+    site.survive(2, |site| site.replace_all_machines(3, 2));
     assert!(!site.has_recomputed());
     site.finish();
     assert!(checkpoint_files_in(&site.path("store")).len() <= 2 * 4);

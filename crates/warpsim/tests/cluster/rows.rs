@@ -124,12 +124,7 @@ fn rows_move_into_a_shared_store_and_then_outlive_every_machine() {
         site.cut_power();
         (0..3).for_each(|host| site.start(host));
     });
-    site.survive(2, |site| {
-        site.cut_power();
-        (0..3).for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
-        site.list_hosts(2);
-        (0..2).for_each(|host| site.start(host));
-    });
+    site.survive(2, |site| site.replace_all_machines(3, 2));
     assert!(!site.has_recomputed());
     site.finish();
 }

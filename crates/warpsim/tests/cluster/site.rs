@@ -253,6 +253,14 @@ impl Site {
         });
     }
 
+    /// Cuts the power of the `old` machines, wipes their disks, and starts so many `new` ones.
+    pub fn replace_all_machines(&mut self, old: usize, new: usize) {
+        self.cut_power();
+        (0..old).for_each(|host| fs::remove_dir_all(self.disk(host)).unwrap());
+        self.list_hosts(new);
+        (0..new).for_each(|host| self.start(host));
+    }
+
     /// Passes over all that has been printed so far.
     pub fn skip_lines(&mut self) {
         self.read = self.lines().len();
