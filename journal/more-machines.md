@@ -33,18 +33,19 @@ The main job's frames on 16 hosts fell from about 5.9 GB, estimated from the bas
 
 The first version looked links up in a hash map, which had left the cache by each next round. A small index that is fetched ahead, and may take two links for one, cut the codec from about 52 to 31 core-seconds (profiles on a shared machine).
 
-## Rounds in flight: kept, though it gains little (`cae4e46`)
+## Rounds in flight: removed (`cae4e46`)
 
-A host may begin a round, of a half or a third of the lookahead, before earlier ones are over. The dense phase in seconds, without speculation:
+A host could begin a round, of a half or a third of the lookahead, before earlier ones are over. The dense phase in seconds, without speculation:
 
 | | one round | two | three |
 | --- | --- | --- | --- |
 | 16 VMs, three runs each | 5.6, 4.8, 4.9 | 5.6, 4.8, 4.6 | 5.2, 5.1, 4.9 |
 | 8 VMs, on two sets | 10.9, 11.4 | | 11.0, 10.7 |
 
-The waiting that it hides is paid back in cache misses, since each block is loaded two or three times in a lookahead. So it is used only where frames stay above 24 KiB. It should pay on a slower network, which was not measured.
+The waiting that it hides is paid back in cache misses, since each block is loaded two or three times in a lookahead. At first it was kept for frames above 24 KiB, in the hope that it would pay on a slower network.
+It gained nothing on 100 VMs either, and made four hosts on one machine slower, so "Keep one round between hosts in flight" removed it.
 
-The seeded simulation found one hole at once. A round that began before a cut was planned may report a GVT beyond the cut, from speculation that is then undone. Such a round's GVT now stops at the cut.
+The seeded simulation found one hole at once. A round that began before a cut was planned may report a GVT beyond the cut, from speculation that is then undone. Such a round's GVT had to stop at the cut.
 
 ## Spares: kept
 

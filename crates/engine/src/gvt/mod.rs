@@ -10,9 +10,6 @@
 //! one round and by its receiver in the next, and what is sent later can only come from an event at or above the
 //! least of those. One exchange a round is enough: there are no acknowledgements and no message counts.
 //!
-//! A host may begin a round before it has finished earlier ones, and its report then says how many. What any
-//! host sent in those rounds counts in this one too.
-//!
 //! # Replacing the algorithm
 //!
 //! The rounds between hosts are in `exchange`, and who talks to whom in `grid`. `termination` says what GVT
@@ -21,12 +18,10 @@
 
 mod exchange;
 mod grid;
-mod pipeline;
 mod termination;
 
 pub(crate) use exchange::Exchange;
 pub use grid::Grid;
-pub(crate) use pipeline::Pipeline;
 use serde::{Deserialize, Serialize};
 pub(crate) use termination::{Decision, Termination};
 use warpsim_model::{Key, Time};
@@ -38,8 +33,6 @@ pub struct Report {
     pub floor: Key,
     /// The earliest event or anti-message that was sent to another host since the last report.
     pub exported: Key,
-    /// How many earlier rounds a host had not finished when it began this one.
-    pub lag: u8,
     /// The earliest event at which an LP is suspended. It is kept apart from the floor, which must be
     /// able to pass it.
     pub trigger: Key,
@@ -64,7 +57,6 @@ impl Report {
     pub const EMPTY: Report = Report {
         floor: Key::MAX,
         exported: Key::MAX,
-        lag: 0,
         trigger: Key::MAX,
         last_real: Key::ZERO,
         wants_cut: false,
@@ -82,7 +74,6 @@ impl Report {
         Report {
             floor: self.floor.min(other.floor),
             exported: self.exported.min(other.exported),
-            lag: self.lag.max(other.lag),
             trigger: self.trigger.min(other.trigger),
             last_real: self.last_real.max(other.last_real),
             wants_cut: self.wants_cut || other.wants_cut,

@@ -5,7 +5,6 @@
 use warpsim_model::{Key, Time};
 
 use super::Report;
-use super::pipeline::MOST_IN_FLIGHT;
 use crate::Malformed;
 
 /// The conclusion from one round.
@@ -25,8 +24,7 @@ pub(crate) enum Decision {
 
 /// The conclusions so far.
 pub(crate) struct Termination {
-    /// The GVT of the last few rounds, the latest first.
-    gvts: [Key; MOST_IN_FLIGHT],
+    gvt: Key,
     lookahead: Time,
     /// The times of the cuts to come, the next one last. Nothing runs at or after the next.
     cuts: Vec<Time>,
@@ -40,11 +38,11 @@ impl Termination {
     pub fn new(lookahead: Time, mut cuts: Vec<Time>) -> Self {
         cuts.sort_by(|a, b| b.cmp(a));
         cuts.dedup();
-        Self { gvts: [Key::ZERO; MOST_IN_FLIGHT], lookahead, cuts, cut_taken: false }
+        Self { gvt: Key::ZERO, lookahead, cuts, cut_taken: false }
     }
 
     pub fn gvt(&self) -> Key {
-        self.gvts[0]
+        self.gvt
     }
 
     /// No event at or after this key may run.
@@ -52,45 +50,32 @@ impl Termination {
         self.cuts.last().map_or(Key::MAX, |&time| Key::at(time))
     }
 
-    /// Checks the report of a round between hosts, and makes it fit to decide by.
-    ///
-    /// A round with lag may have begun before a cut was planned. What it found beyond the cut may have been undone.
-    pub fn qualify(&self, run: Report) -> Result<Report, Malformed> {
-        if run.gvt() < self.gvt() {
-            return Err(Malformed::Gvt(run.gvt()));
-        }
-        let most = if run.lag == 0 { Key::MAX } else { self.barrier().max(self.gvt()) };
-        Ok(Report { floor: run.floor.min(most), ..run })
+    /// Refuses the report of a round between hosts if it would take GVT back.
+    pub fn check(&self, run: Report) -> Result<Report, Malformed> {
+        if run.gvt() < self.gvt { Err(Malformed::Gvt(run.gvt())) } else { Ok(run) }
     }
 
     pub fn decide(&mut self, run: &Report) -> Decision {
         let (gvt, previous) = (run.gvt(), self.gvt());
         assert!(gvt >= previous, "GVT went back from {previous:?} to {gvt:?}");
-        let known_to_all = self.gvts.get(usize::from(run.lag)).copied().unwrap_or(Key::ZERO);
-        self.gvts.rotate_right(1);
-        self.gvts[0] = gvt;
+        self.gvt = gvt;
 
         // Workers learn of real events as they commit the events that sent them, so `last_real` accounts
         // for everything below the GVT that they all knew when they began the round, and not yet for this one.
-        if run.last_real < known_to_all {
+        if run.last_real < previous {
             return Decision::End(run.last_real);
         }
         if run.trigger < run.floor && run.trigger <= run.last_real {
             return Decision::Halt(run.trigger);
         }
-        // Only a round with no lag shows that every host has acted on the decisions before it.
-        let is_up_to_date = run.lag == 0;
-        if self.cut_taken {
-            if is_up_to_date {
-                self.cut_taken = false;
-                self.cuts.pop();
-            }
+        if std::mem::take(&mut self.cut_taken) {
+            self.cuts.pop();
             return Decision::Continue;
         }
         let barrier = self.barrier();
         // No event has the key `ZERO`, so that stands for a run with no real events, which has no cuts.
         let goes_on = run.last_real >= barrier && run.last_real > Key::ZERO;
-        if !self.cuts.is_empty() && gvt >= barrier && goes_on && is_up_to_date {
+        if !self.cuts.is_empty() && gvt >= barrier && goes_on {
             self.cut_taken = true;
             return Decision::Cut(barrier.time());
         }

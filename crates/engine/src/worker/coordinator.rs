@@ -11,7 +11,7 @@ use super::round::{RoundOutput, RoundPlan};
 use super::scheduler::{Demand, Outputs};
 use super::window::Window;
 use crate::Malformed;
-use crate::gvt::{Decision, Exchange, Grid, Pace, Pipeline, Report, Termination, horizon};
+use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
 
 /// Rounds of at least so many events a worker are long enough to pay for sorting the queues now and then.
@@ -22,7 +22,7 @@ const RECENT: u64 = 8;
 /// About what an event takes, for a host that has no clock.
 const NANOSECONDS_AN_EVENT: u64 = 100;
 /// With so many bytes in a round's frames, it pays to wake all workers to read them.
-const WORTH_SHARING: usize = 32 << 10;
+const WORTH_SHARING: u64 = 32 << 10;
 
 pub(super) struct Coordinator {
     pub plan: RoundPlan,
@@ -34,7 +34,12 @@ pub(super) struct Coordinator {
     far: Time,
     /// This host's part in the rounds between hosts, if there are others.
     exchange: Option<Exchange>,
-    peers: usize,
+    /// The host reports when its own GVT reaches this goal, or gets no further than it had.
+    goal: Key,
+    reached: Key,
+    /// The bytes that it had sent at the last GVT, and a moving average of those between two, times [`RECENT`].
+    sent_bytes: u64,
+    recent_bytes: u64,
     termination: Termination,
     window: Window,
     /// The host's counts so far.
@@ -67,8 +72,6 @@ impl Coordinator {
         let until = options.until.map(|until| until.max(start));
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > start).chain(until).collect();
         let termination = Termination::new(host.far, cuts);
-        let peers = grid.peers(host.rank).len();
-        let pipeline = Pipeline::new(host.far, peers * host.host_count(), options.tuning.least_frame);
         Self {
             plan: RoundPlan {
                 decision: None,
@@ -85,8 +88,11 @@ impl Coordinator {
             workers: host.workers(),
             near: host.near,
             far: host.far,
-            exchange: host.has_peers().then(|| Exchange::new(grid, host.rank, pipeline)),
-            peers,
+            exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
+            goal: Key::ZERO,
+            reached: Key::ZERO,
+            sent_bytes: 0,
+            recent_bytes: 0,
             termination,
             window: Window::new(options.optimism, &options.tuning),
             counts: Report::EMPTY,
@@ -118,8 +124,10 @@ impl Coordinator {
         self.plan.reports.clear();
         let run = match &mut self.exchange {
             Some(exchange) => {
-                let run = exchange.advance(&host, &mut self.plan.reports);
-                run.map(|run| self.termination.qualify(run)).transpose()?
+                let is_done = host.gvt() >= self.goal || host.gvt() <= self.reached;
+                self.reached = host.gvt();
+                let run = exchange.advance(&host, is_done, &mut self.plan.reports);
+                run.map(|run| self.termination.check(run)).transpose()?
             }
             None => Some(host),
         };
@@ -171,6 +179,10 @@ impl Coordinator {
 
     fn decide(&mut self, run: &Report) -> Decision {
         self.plan.gvt_rounds += 1;
+        self.reached = run.gvt();
+        let bytes =
+            self.counts.frame_bytes - std::mem::replace(&mut self.sent_bytes, self.counts.frame_bytes);
+        self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
         let decision = self.termination.decide(run);
         if self.window.is_adaptive() {
@@ -186,9 +198,8 @@ impl Coordinator {
         }
         let (plan, gvt) = (&mut self.plan, self.termination.gvt());
         plan.barrier = self.termination.barrier();
-        let safe = horizon(gvt, self.far).min(plan.barrier).min(self.window.ceiling(gvt));
-        let goal = self.exchange.as_mut().map_or(safe, |exchange| exchange.goal(gvt, safe));
-        plan.horizon = plan.horizon.max(goal.min(horizon(host_gvt, self.near)));
+        self.goal = horizon(gvt, self.far).min(plan.barrier).min(self.window.ceiling(gvt));
+        plan.horizon = plan.horizon.max(self.goal.min(horizon(host_gvt, self.near)));
         plan.limit = self.window.limit(gvt, plan.horizon).min(plan.barrier);
     }
 
@@ -207,9 +218,7 @@ impl Coordinator {
 
     /// Who is wanted in a round that only reads frames and mail, or runs ahead.
     pub fn demand_while_waiting(&self) -> Demand {
-        let frame_bytes = self.exchange.as_ref().map_or(0, |exchange| exchange.pipeline.frame_bytes());
-        let is_much =
-            self.plan.limit > self.plan.horizon || frame_bytes.saturating_mul(self.peers) >= WORTH_SHARING;
+        let is_much = self.plan.limit > self.plan.horizon || self.recent_bytes / RECENT >= WORTH_SHARING;
         if is_much { Demand::Many } else { Demand::Solo }
     }
 

@@ -77,8 +77,6 @@ pub struct Tuning {
     pub solo_round: u64,
     /// With fewer events than this in a block's turn, it is quicker to run passive events like any others.
     pub thin_turn: u64,
-    /// Rounds between hosts overlap only as far as their frames still have so many bytes.
-    pub least_frame: u64,
     /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
     pub shortest_period: Duration,
 }
@@ -92,7 +90,6 @@ impl Default for Tuning {
             speculation: 4096,
             solo_round: 48,
             thin_turn: 16,
-            least_frame: 24 << 10,
             shortest_period: Duration::from_millis(1),
         }
     }

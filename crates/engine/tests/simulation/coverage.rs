@@ -43,8 +43,6 @@ pub enum Situation {
     FullRoundAfterSolo,
     /// A host stood still until a frame came.
     ParkedRound,
-    /// A host began a round between hosts while two earlier ones were in flight.
-    PipelinedRounds,
     /// A link had only a part of a frame at the end of its turn.
     PartialFrame,
     AbsorbedCredit,

@@ -109,7 +109,6 @@ impl<'m> Host<'m> {
             Step::Worked(_) => self.note_work(me),
             Step::Idle => self.idle(me, random),
             Step::Closed(run) => {
-                self.reach(Situation::PipelinedRounds, run.is_some_and(|run| run.lag == 2));
                 run.filter(|_| self.rank == 0).into_iter().for_each(|run| progress.note_gvt(run.gvt()))
             }
             Step::AwaitsFrames => {

@@ -101,7 +101,6 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             speculation: random.size(64),
             solo_round: random.pick(&[0, 0, 8, 24, u64::MAX]),
             thin_turn: random.pick(&[0, 0, 0, 2]),
-            least_frame: random.pick(&[1, 40, 100, u64::MAX]),
             shortest_period: Duration::from_micros(random.pick(&[0, 16, 4096])),
         },
     }
