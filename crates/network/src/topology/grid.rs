@@ -123,6 +123,14 @@ impl Topology for Grid {
         (twice != length || !self.is_ring(&way.axis)).then_some((PortId(output), class))
     }
 
+    fn distance_bound(&self, at: RouterId, to: RouterId) -> u32 {
+        let links = |Offset { axis, here, there, .. }| {
+            let straight = here.abs_diff(there);
+            if self.is_ring(&axis) { straight.min(axis.length.get() - straight) } else { straight }
+        };
+        self.lattice.offsets(Trip { at, to, salt: 0 }).map(links).sum()
+    }
+
     fn bisection_links(&self) -> Option<u64> {
         self.lattice.bisection_links(self.shape.routers, |axis| 1 + u64::from(self.is_ring(axis)))
     }

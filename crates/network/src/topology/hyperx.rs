@@ -57,7 +57,11 @@ impl Topology for HyperX {
     }
 
     fn distance(&self, at: RouterId, to: RouterId) -> Option<u32> {
-        Some(self.lattice.offsets(Trip { at, to, salt: 0 }).count() as u32)
+        Some(self.distance_bound(at, to))
+    }
+
+    fn distance_bound(&self, at: RouterId, to: RouterId) -> u32 {
+        self.lattice.offsets(Trip { at, to, salt: 0 }).count() as u32
     }
 
     fn bisection_links(&self) -> Option<u64> {

@@ -76,6 +76,12 @@ pub trait Topology: Send + Sync {
         None
     }
 
+    /// For speed only: no path between two routers has fewer links, whether or not routing would take it.
+    /// Without it, detours in a network of great diameter have much more to search.
+    fn distance_bound(&self, _from: RouterId, _to: RouterId) -> u32 {
+        0
+    }
+
     /// How many ports a router is built with, counting those for its endpoints and any that are left unwired.
     fn radix(&self, router: RouterId) -> u32 {
         let wired = (0..self.ports(router)).filter(|&port| self.wire(router, PortId(port)).is_some());
