@@ -13,7 +13,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [The seeded simulation test](simulation-test.md)
 - [How few events a packet can cost](router-events.md)
 - [What UGAL compares](ugal.md)
-- [Detours that always arrive and never deadlock](detours.md)
+- [Detours that always arrive, never deadlock, and cost little](detours.md)
 - [Recovery with etcd as the one authority](one-authority.md)
 - [etcd: never restart a member, and keep it off the critical path](etcd.md) (replaced)
 - [Recovery: anyone may compute, and only a quorum may announce](recovery.md) (replaced)

@@ -1,4 +1,4 @@
-# Detours that always arrive and never deadlock
+# Detours that always arrive, never deadlock, and cost little
 
 Every routing must get round a dead link while any path exists, on any topology, with no table of all pairs. These options were weighed
 on paper, and only the last was built.
@@ -18,6 +18,37 @@ news takes to spread; a router's own links it knows only through real greetings.
 Detours are arbitrary paths, so no topology's own rule keeps them from deadlock. A channel for each hop would, but a broken ring of 300 would need
 299. The class rises only at a *valley* of router numbers instead: that ring needs two at most, and the rule does not depend on which links are
 alive, so it holds while they change. Graphs use it for all their paths.
+
+## What a detour costs
+
+**The problem.** Each worker process searched the whole network from each origin, and cached 64 MiB of distances. On a 40×40×40 torus that holds 262 searches.
+With 120 dead links they fitted, and with 500 every hop of every detour searched 64,000 routers again. On `corvane-wide` a search took 21 ms, in each of 800 workers.
+
+| option | why not |
+| --- | --- |
+| One cache for a host | Every host still searches the whole network, while the others wait for it. |
+| Keep the routers within two links of the origin, and derive the rest | It suits a dragonfly, but not a torus, where a destination is 30 links away. |
+| Search from both ends | On that torus the two searches meet after some 9,000 routers, at every hop or in a cache for each packet. That still grows with the network. |
+| Carry the path in the packet | Every packet would pay for it. |
+| **A depth-first walk from the destination, guided by lower bounds** | |
+
+Again only the last was built. The route was always the first shortest path in the order of ports, walking back from the destination, and that is just what iterative
+deepening finds. In a lattice the distance with no dead links is a formula, and the walk goes wrong only at routers that the dead links have made more distant.
+Other topologies need no formula: a breadth-first search round the origin grows by one router for each dead end that the walks meet, and so stops at two links in a dragonfly.
+A second search, round the destination and paid for in the same way, finds at once that a router is down. What is learned only prunes, so any process gives the same route from any cache.
+
+| core-seconds, one run each on a busy machine | 8592cfd | now |
+| --- | --- | --- |
+| `detours/dead-links` with 0, 120, 500 and 2,000 dead links, 4 workers | –, 9.4, 253, – | 4.6, 4.4, 4.4, 5.7 |
+| … wall time with 120 and with 500 | 3.7 s, 82 s | 1.9 s, 2.0 s |
+| `corvane-wide` to 16 µs, with its 200 links dead and its streams starting at 9 µs, 8 workers | 71 | 53 |
+| a six-dimensional torus of 158,976 routers to 30 µs, with 36 links and 2 routers down, 8 workers | 71 | 50 |
+| an 8×8×8 torus with 120 of its 1,536 links dead, 2 workers | 1.4 | 1.8 |
+| a 16×16×16 torus given as a graph, so with no formula, with 500 links dead | 7.0 | 9.1 |
+
+Each pair has the same digest. The last two rows are the price: where a whole search was cheap and nearly every packet makes a detour, a hop now looks distances up in
+hash tables and walks the whole path, where it read an array. The unit test keeps the plain search as its oracle, and counts the ports that a detour looks at.
+With the old code it counted all 384,000 of the torus.
 
 ## Credits on a dead link
 
