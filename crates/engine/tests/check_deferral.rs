@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_engine::check::{self, Failure};
 use warpsim_engine::sequential;
-use warpsim_model::{Context, Event, Impossible, Model, Segment, Time};
+use warpsim_model::{Context, Event, Impossible, Model, Portable, Segment, Time};
 
 /// One port, which is given credits of 1, 2 and 3. After the second it sends a packet of 3, and then one of 2 that
 /// has to wait for the third.
@@ -22,7 +22,7 @@ enum Flaw {
     PassiveMaintenance,
 }
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Signal {
     Start,
     Credit(u32),
@@ -49,7 +49,7 @@ impl Event for Signal {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Port {
     credit: u32,
     last_credit: u32,

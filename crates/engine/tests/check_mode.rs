@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::check::{self, Failure};
 use warpsim_engine::{Diagnostic, Totals, sequential};
-use warpsim_model::{Context, Event, Impossible, LpId, Model, Packed, Segment, Time, ensure};
+use warpsim_model::{Context, Event, Impossible, LpId, Model, Packed, Portable, Segment, Time, ensure};
 
 const LOOKAHEAD: Time = Time::from_ns(10);
 /// The lap on which the middle runner shows its flaw.
@@ -33,7 +33,7 @@ enum Flaw {
     ShortcutGivesUpHalfWay,
 }
 
-#[derive(Clone, Copy, Debug, Default, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Hash, Serialize, Deserialize, Portable)]
 struct Baton {
     lap: u32,
     #[serde(deserialize_with = "load_halved")]
@@ -42,7 +42,7 @@ struct Baton {
 }
 
 /// What a baton's `unpack` does wrong.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash, Serialize, Deserialize, Portable)]
 enum Habit {
     #[default]
     Nothing,
@@ -64,7 +64,7 @@ impl Event for Baton {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Runner {
     distance: u32,
     #[serde(skip)]

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::{Codec, Dictionary, Entry, Malformed};
-use warpsim_model::{Envelope, Event, Key, LpId, Packed, mix};
+use warpsim_model::{Envelope, Event, Key, LpId, Packed, Portable, mix};
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Sample {
     Serialised([u64; 5]),
     OnLink([u32; 2]),

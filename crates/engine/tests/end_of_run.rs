@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::sequential::{self, Pause, Sequential};
-use warpsim_model::{Context, Event, Impossible, Model, Segment, Time, impossible};
+use warpsim_model::{Context, Event, Impossible, Model, Portable, Segment, Time, impossible};
 
 /// One LP, and the events that it schedules at the start, each at its picosecond.
 struct Agenda(&'static [(u64, Item)]);
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Item {
     /// The only real event.
     Work,

@@ -6,7 +6,7 @@ use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::sequential::{Pause, Sequential, simulate};
 use warpsim_engine::worker::{Checkpoint, NoPeers, Optimism, Options, Outcome, Pool, Step, Worker};
 use warpsim_engine::{Diagnostic, Totals};
-use warpsim_model::{Context, Event, Impossible, LpId, Model, Segment, Time};
+use warpsim_model::{Context, Event, Impossible, LpId, Model, Portable, Segment, Time};
 
 const PAIRS: u32 = 4;
 const HOPS: u64 = 3000;
@@ -20,7 +20,7 @@ struct Rallies {
 }
 
 /// With the number of hops that it has left.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 struct Ball(u64);
 
 impl Event for Ball {}

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{NoPeers, Options, Pool, Step, Worker};
-use warpsim_model::{Context, Event, Impossible, Model, Segment, Time};
+use warpsim_model::{Context, Event, Impossible, Model, Portable, Segment, Time};
 
 const LOOKAHEAD: Time = Time(10);
 const ARRIVALS: usize = 10_000;
@@ -17,7 +17,7 @@ static ITEMS_SAVED: AtomicU64 = AtomicU64::new(0);
 /// Two queues that only ever grow.
 struct Overload;
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Deserialize, Portable)]
 struct Queue(Vec<u64>);
 
 impl Serialize for Queue {
@@ -27,7 +27,7 @@ impl Serialize for Queue {
     }
 }
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 struct Arrival;
 
 impl Event for Arrival {}

@@ -9,20 +9,20 @@ use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Options, Pool, Shard, Step, Worker};
 use warpsim_engine::{Entry, Malformed};
 use warpsim_model::{
-    Context, Counters, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Packed, Segment,
-    Time,
+    Context, Counters, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Packed, Portable,
+    Segment, Time,
 };
 
 /// Two LPs, of which the second sends the first one event.
 struct Pair;
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 struct Flag(bool);
 
 impl Event for Flag {}
 
 /// Events of another model: one that is packed, and one that serde can't read as a [`Flag`].
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 struct Foreign(u8);
 
 impl Event for Foreign {

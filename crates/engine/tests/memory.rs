@@ -6,7 +6,7 @@ use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::{Optimism, Options, Step, Tuning, Worker};
-use warpsim_model::{Bytes, Context, Envelope, Event, Impossible, Key, LpId, Model, Segment, Time};
+use warpsim_model::{Bytes, Context, Envelope, Event, Impossible, Key, LpId, Model, Portable, Segment, Time};
 
 const CALLS: u64 = 2000;
 const ECHOES: u64 = 10;
@@ -15,7 +15,7 @@ const LOOKAHEAD: Time = Time(10);
 /// The second LP calls the first, the latest call first, and each call has its echoes.
 struct Canyon;
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 struct Sound;
 
 impl Event for Sound {}

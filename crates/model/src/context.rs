@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Deferred, Envelope, Event, FastPath, Hints, Key, LpId, Model, Random, Time};
+use crate::{Deferred, Envelope, Event, FastPath, Hints, Key, LpId, Model, Portable, Random, Time};
 
 /// A handler's view of the simulation: the time, its own identity, and the means to act.
 pub struct Context<'a, M: Model> {
@@ -139,7 +139,7 @@ impl<'a, M: Model> Context<'a, M> {
 }
 
 /// For engines: the part of an LP's state that the [`Context`] keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct Counters {
     random: Random,
     /// The count of the LP's sends, and above it that of its plans, in units of [`ONE_PLAN`].

@@ -7,7 +7,7 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Packed, Time, TimeSpan};
+use crate::{Packed, Portable, Time, TimeSpan};
 
 /// A logical process's number. A model's LPs are numbered from 0, in the order of its layout.
 #[derive(
@@ -25,6 +25,7 @@ use crate::{Packed, Time, TimeSpan};
     zerocopy::IntoBytes,
     zerocopy::FromBytes,
     zerocopy::Immutable,
+    Portable,
 )]
 #[repr(transparent)]
 pub struct LpId(pub u32);
@@ -41,7 +42,7 @@ impl LpId {
 }
 
 /// What LPs send each other. Keep it small: it is copied, hashed and sent over the network.
-pub trait Event: Copy + Debug + Hash + Serialize + DeserializeOwned + Send + 'static {
+pub trait Event: Portable + Copy + Debug + Hash + Serialize + DeserializeOwned + Send + 'static {
     /// Maintenance events, such as keep-alives, do not keep a run going: it ends as soon as no
     /// *real* event is pending.
     #[inline]
@@ -91,7 +92,7 @@ const MAX_DEPTH: u64 = u64::MAX >> DEPTH_SHIFT;
 /// No two events have the same key. The count has room for 2²⁷ sends, and each time that it wraps round, the
 /// sender's later events get one more level of depth. The upper half of its range numbers the events that
 /// were [planned](crate::Context::plan).
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 pub struct Key {
     time: u64,
     order: u64,

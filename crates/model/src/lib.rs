@@ -6,18 +6,18 @@
 //!
 //! ```
 //! use serde::{Deserialize, Serialize};
-//! use warpsim_model::{Context, Event, Impossible, LpId, Model, Segment, Time, ensure};
+//! use warpsim_model::{Context, Event, Impossible, LpId, Model, Portable, Segment, Time, ensure};
 //!
 //! /// Two players return a ball a hundred times.
 //! struct Rally;
 //!
-//! #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+//! #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 //! struct Ball {
 //!     stroke: u32,
 //! }
 //! impl Event for Ball {}
 //!
-//! #[derive(Debug, Serialize, Deserialize)]
+//! #[derive(Debug, Serialize, Deserialize, Portable)]
 //! struct Player {
 //!     expected: u32,
 //! }
@@ -65,9 +65,7 @@
 //!
 //! `warpsim run --check-handlers` tests all three on every event, and names the handler at fault.
 //!
-//! One more rule is not checked: an LP's state must own all its data. It may hold no `Rc`, `Arc` or other pointer
-//! into the model, and only `#[serde(skip)]` would let one in. An LP moves between worker processes, which share
-//! LPs' states but each have their own copy of the model, with its own reference counts and caches.
+//! States, events and observations are also [plain data](Portable), which the compiler checks.
 //!
 //! Other mistakes can't change a result. No two events can have one [key](Key), and [`Statistics`] can't
 //! depend on order. An event that crosses a seam of the [layout](Model::layout) faster than the seam's
@@ -78,6 +76,9 @@
 //! It need not cope: it returns [`Impossible`], or panics, and the engine works out whether the
 //! guess or the design was wrong. `docs/tutorial-model.md` shows both, in a crate of its own.
 
+// The derive names this crate as a model would.
+extern crate self as warpsim_model;
+
 mod context;
 mod event;
 mod fast_path;
@@ -85,6 +86,7 @@ mod impossible;
 mod model;
 mod output;
 mod packed;
+mod portable;
 mod prefetch;
 mod random;
 mod rows;
@@ -101,6 +103,7 @@ pub use impossible::Impossible;
 pub use model::{Model, Segment};
 pub use output::{Cell, Column, ColumnKind, Output, Summary, Table, TableId};
 pub use packed::Packed;
+pub use portable::Portable;
 pub use prefetch::{prefetch, prefetch_end, prefetch_one, touch};
 pub use random::{Random, mix};
 pub use rows::{Rows, TableSize};
@@ -112,3 +115,4 @@ pub use statistics::{
     Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Sealed, Series, Set, Statistics, Sum, Total,
 };
 pub use units::{Bandwidth, Bytes, Time};
+pub use warpsim_derive::Portable;

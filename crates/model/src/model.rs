@@ -5,18 +5,18 @@ use std::fmt::Debug;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Context, Event, Impossible, LpId, Output, Statistics, Summary, Table, Time, Total};
+use crate::{Context, Event, Impossible, LpId, Output, Portable, Statistics, Summary, Table, Time, Total};
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
-/// worker builds its own copy, so it should hold formulas and not tables of all pairs.
+/// host builds it, and its workers inherit copies, so it should hold formulas and not tables of all pairs.
 pub trait Model: Sized + Send + Sync + 'static {
-    /// The state of one LP: plain Rust, with any collections that keep their order. Its `Debug`
+    /// The state of one LP: [plain data](Portable), in collections that keep their order. Its `Debug`
     /// form is what a designer reads in a diagnostic.
-    type Lp: Debug + Serialize + DeserializeOwned;
+    type Lp: Portable + Debug + Serialize + DeserializeOwned;
     /// What LPs send each other.
     type Event: Event;
     /// A measurement made by a handler; see [`Context::observe`].
-    type Observation: Copy + Debug;
+    type Observation: Portable + Copy + Debug;
     /// What the measurements add up to.
     type Statistics: Statistics;
 

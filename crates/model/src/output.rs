@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rows, Statistics, TableSize};
+use crate::{Portable, Rows, Statistics, TableSize};
 
 /// The statistics and rows of some part of a run.
 #[derive(Default, Serialize, Deserialize)]
@@ -114,7 +114,7 @@ impl Column {
 }
 
 /// One value in a row, as bits that its column's [kind](ColumnKind) gives meaning to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub struct Cell(pub u64);
 
 impl Cell {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::{Portable, Time};
 
 /// Scrambles a word, one to one. Use it to hash flows, or to derive one seed from another.
 #[inline]
@@ -13,7 +13,7 @@ pub const fn mix(mut x: u64) -> u64 {
 }
 
 /// A counter-based generator (SplitMix64): its whole state is one word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct Random {
     counter: u64,
 }

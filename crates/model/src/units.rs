@@ -82,7 +82,7 @@ impl de::Visitor<'_> for &Units {
 macro_rules! quantity {
     ($(#[$doc:meta])* $name:ident, $overflow:literal, $units:expr) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, crate::Portable)]
         #[derive(zerocopy::IntoBytes, zerocopy::FromBytes, zerocopy::Immutable)]
         #[repr(transparent)]
         pub struct $name(pub u64);

@@ -3,13 +3,13 @@
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Packed, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Packed, Portable, Time, impossible};
 
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::{Leg, Packet};
 use crate::port::PassiveCredit;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 #[repr(u8)]
 pub enum Event {
     /// At a router, a packet's head has come through the router's delay. At an endpoint, its last bit
@@ -169,14 +169,14 @@ impl warpsim_model::Event for Event {
     }
 }
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 #[repr(Rust, packed(2))]
 pub struct Greeting {
     pub port: PortId,
     pub sequence: u64,
 }
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 #[repr(Rust, packed(2))]
 pub struct Announcement {
     pub source: EndpointId,
@@ -186,7 +186,7 @@ pub struct Announcement {
 /// What the headers of a message's packets would say about the message. It goes straight to the
 /// destination, once, and gets there before any of them can, so that packets need not carry it from
 /// hop to hop. It takes no bandwidth, and nothing happens until the packets come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Portable)]
 #[repr(Rust, packed(2))]
 pub struct Manifest {
     /// The sequence number of its first packet.
@@ -198,7 +198,7 @@ pub struct Manifest {
     pub tag: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
 pub enum Fault {
     /// Some of the router's links fail. Nothing tells the router so: it only stops being greeted.
     Failure,

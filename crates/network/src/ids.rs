@@ -3,11 +3,12 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
 
 macro_rules! identity {
     ($(#[$doc:meta])* $name:ident($number:ty), $word:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
         #[derive(zerocopy::IntoBytes, zerocopy::TryFromBytes, zerocopy::Immutable)]
         #[repr(transparent)]
         pub struct $name(pub $number);

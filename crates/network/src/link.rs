@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Inputs, Invalid, Time};
+use warpsim_model::{Bandwidth, Inputs, Invalid, Portable, Time};
 
 use crate::keys::Keys;
 use crate::scenario;
@@ -39,6 +39,7 @@ pub fn utilisation(bytes: u64, bits_a_second: u128, time: Time) -> f64 {
     zerocopy::IntoBytes,
     zerocopy::TryFromBytes,
     zerocopy::Immutable,
+    Portable,
 )]
 #[repr(transparent)]
 pub struct LinkKind(u16);

@@ -4,7 +4,7 @@
 //! edge of the window, so that all the packets in between cost nothing more.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Time;
+use warpsim_model::{Portable, Time};
 
 use crate::Network;
 use crate::port::Port;
@@ -21,6 +21,7 @@ use crate::port::Port;
     zerocopy::IntoBytes,
     zerocopy::TryFromBytes,
     zerocopy::Immutable,
+    Portable,
 )]
 #[repr(transparent)]
 pub struct Meter(u64);

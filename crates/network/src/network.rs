@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Model, Output, Segment, Summary, Table, Time};
+use warpsim_model::{Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
 
 use crate::Context;
 use crate::endpoint::{Endpoint, Transport};
@@ -40,7 +40,7 @@ pub struct Network {
 }
 
 /// The state of one LP.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Portable)]
 #[repr(u8)]
 pub enum Device {
     Router(Router),

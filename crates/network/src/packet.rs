@@ -4,12 +4,12 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Packed, Time};
+use warpsim_model::{Packed, Portable, Time};
 
 use crate::ids::{EndpointId, PortId, RouterId};
 
 /// A data packet or an acknowledgement. Every hop copies it, so it has no padding.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize, Portable)]
 #[serde(from = "Stored", into = "Stored")]
 #[repr(C, packed(2))]
 pub struct Packet {
@@ -32,7 +32,7 @@ pub struct Packet {
 }
 
 /// The part of its route that a packet is on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Portable)]
 pub enum Leg {
     /// On a shortest path to its destination.
     Direct,

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Time, impossible};
+use warpsim_model::{Impossible, LpId, Portable, Time, impossible};
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
@@ -31,6 +31,7 @@ const INLINE_CHANNELS: usize = 4;
     zerocopy::IntoBytes,
     zerocopy::TryFromBytes,
     zerocopy::Immutable,
+    Portable,
 )]
 #[repr(u8)]
 pub enum Far {
@@ -43,7 +44,14 @@ pub enum Far {
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(
-    Clone, Default, Serialize, Deserialize, zerocopy::IntoBytes, zerocopy::TryFromBytes, zerocopy::Immutable,
+    Clone,
+    Default,
+    Serialize,
+    Deserialize,
+    zerocopy::IntoBytes,
+    zerocopy::TryFromBytes,
+    zerocopy::Immutable,
+    Portable,
 )]
 #[repr(C)]
 pub struct Port {

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::prefetch;
+use warpsim_model::{Portable, prefetch};
 
 const FEW: usize = 8;
 
 /// The first few entries are scanned in a flat list; only the rest pay for a tree.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Portable)]
 pub struct SmallMap<K: Ord, V> {
     few: Vec<(K, V)>,
     many: BTreeMap<K, V>,

@@ -6,8 +6,8 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Bytes, Column, Context, Event, FromScenario, Impossible, Inputs, Invalid, LpId, Model, Output, Schema,
-    Segment, Table, TableId, Time, schema_of,
+    Bytes, Column, Context, Event, FromScenario, Impossible, Inputs, Invalid, LpId, Model, Output, Portable,
+    Schema, Segment, Table, TableId, Time, schema_of,
 };
 
 /// PHOLD, the usual benchmark of parallel simulators: a fixed population of events hops among LPs.
@@ -67,7 +67,7 @@ pub struct Phold {
 }
 
 /// The only event.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 pub struct Hop;
 
 impl Event for Hop {}

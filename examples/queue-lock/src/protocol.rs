@@ -8,8 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Context, Distribution, Histogram, Impossible, LpId, Model, Output, Segment, Summary, Time, ensure,
-    impossible,
+    Context, Distribution, Histogram, Impossible, LpId, Model, Output, Portable, Segment, Summary, Time,
+    ensure, impossible,
 };
 
 use crate::scenario::QueueLock;
@@ -17,7 +17,7 @@ use crate::scenario::QueueLock;
 /// The node that takes requests, and starts with the lock.
 const HOME: LpId = LpId(0);
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 pub enum Event {
     // Messages.
     Request,
@@ -31,7 +31,7 @@ pub enum Event {
 
 impl warpsim_model::Event for Event {}
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Node {
     phase: Phase,
     has_lock: bool,
@@ -42,7 +42,7 @@ pub struct Node {
     asked_last: LpId,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Portable)]
 enum Phase {
     #[default]
     Thinking,

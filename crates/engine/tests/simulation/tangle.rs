@@ -10,8 +10,8 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Cell, Context, Event, Impossible, LpId, Model, Output, Packed, Random, Segment, TableId, Time, ensure,
-    impossible, mix,
+    Cell, Context, Event, Impossible, LpId, Model, Output, Packed, Portable, Random, Segment, TableId, Time,
+    ensure, impossible, mix,
 };
 
 use crate::design::Design;
@@ -49,7 +49,7 @@ pub struct Witness {
     pub absorbed_after_failure: bool,
 }
 
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 pub enum Message {
     Token { hops: u8, stamp: u64, padding: Padding },
     Request(u32),
@@ -105,7 +105,7 @@ impl Event for Message {
 }
 
 /// So many bytes on the wire, which fill batches and frames.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 #[serde(into = "String", from = "String")]
 pub struct Padding(u16);
 
@@ -121,7 +121,7 @@ impl From<String> for Padding {
     }
 }
 
-#[derive(Debug, Default, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, Hash, Serialize, Deserialize, Portable)]
 pub struct Node {
     /// A hash of every event so far, in order.
     stamp: u64,

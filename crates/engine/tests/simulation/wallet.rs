@@ -1,7 +1,7 @@
 //! Credit, which comes by passive events that the engine may defer.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::mix;
+use warpsim_model::{Portable, mix};
 
 /// An LP has so many wallets, so that it can wait for one while the other's credits are deferred.
 pub const WALLETS: usize = 2;
@@ -9,7 +9,7 @@ pub const WALLETS: usize = 2;
 pub const LARGEST_CREDIT: u64 = 8;
 
 /// A credit is a random word, so that hardly two are alike. Its lowest bits say where it goes and what it is worth.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 pub struct Credit(pub u32);
 
 impl Credit {
@@ -18,7 +18,7 @@ impl Credit {
     }
 }
 
-#[derive(Debug, Default, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, Hash, Serialize, Deserialize, Portable)]
 pub struct Wallet {
     balance: u64,
     /// The sum of a hash of each credit, so that one that is lost or counted twice always shows.

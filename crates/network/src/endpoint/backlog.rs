@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Random, Time, prefetch};
+use warpsim_model::{Bytes, Portable, Random, Time, prefetch};
 
 use super::outbox::Outgoing;
 use crate::Network;
@@ -25,7 +25,7 @@ const STORED: usize = 8;
 const LONGEST_SEARCH: usize = 256;
 
 /// Which messages a queue is for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct Flow {
     pub source: EndpointId,
     /// `None` stands for all destinations.
@@ -33,7 +33,7 @@ pub struct Flow {
 }
 
 /// Messages in the order of their creation.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Backlog {
     /// The oldest messages. It is empty only if the whole queue is.
     stored: VecDeque<Outgoing>,
@@ -93,7 +93,7 @@ impl Backlog {
 }
 
 /// The messages behind the stored ones. The reader goes through the same states as the writer did.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, Portable)]
 struct Compressed {
     flow: Flow,
     messages: u64,
@@ -168,7 +168,7 @@ struct Correction {
 }
 
 /// What an endpoint's generators were about to do, just after one of its messages was created.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, Portable)]
 struct Cursor {
     now: Time,
     random: Random,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Time, impossible, prefetch};
+use warpsim_model::{Impossible, Portable, Time, impossible, prefetch};
 
 use super::Transport;
 use super::outbox::Piece;
@@ -11,7 +11,7 @@ use super::unanswered::{Answer, Unanswered};
 use crate::capacity::ReleaseSpare;
 use crate::keys::HORIZON;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct InFlight {
     /// First attempts that are not yet overdue, oldest first.
     recent: VecDeque<Attempt>,
@@ -19,7 +19,7 @@ pub struct InFlight {
     recovery: Option<Box<Recovery>>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 struct Attempt {
     transmission: Time,
     /// Its payload is zero once it has been acknowledged, while older attempts keep it in the list.
@@ -27,7 +27,7 @@ struct Attempt {
 }
 
 /// Packets whose first attempt became overdue, by their sequence numbers.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Recovery {
     /// Those that are neither acknowledged nor given up, and how often each has been retried.
     unsettled: BTreeMap<u32, (Piece, u32)>,

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Time;
+use warpsim_model::{Portable, Time};
 
 use super::Transport;
 use crate::event::Manifest;
@@ -12,7 +12,7 @@ use crate::ids::EndpointId;
 use crate::packet::Packet;
 use crate::small_map::SmallMap;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Inbox {
     /// By source, and the sequence number of the first packet.
     open: SmallMap<(EndpointId, u32), Incoming>,
@@ -20,7 +20,7 @@ pub struct Inbox {
     gaps: BTreeSet<(EndpointId, u32)>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 struct Incoming {
     manifest: Manifest,
     packets: u32,

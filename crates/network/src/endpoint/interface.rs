@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Random, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Portable, Random, Time, impossible};
 
 use super::in_flight::InFlight;
 use super::outbox::{Outbox, Outgoing, Piece};
@@ -20,7 +20,7 @@ use crate::{Context, Network};
 const PORT: PortId = PortId(0);
 const CHANNEL: Channel = Channel(0);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Interface {
     pub port: Port,
@@ -54,7 +54,7 @@ pub struct Submission {
 }
 
 /// Why no data is being booked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
 enum Status {
     /// There is none, or no window for it.
     Idle,

@@ -10,7 +10,7 @@ mod unanswered;
 mod windows;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Time, ensure, impossible, prefetch};
+use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch};
 
 use self::inbox::Inbox;
 pub use self::interface::{Interface, Submission};
@@ -23,7 +23,7 @@ use crate::traffic::{Host, PatternTally, Role};
 use crate::{Context, Network};
 
 /// Its port comes first, beside what the engine keeps for it, since a credit touches nothing else.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Endpoint {
     pub interface: Interface,

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Random;
+use warpsim_model::{Portable, Random};
 
 use super::Transport;
 use super::backlog::{Backlog, Flow};
@@ -17,14 +17,14 @@ use crate::event::Manifest;
 use crate::ids::EndpointId;
 
 /// A packet's worth of a message.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct Piece {
     pub destination: EndpointId,
     pub sequence: u32,
     pub payload: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct Outgoing {
     pub manifest: Manifest,
     pub destination: EndpointId,
@@ -48,7 +48,7 @@ impl Outgoing {
 }
 
 /// The messages that have stepped aside.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Siding {
     /// By destination. No list is empty.
     messages: BTreeMap<EndpointId, Backlog>,
@@ -66,7 +66,7 @@ impl Siding {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Outbox {
     queue: Backlog,
     windows: Windows,

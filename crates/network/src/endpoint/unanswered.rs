@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Time;
+use warpsim_model::{Portable, Time};
 
 /// How many transmissions of settled packets are remembered.
 const REMEMBERED: usize = 8;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Unanswered {
     /// The sequence number that each transmission carried.
     sequences: BTreeMap<Time, u32>,

@@ -1,6 +1,7 @@
 //! How much payload an endpoint has sent to each destination and not yet had acknowledged.
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
 
 use super::Transport;
 use super::outbox::Piece;
@@ -9,7 +10,7 @@ use crate::small_map::SmallMap;
 
 /// No window can be full while all of them together hold less than one, and at most endpoints they
 /// always do. So the payload is itemised by destination only from when they don't, until all is settled.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Windows {
     total: u64,
     itemised: Option<Box<SmallMap<EndpointId, u64>>>,

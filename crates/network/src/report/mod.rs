@@ -11,7 +11,7 @@ mod utilisation;
 mod window;
 mod window_stalls;
 
-use warpsim_model::{Bytes, Invalid, LpId, Time};
+use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
 pub use self::summary::{conclude, roughly};
 pub use self::tables::{finish_endpoint, finish_router, tables};
@@ -46,7 +46,7 @@ impl Recording {
 }
 
 /// Something that a handler saw happen. Acknowledgements are not counted as packets.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Portable)]
 pub enum Observation {
     Created(EntryId),
     Sent {
@@ -71,7 +71,7 @@ pub enum Observation {
     },
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Portable)]
 pub struct Delivery {
     pub time: Time,
     pub latency: Time,
@@ -82,7 +82,7 @@ pub struct Delivery {
     pub measured: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Portable)]
 pub struct Message {
     source: EndpointId,
     destination: EndpointId,

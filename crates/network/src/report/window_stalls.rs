@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Max, Sum, Time, Warning, statistics};
+use warpsim_model::{Bytes, Max, Portable, Sum, Time, Warning, statistics};
 
 use super::roughly;
 use crate::ids::EndpointId;
@@ -22,7 +22,7 @@ const LEAST_SHARE_LOST: f64 = 0.03;
 const ROUND_TRIP_BITS: u32 = 6;
 
 /// A time for which an endpoint had data and a free link, but no room in its window.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Portable)]
 pub struct WindowStall {
     pub(super) ended: Time,
     duration: Time,

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Time};
+use warpsim_model::{Impossible, Portable, Time};
 
 use super::per_channel::PerChannel;
 use super::ports::{Buffered, Ports};
@@ -15,21 +15,21 @@ use crate::event::Event;
 use crate::ids::PortId;
 use crate::{Context, Network};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Fifos {
     /// By input: the packets behind each FIFO's head.
     tails: PerChannel<Tail>,
     crossbar: Vec<Crosspoint>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Tail {
     has_head: bool,
     packets: VecDeque<Buffered>,
 }
 
 /// One port's two sides of the crossbar.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Portable)]
 struct Crosspoint {
     input_free_at: Time,
     /// The heads that want the output, oldest first.

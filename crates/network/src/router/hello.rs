@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Invalid, Time, ensure};
+use warpsim_model::{Impossible, Invalid, Portable, Time, ensure};
 
 use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
@@ -77,7 +77,7 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
 }
 
 /// One router's side of the protocol.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Greeter {
     round: u64,
     /// The last greeting heard, by port.

@@ -14,7 +14,7 @@ mod voq;
 use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Invalid, Time, prefetch_one};
+use warpsim_model::{Bytes, Impossible, Invalid, Portable, Time, prefetch_one};
 
 use self::fifo::Fifos;
 use self::hello::Greeter;
@@ -63,7 +63,7 @@ impl RouterDesign {
 }
 
 /// What every packet looks at comes first.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Router {
     pub id: RouterId,
@@ -73,7 +73,7 @@ pub struct Router {
     greeter: Greeter,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 enum Queues {
     Voq(OutputQueues),
     Fifo(Fifos),

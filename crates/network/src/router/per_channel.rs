@@ -3,10 +3,11 @@
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
 
 use crate::ids::{Channel, PortId};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Portable)]
 pub struct PerChannel<T> {
     /// By channel, then by port.
     rows: Vec<Vec<T>>,

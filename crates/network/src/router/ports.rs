@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Time, ensure};
+use warpsim_model::{Impossible, Portable, Time, ensure};
 
 use super::per_channel::PerChannel;
 use crate::event::Event;
@@ -15,7 +15,7 @@ use crate::port::{Far, Port, refund};
 use crate::{Context, Network};
 
 /// A packet in an input's buffer, with the way out that it was given.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct Buffered {
     pub packet: Packet,
     /// Its size on the wire.
@@ -25,7 +25,7 @@ pub struct Buffered {
     pub channel: Channel,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Ports {
     #[serde(with = "warpsim_model::in_bulk")]

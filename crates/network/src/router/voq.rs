@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Impossible;
+use warpsim_model::{Impossible, Portable};
 
 use super::ports::{Buffered, Ports};
 use crate::capacity::ReleaseSpare;
@@ -16,7 +16,7 @@ use crate::small_map::SmallMap;
 use crate::{Context, Network};
 
 /// The packets that wait for a credit, by output. Only the queues that have packets exist.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct OutputQueues(SmallMap<(Channel, PortId), VecDeque<Buffered>>);
 
 impl OutputQueues {

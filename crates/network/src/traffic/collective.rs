@@ -2,7 +2,7 @@
 //! its messages, and waits for those that are sent to it in that step.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Time, ensure};
+use warpsim_model::{Portable, Bytes, Impossible, Inputs, Invalid, Time, ensure};
 
 use super::members::Members;
 use super::sizes::Sizes;
@@ -31,7 +31,7 @@ enum Schedule {
 }
 
 /// One endpoint's progress.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Rank {
     rank: u32,
     /// Counted over all iterations. It is also the tag of the step's messages.

@@ -13,7 +13,7 @@ use std::ops::Range;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Bytes, Impossible, Inputs, Invalid, Keyed, Random, Summary, Time, impossible, statistics,
+    Bytes, Impossible, Inputs, Invalid, Keyed, Portable, Random, Summary, Time, impossible, statistics,
 };
 
 use self::members::Members;
@@ -265,7 +265,7 @@ macro_rules! patterns {
         }
 
         /// How far an endpoint has got in a pattern.
-        #[derive(Debug, Serialize, Deserialize)]
+        #[derive(Debug, Serialize, Deserialize, Portable)]
         pub enum Role {
             $($pattern($role),)*
         }

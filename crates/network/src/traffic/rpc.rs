@@ -1,7 +1,7 @@
 //! Closed-loop traffic: each client asks a server, waits for the response, thinks, and asks again.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Inputs, Invalid, Time, ensure};
+use warpsim_model::{Portable, Impossible, Inputs, Invalid, Time, ensure};
 
 use super::members::Members;
 use super::sizes::Sizes;
@@ -29,7 +29,7 @@ pub struct Rpc {
 }
 
 /// A client, a server, or both.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Party {
     requests_left: u32,
     awaits: Option<EndpointId>,

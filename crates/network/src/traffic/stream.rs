@@ -1,7 +1,7 @@
 //! Open-loop traffic: each endpoint sends a Poisson stream of messages, whatever the network does.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Inputs, Invalid, Random, Time};
+use warpsim_model::{Portable, Impossible, Inputs, Invalid, Random, Time};
 
 use super::members::Members;
 use super::shuffle::Shuffle;
@@ -30,7 +30,7 @@ pub struct Stream {
 }
 
 /// One endpoint's progress.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Source {
     messages_left: u32,
 }

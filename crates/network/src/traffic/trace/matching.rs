@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
 
 use super::operation::{OpId, Selector};
 use super::schedule::Schedule;
@@ -15,7 +16,7 @@ fn oldest<K: Ord + Copy>(queues: &Queues<K>, key: K) -> Option<((K, u32), OpId)>
     queues.range((key, 0)..=(key, u32::MAX)).next().map(|(&place, &op)| (place, op))
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Matching {
     /// The messages that each source has sent, and that have yet to be offered to receives.
     coming: Queues<u32>,

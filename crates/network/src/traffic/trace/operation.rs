@@ -1,10 +1,10 @@
 //! What every format describes: operations, each at one rank, and what they wait for.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Time};
+use warpsim_model::{Portable, Bytes, Time};
 
 /// A schedule's operations are numbered rank by rank, and within a rank in the order of the file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub struct OpId(pub u32);
 
 impl OpId {
@@ -17,7 +17,7 @@ impl OpId {
 }
 
 /// Whom a message is from and its tag, or which messages a receive takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub struct Selector {
     pub source: u32,
     pub tag: u32,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Time};
+use warpsim_model::{Portable, Bytes, Impossible, Time};
 
 use super::matching::Matching;
 use super::operation::{Action, Milestone, OpId};
@@ -38,7 +38,7 @@ pub trait Surroundings {
     fn tell(&mut self, rank: u32, signal: Signal);
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Rank {
     pub number: u32,
     /// Those of the schedule's roots that it has yet to start.
@@ -54,13 +54,13 @@ pub struct Rank {
 }
 
 /// A timer is set for `free_at` whenever any are waiting.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Queue {
     free_at: Time,
     waiting: VecDeque<OpId>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 struct Awaited {
     flow: OpId,
     first: u32,

@@ -1,11 +1,12 @@
 //! What a rank tells itself or another, in the 32 bits of a timer's tag.
 
 use serde::{Deserialize, Serialize};
+use warpsim_model::Portable;
 
 use super::operation::OpId;
 
 /// Something that serves one operation at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]
 pub enum Resource {
     Cpu(u16),
     Nic(u16),
