@@ -5,8 +5,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::AbortHandle;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use warpsim_engine::HostId;
 
@@ -16,7 +17,10 @@ use crate::{Channel, Link, Network, Secret};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
-const MAX_HANDSHAKES: usize = 2048;
+const MAX_HANDSHAKES: u64 = 2048;
+/// Nor may they take more than one in so many of the files that this process may open. It needs the rest for
+/// its workers, its checkpoints and its links.
+const FILES_PER_HANDSHAKE: u64 = 4;
 /// How long the holder of a port gets to say who it is.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -68,14 +72,19 @@ impl Network {
         on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
     ) {
         let on_link = Arc::new(on_link);
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut handshakes = VecDeque::<JoinHandle<_>>::new();
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most = MAX_HANDSHAKES.min(files / FILES_PER_HANDSHAKE) as usize;
         loop {
             let accepted = listener.accept().await;
             handshakes.retain(|handshake| !handshake.is_finished());
-            if accepted.is_err() || handshakes.len() >= MAX_HANDSHAKES {
-                handshakes.pop_front().inspect(|oldest| oldest.abort());
-                // No sleep here: a flood would then fill the kernel's queue, and keep hosts waiting in it.
-                tokio::task::yield_now().await;
+            if (accepted.is_err() || handshakes.len() >= most)
+                && let Some(oldest) = handshakes.pop_front()
+            {
+                oldest.abort();
+                // This waits only until its socket is closed. With a sleep, a flood would fill the kernel's
+                // queue, and keep hosts waiting in it.
+                _ = oldest.await;
             }
             let Ok((stream, _)) = accepted else {
                 tokio::time::sleep(Duration::from_millis(1)).await;
@@ -87,7 +96,7 @@ impl Network {
                     on_link(theirs.from, theirs.channel, link);
                 }
             });
-            handshakes.push_back(tokio::spawn(handshake).abort_handle());
+            handshakes.push_back(tokio::spawn(handshake));
         }
     }
 

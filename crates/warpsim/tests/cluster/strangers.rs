@@ -6,6 +6,7 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::client::ResolvesClientCert;
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, SignatureScheme, StreamOwned};
+use serde_json::Value;
 use warpsim_model::Random;
 use warpsim_transport::{Credentials, Secret};
 
@@ -32,9 +34,13 @@ const LONG_RECORD: [u8; 5] = [22, 3, 1, 64, 0];
 
 /// Where the site's processes listen.
 fn listeners(site: &Site) -> BTreeSet<SocketAddr> {
-    let files = |(pid, _)| fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    listeners_of(site.alive().into_iter().map(|(pid, _)| pid).collect())
+}
+
+fn listeners_of(processes: Vec<Value>) -> BTreeSet<SocketAddr> {
+    let files = |pid| fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     let sockets: BTreeSet<_> =
-        site.alive().into_iter().flat_map(files).filter_map(|file| fs::read_link(file.path()).ok()).collect();
+        processes.into_iter().flat_map(files).filter_map(|file| fs::read_link(file.path()).ok()).collect();
     let tables = ["tcp", "tcp6"].map(|table| fs::read_to_string(format!("/proc/net/{table}")));
     let listener = |row: &str| {
         let fields: Vec<_> = row.split_whitespace().collect();
@@ -132,6 +138,25 @@ fn a_run_commits_recovers_and_ends_among_garbage_drips_and_idle_connections() {
     });
     site.await_commit();
     // A new epoch needs new links, which must get through the crowd.
+    site.survive(HOSTS, |site| site.kill_worker(0));
+    site.finish();
+}
+
+#[test]
+fn idle_connections_do_not_take_the_files_that_a_host_needs() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let mut site = Site::new(Wiring::loopback(HOSTS));
+    for host in 0..HOSTS {
+        let (plain, mut limited) = (site.host_command(host), Command::new("prlimit"));
+        limited.arg("--nofile=512").arg(plain.get_program()).args(plain.get_args());
+        site.spawn(limited, site.disk(host));
+    }
+    site.await_commit();
+    let connections = |port| (0..600).map(move |_| TcpStream::connect(port).unwrap());
+    let hosts = (0..HOSTS).map(|host| site.pid(host)).collect();
+    let _idle: Vec<_> = listeners_of(hosts).into_iter().flat_map(connections).collect();
+    // New workers and new links need new files.
     site.survive(HOSTS, |site| site.kill_worker(0));
     site.finish();
 }
