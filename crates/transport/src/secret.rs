@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 const MIN_LENGTH: usize = 22;
 /// A random text of that length has more different pairs of neighbouring characters; a repeated word has fewer.
 const MIN_DISTINCT_PAIRS: usize = 16;
+/// It also changes between digits, capitals and small letters at every other character or so. Words seldom do.
+const MIN_CHANGES_OF_KIND: usize = 5;
 
 /// Whoever knows it may join the run.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +25,13 @@ pub fn random() -> u64 {
     let filled = rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty());
     assert_eq!(filled, Ok(8), "the kernel gives random numbers");
     u64::from_le_bytes(bytes)
+}
+
+/// Whether a digit and a letter meet, or a capital follows a small letter.
+fn changes_kind(first: u8, second: u8) -> bool {
+    let are_alphanumeric = first.is_ascii_alphanumeric() && second.is_ascii_alphanumeric();
+    (are_alphanumeric && first.is_ascii_digit() != second.is_ascii_digit())
+        || (first.is_ascii_lowercase() && second.is_ascii_uppercase())
 }
 
 impl Secret {
@@ -38,12 +47,14 @@ impl Secret {
     /// derived from the secret, and can test guesses against it offline.
     fn from_text(text: String) -> Result<Self, String> {
         let distinct_pairs = HashSet::<&[u8]>::from_iter(text.as_bytes().windows(2)).len();
-        if text.chars().count() >= MIN_LENGTH && distinct_pairs >= MIN_DISTINCT_PAIRS {
+        let changes = text.as_bytes().windows(2).filter(|pair| changes_kind(pair[0], pair[1])).count();
+        if text.len() >= MIN_LENGTH && distinct_pairs >= MIN_DISTINCT_PAIRS && changes >= MIN_CHANGES_OF_KIND
+        {
             return Ok(Self(text));
         }
         Err(format!(
-            "the secret is too weak. It needs {MIN_LENGTH} random characters or more, such as the output of \
-             `openssl rand -hex 32`"
+            "the secret is too weak. It needs {MIN_LENGTH} random characters or more, and not words. Use the \
+             output of `openssl rand -hex 32`"
         ))
     }
 
@@ -110,6 +121,25 @@ mod tests {
         }
         assert!(Secret::from_text("q3Zr8LxT0bVw5KpN2mYdHg".into()).is_ok());
         assert!(Secret::from_text(Secret::generate().0).is_ok());
+    }
+
+    #[test]
+    fn words_are_refused_however_many() {
+        let phrases = [
+            "warpsim-cluster-password",
+            "MyWarpsimClusterPassword2027!",
+            "correct horse battery staple",
+            "WARPSIM_SECRET_FOR_THE_LAB_CLUSTER",
+            "abcdefghijklmnopqrstuvwxyz",
+            "0123456789abcdef0123456789abcdef",
+        ];
+        for weak in phrases {
+            assert!(Secret::from_text(weak.into()).is_err(), "{weak}");
+        }
+        for strong in ["7d2f61c4-9be0-4a53-8c17-e05b3fa96d28", "mK+vT1x/QeoZ8cWnb3JfyA5uLr0dHsPgXi7EaN2tBkU="]
+        {
+            assert!(Secret::from_text(strong.into()).is_ok(), "{strong}");
+        }
     }
 
     #[test]
