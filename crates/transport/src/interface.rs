@@ -35,6 +35,10 @@ impl Interface {
         if own.is_unspecified() {
             return Err(io::Error::other("it stands for all of a machine's addresses, and a host needs one"));
         }
+        // A socket can be bound to a loopback address even then, but nobody can ever connect to it.
+        if own.is_loopback() && source_towards(own).is_err() {
+            return Err(io::Error::other("the loopback interface is down (try `ip link set lo up`)"));
+        }
         let others = hosts.0.iter().filter(|host| own.is_loopback() && host.name != *name);
         let mut addresses = others.filter_map(|host| resolve(&host.name).ok());
         let Some(remote) = addresses.find(|address| !address.is_loopback()) else {

@@ -30,6 +30,15 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     })?;
     let simulation = scenario::rebuild(&job, models)?;
     let commits = records::audit(out, &job)?;
+    let has_result = Publication::is_in(out);
+    if commits.is_empty() && !has_result {
+        let help = "let the run reach a checkpoint or its end, or give the folder of a host that has one";
+        let folder = out.display();
+        return Err(Failure::Other(miette!(
+            help = help,
+            "nothing was verified: {folder} has no checkpoint and no result"
+        )));
+    }
 
     sequential::watch_handlers(simulation.clone(), arguments.handler_limit)?;
     let (mut replay, mut bar) =
@@ -52,11 +61,8 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
         1 => "its one checkpoint matches the sequential run".to_owned(),
         count => format!("all {count} checkpoints match the sequential run"),
     });
-    if !Publication::is_in(out) {
-        bar.note(match commits.is_empty() {
-            true => "the run has no result here either, so nothing was verified",
-            false => "the run has no result here yet, so only its checkpoints were compared",
-        });
+    if !has_result {
+        bar.note("the run has no result here yet, so only its checkpoints were compared");
         return Ok(());
     }
     let bug = advance(&mut *replay, Time::MAX, &mut rows, &mut bar)?;

@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use rustix::process::Signal;
 
 use crate::files::{checkpoint_files_in, files_in, flip_a_bit, records_in, whole};
-use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::Wiring;
 
 fn under_way(flags: &[&str]) -> Site {
@@ -133,6 +133,30 @@ fn a_damaged_checkpoint_is_found_by_verify_and_computed_again_by_run() {
     site.survive(1, |site| site.run(&["--workers", "3"]));
     assert!(site.stderr().contains("is damaged"));
     site.finish();
+}
+
+#[test]
+fn verify_fails_if_there_is_nothing_to_compare() {
+    let site = Site::new(Wiring::loopback(1));
+    assert!(warpsim(&site, &["run", SCENARIO, "--workers=2", "--until=50us", "--out"]).status.success());
+    fs::remove_dir_all(site.disk(0).join("hosts")).unwrap();
+    let verified = warpsim(&site, &["verify"]);
+    assert_eq!(verified.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&verified.stderr).contains("nothing was verified"));
+}
+
+#[test]
+fn hosts_on_one_machine_fail_at_once_if_loopback_is_down() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(1));
+    // A new network namespace has its loopback interface down.
+    let mut command = Command::new("unshare");
+    command.args(["--net", WARPSIM, "run", SCENARIO, "--hosts", "2"]);
+    site.spawn(command, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(2));
+    assert!(site.stderr().contains("loopback"), "{}", site.stderr());
 }
 
 #[test]
