@@ -107,27 +107,6 @@ impl Express {
         Some(())
     }
 
-    /// Sends a packet from an endpoint, which has its credit. Returns `None` as [`Self::forward`] does.
-    #[inline(always)]
-    pub fn inject(
-        &self,
-        port: &mut Port,
-        mut packet: Packet,
-        bytes: u32,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Option<()> {
-        let now = cx.now().0;
-        let due = self.book(port, bytes, now, network)? + network.router.delay.0;
-        packet.input = port.peer_port;
-        cx.send(
-            port.peer,
-            Time(due + self.latencies[port.link.index() % KINDS] - now),
-            Event::Arrival(packet),
-        );
-        Some(())
-    }
-
     /// Books the next free stretch of a link at which nothing waits, and says when that begins.
     #[inline(always)]
     fn book(&self, port: &mut Port, bytes: u32, now: u64, network: &Network) -> Option<u64> {

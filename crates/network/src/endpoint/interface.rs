@@ -247,24 +247,12 @@ impl Interface {
         let bytes = network.transport.wire_bytes(packet.payload());
         self.port.used[0] += bytes;
         self.port.reserved = self.port.reserved.wrapping_add(bytes);
-        if network
-            .express
-            .as_ref()
-            .and_then(|express| express.inject(&mut self.port, packet, bytes, network, cx))
-            .is_none()
-        {
-            self.transmit_with_care(packet, bytes, network, cx);
-        }
-        self.port.free_at
-    }
-
-    #[inline(never)]
-    fn transmit_with_care(&mut self, packet: Packet, bytes: u32, network: &Network, cx: &mut Context) {
         let was_free_at = self.port.free_at;
         self.port.transmit(PORT, CHANNEL, packet, network, cx);
         if Meter::is_due(&self.port, was_free_at, network) {
             self.meter.read(&self.port, was_free_at, bytes, network);
         }
+        self.port.free_at
     }
 
     #[inline]
