@@ -19,6 +19,7 @@ enum Flaw {
     ReadsBeforeCatchingUp,
     PausesWithoutCatchingUp,
     WordIsTooShort,
+    AbsorbFillsTheCounter,
     PassiveMaintenance,
 }
 
@@ -116,6 +117,9 @@ impl Model for Link {
         match signal {
             Signal::Start => self.schedule_all(cx),
             Signal::Credit(amount) => {
+                if self.0 == Flaw::AbsorbFillsTheCounter {
+                    cx.catch_up(|amount| self.add_credit(port, amount));
+                }
                 self.add_credit(port, amount);
                 if std::mem::take(&mut port.is_waiting) || self.0 == Flaw::CreditIsObserved {
                     cx.observe(amount);
@@ -133,7 +137,7 @@ impl Model for Link {
     }
 
     fn can_defer(&self, port: &Port, _: u32) -> bool {
-        !port.is_waiting
+        !port.is_waiting && (self.0 != Flaw::AbsorbFillsTheCounter || port.credit == 0)
     }
 
     fn absorb(&self, port: &mut Port, amount: u32) {
@@ -181,4 +185,10 @@ fn a_handler_that_begins_to_wait_without_catching_up_is_named() {
 fn an_event_that_is_not_fit_to_be_passive_is_named_when_it_is_sent() {
     assert_named(Flaw::WordIsTooShort, "Start", "it was made passive, and read as Some(Credit(44))");
     assert_named(Flaw::PassiveMaintenance, "Start", "can't be passive");
+}
+
+/// The engine asks of several events at once whether they can be deferred, before it absorbs any.
+#[test]
+fn a_deferrable_event_after_which_another_cannot_be_deferred_is_named() {
+    assert_named(Flaw::AbsorbFillsTheCounter, "Credit(1)", "once it is absorbed, Credit(2)");
 }

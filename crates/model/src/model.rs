@@ -55,7 +55,7 @@ pub trait Model: Sized + Send + Sync + 'static {
     ///
     /// - its handler would do just what [`Self::absorb`] does;
     /// - a handler whose course could depend on whether it has happened calls [`Context::catch_up`] first;
-    /// - only a handler that has called that may change the answer to false.
+    /// - only a handler that has called that may change the answer to false, and `absorb` may not.
     ///
     /// So a router may put off a credit for a port at which nothing waits, if it catches up before it decides that a
     /// packet must wait. `--check-handlers` tests all three.

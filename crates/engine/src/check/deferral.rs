@@ -65,6 +65,16 @@ impl<'m, M: Model> DeferralCheck<'m, M> {
                 absorbed.state
             ));
         }
+        // The engine asks about a whole batch of events before it absorbs any of them.
+        for (_, &word) in self.pending.range((passive.to, Key::ZERO)..=(passive.to, Key::MAX)) {
+            if self.can_defer(&lp, word)? && !self.can_defer(&absorbed, word)? {
+                return Err(impossible!(
+                    "`can_defer` says that this event may be deferred, but once it is absorbed, {:?} may not be. \
+                     Make an event that counts towards a threshold an ordinary one",
+                    M::Event::from_passive(word)
+                ));
+            }
+        }
         let (_, deferred) = self.lagging.entry(passive.to).or_insert((lp, Vec::new()));
         deferred.push(passive);
         if deferred.len() > MOST_DEFERRED {
