@@ -246,6 +246,7 @@ impl Work {
                     PoolEvent::Halted(bug) if bug.is_out_of_time() => return Err(Failure::Fatal(explain_end_of_time(&bug))),
                     PoolEvent::Halted(bug) => diagnostic = Some(bug),
                     PoolEvent::Done(worker_result) => _ = log.send(Entry::Marker(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
+                    PoolEvent::HookPanicked(why) => return Err(Failure::Fatal(why)),
                     PoolEvent::Failed { worker: Some(worker), .. } => {
                         return Err(diagnose(context, plan, tokio::task::block_in_place(|| workers.cause_of_death(worker))));
                     }

@@ -4,13 +4,13 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Context, Counters, Effects, Envelope, Impossible, Key, LpId, Model, Output, Segment, Time,
+    Context, Counters, Effects, Envelope, Impossible, Key, LpId, Model, Output, Segment, Time, snapshot,
 };
 
 use crate::Diagnostic;
 use crate::breadcrumb::Breadcrumb;
 use crate::lookahead::Lookaheads;
-use crate::panics::catch;
+use crate::panics::{catch, hook};
 
 /// One LP's whole state.
 #[derive(Serialize, Deserialize)]
@@ -41,6 +41,20 @@ impl<M: Model> Process<M> {
                 Err(Box::new(Diagnostic::of_start(model, id, &reason)))
             }
         }
+    }
+
+    /// Appends a snapshot of the LP to `bytes`.
+    #[inline(always)]
+    pub fn take_snapshot(&self, bytes: &mut Vec<u8>) {
+        hook("a state's `Serialize`", || snapshot::take(self, bytes).expect("states must be serialisable"));
+    }
+
+    /// The LP of which `bytes` begin with a snapshot.
+    #[inline]
+    pub fn restore(bytes: &[u8]) -> Self {
+        hook("a state's `Deserialize`", || {
+            snapshot::restore(bytes).expect("a state must survive a trip through serde")
+        })
     }
 
     /// Runs an event: its handler, and then [`check_and_tally`]. It returns when the first of its sends is due.

@@ -5,6 +5,7 @@ use std::borrow::Borrow;
 use warpsim_model::{Envelope, Model, prefetch_one};
 
 use crate::execution::Process;
+use crate::panics::hook;
 
 /// How many events ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
 const AHEAD: usize = 4;
@@ -26,6 +27,10 @@ pub(crate) fn fetch_ahead<M: Model>(
         prefetch_one(far);
     }
     if let Some((near, event)) = ahead(AHEAD) {
-        model.anticipate(&near.borrow().state, event);
+        hook(
+            "`anticipate`",
+            #[inline(always)]
+            || model.anticipate(&near.borrow().state, event),
+        );
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Envelope, Event, LpId, Model, Output, Statistics, Summary, Time};
 
 use crate::Diagnostic;
-use crate::panics::{catch, silence_model_panics};
+use crate::panics::{catch, hook, silence_model_panics};
 
 /// Everything that some set of committed events has produced. Ledgers merge in any order.
 #[derive(Default, Serialize, Deserialize)]
@@ -96,7 +96,7 @@ impl Totals {
     /// For a caller that [notes the end](Self::note_end) once for many events.
     #[inline(always)]
     pub(crate) fn count_without_end<E: Event>(&mut self, envelope: &Envelope<E>) {
-        if envelope.event.is_maintenance() {
+        if hook("`is_maintenance`", || envelope.event.is_maintenance()) {
             self.maintenance += 1;
         } else {
             self.real = self.real.wrapping_add(1);
@@ -139,9 +139,13 @@ impl fmt::Display for Digest {
 
 #[inline(always)]
 fn hash<E: Event>(envelope: &Envelope<E>) -> u128 {
-    match envelope.event.to_passive() {
+    match hook("`to_passive`", || envelope.event.to_passive()) {
         Some(word) => hash_plainly(&envelope.map(|_| word)),
-        None => hash_plainly(envelope),
+        None => hook(
+            "an event's `Hash`",
+            #[inline(always)]
+            || hash_plainly(envelope),
+        ),
     }
 }
 

@@ -30,6 +30,7 @@ pub use diagnostic::Diagnostic;
 pub use execution::count_lps;
 pub use host_id::HostId;
 pub use ledger::{Digest, Ledger, Totals};
+pub use panics::{HookPanic, catch_hook_panics};
 pub use profile::{Load, Profile};
 pub use scaling::useful_machines;
 pub use wire::{Codec, Dictionary, Entry, Malformed};

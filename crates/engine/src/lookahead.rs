@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use warpsim_model::{Envelope, Impossible, LpId, Model, Neighbours, Segment, Time, impossible};
 
+use crate::panics::hook;
+
 /// The lookahead from each of some consecutive LPs, the *senders*, to every LP of the model.
 pub(crate) struct Lookaheads {
     first_sender: u32,
@@ -68,7 +70,7 @@ impl Lookaheads {
         if delay >= promised {
             return Ok(());
         }
-        let (event, to) = (sent.event, model.name(sent.to));
+        let (event, to) = (sent.event, hook("`name`", || model.name(sent.to)));
         Err(impossible!(
             "{event:?} reaches {to} in {delay}, but the model's layout promises {promised}: \
              lower the lookahead in `Model::layout`"

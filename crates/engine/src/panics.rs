@@ -1,4 +1,8 @@
-//! Turns a panic in a model's code into an impossible state.
+//! Panics in a model's code.
+//!
+//! One in a handler, or in another method that every engine calls alike, is an impossible state. A *hook* is any other
+//! code of the model's, such as `anticipate` or an event's `Hash`. Engines differ in when they call those, so a
+//! panic in one is no verdict on the design: it ends the run with a [`HookPanic`].
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
@@ -10,15 +14,53 @@ thread_local! {
     static IN_MODEL: Cell<bool> = const { Cell::new(false) };
     /// The place and the message of the model's last panic.
     static LAST_PANIC: Cell<Option<(String, String)>> = const { Cell::new(None) };
+    /// The hook out of which a panic is unwinding.
+    static PANICKED_HOOK: Cell<Option<&'static str>> = const { Cell::new(None) };
 }
 
-/// Runs code of the model's, which is called `name` in the reason if it panics.
+/// A panic in a hook, as the user is told of it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}. That is a fault in the model's code and no verdict on the design, and nothing was published")]
+pub struct HookPanic(String);
+
+/// Runs the hook that is called `name`. It costs nothing unless the hook panics.
+#[inline(always)]
+pub(crate) fn hook<T>(name: &'static str, call: impl FnOnce() -> T) -> T {
+    struct Blame(&'static str);
+    impl Drop for Blame {
+        fn drop(&mut self) {
+            PANICKED_HOOK.set(Some(self.0));
+        }
+    }
+    let blame = Blame(name);
+    let value = call();
+    std::mem::forget(blame);
+    value
+}
+
+/// Runs an engine, and stops a panic in a hook. The engine must not be used again after one.
+pub fn catch_hook_panics<T>(run: impl FnOnce() -> T) -> Result<T, HookPanic> {
+    panic::catch_unwind(AssertUnwindSafe(run)).map_err(|panic| match PANICKED_HOOK.take() {
+        Some(name) => HookPanic(reason_for_panic(name).to_string()),
+        None => panic::resume_unwind(panic),
+    })
+}
+
+/// Runs code of the model's, which is called `name` in the reason if it panics. A panic in a [`hook`] is let through.
 #[inline(always)]
 pub(crate) fn catch<T>(name: &'static str, call: impl FnOnce() -> T) -> Result<T, Impossible> {
+    catch_quietly(call).map_err(|panic| match PANICKED_HOOK.get() {
+        Some(_) => panic::resume_unwind(panic),
+        None => reason_for_panic(name),
+    })
+}
+
+#[inline(always)]
+fn catch_quietly<T>(call: impl FnOnce() -> T) -> std::thread::Result<T> {
     let was_in_model = IN_MODEL.replace(true);
     let result = panic::catch_unwind(AssertUnwindSafe(call));
     IN_MODEL.set(was_in_model);
-    result.map_err(|_| reason_for_panic(name))
+    result
 }
 
 #[cold]
@@ -32,7 +74,7 @@ fn reason_for_panic(name: &str) -> Impossible {
 
 /// Runs code of the model's on data that may be unsound. If it panics, there is no value.
 pub(crate) fn attempt<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
-    catch("the model", call).ok().flatten()
+    catch_quietly(call).inspect_err(|_| PANICKED_HOOK.set(None)).ok().flatten()
 }
 
 /// Keeps the model's panics off the terminal, since most are speculative. Other panics print as usual.
@@ -42,7 +84,7 @@ pub(crate) fn silence_model_panics() {
         let previous = panic::take_hook();
         panic::set_hook(Box::new(move |info| {
             if !IN_MODEL.get() {
-                return previous(info);
+                previous(info);
             }
             let place =
                 info.location().map(|at| format!(" at {}:{}", at.file(), at.line())).unwrap_or_default();

@@ -49,6 +49,7 @@ impl Aggregator {
             WorkerMessage::Halted(diagnostic) => self.emit(PoolEvent::Halted(diagnostic)),
             WorkerMessage::Load(load) => self.emit(PoolEvent::Loads(vec![load])),
             WorkerMessage::Failed(reason) => self.emit(PoolEvent::Failed { worker: None, reason }),
+            WorkerMessage::HookPanicked(why) => self.emit(PoolEvent::HookPanicked(why)),
             WorkerMessage::WorkerStats(stats) => self.lock().stats[worker] = stats,
             WorkerMessage::Rows(rows) => self.pass_rows_on(worker, rows),
             WorkerMessage::Checkpoint(part) => self.lock().add_checkpoint(worker, part),

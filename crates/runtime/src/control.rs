@@ -46,6 +46,8 @@ pub(crate) enum WorkerMessage {
     Halted(Diagnostic),
     /// It met input that no sound run makes, and exits.
     Failed(String),
+    /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, and it exits.
+    HookPanicked(String),
     /// Its last message.
     Done(WorkerResult),
 }

@@ -216,7 +216,10 @@ fn share_of(checkpoint: &Checkpoint, lps: &Range<u32>) -> Checkpoint {
 fn listen(socket: &UnixStream, worker: usize, aggregator: &Aggregator) -> io::Result<()> {
     loop {
         let message = control::read(socket)?;
-        let is_last = matches!(message, WorkerMessage::Done(_) | WorkerMessage::Failed(_));
+        let is_last = matches!(
+            message,
+            WorkerMessage::Done(_) | WorkerMessage::Failed(_) | WorkerMessage::HookPanicked(_)
+        );
         aggregator.handle(worker, message);
         if is_last {
             return Ok(());

@@ -29,6 +29,8 @@ pub enum PoolEvent {
     /// The workers are done: the run has ended, halted, or taken the checkpoint that it was to stop at.
     /// Other hosts may still need the frames that this one has sent.
     Done(WorkerResult),
+    /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, so the run can't go on.
+    HookPanicked(String),
     /// A worker or the gateway has failed, and this epoch can't go on.
     Failed {
         /// Which worker, if it was one.

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use warpsim_engine::breadcrumb::Call;
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::sequential::{Pause, Sequential};
-use warpsim_engine::{Diagnostic, Ledger, Totals, count_lps};
+use warpsim_engine::{Diagnostic, Ledger, Totals, catch_hook_panics, count_lps};
 use warpsim_model::{Model, Rows, Segment, Summary, Table, TableId, TableSize, Time};
 
 use crate::Template;
@@ -141,10 +141,11 @@ struct Reference<'m, M: Model> {
 
 impl<M: Model> Replay for Reference<'_, M> {
     fn run(&mut self, until: Time, budget: u64) -> Result<Pause, Failure> {
-        match &mut self.checker {
+        catch_hook_panics(|| match &mut self.checker {
             Some(checker) => checker.run(&mut self.run, until, budget),
             None => self.run.run(until, budget).map_err(Failure::Impossible),
-        }
+        })
+        .map_err(Failure::Hook)?
     }
 
     fn totals(&self) -> Totals {

@@ -7,9 +7,9 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use warpsim_engine::Ledger;
 use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Work, Worker};
+use warpsim_engine::{Ledger, catch_hook_panics};
 use warpsim_model::{Model, Random};
 
 use crate::control::{self, WorkerConfig, WorkerMessage};
@@ -93,7 +93,8 @@ impl Template {
             timeline,
             memory: MemoryGauge::new(heap, me, workers, inherited),
         };
-        let ledger = worker_loop.run()?;
+        let ledger = catch_hook_panics(|| worker_loop.run())
+            .or_else(|panic| worker_loop.fail(&WorkerMessage::HookPanicked(panic.to_string())))??;
         worker_loop.send_result(ledger)?;
         // Ending the process frees millions of allocations faster than dropping them would.
         signal_hook::low_level::exit(0)
@@ -126,7 +127,7 @@ impl<M: Model> WorkerLoop<'_, M> {
             (WorkerTransport { region: self.region, worker: self.me }, false);
         loop {
             let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
-            match step.or_else(|error| self.fail(&error))? {
+            match step.or_else(|error| self.fail(&WorkerMessage::Failed(error.to_string())))? {
                 Step::Worked(work) => self.record_work(work)?,
                 Step::Idle => may_steal = self.wait_for_work()?,
                 Step::Closed(run) => {
@@ -169,8 +170,8 @@ impl<M: Model> WorkerLoop<'_, M> {
         control::write(&self.host, &WorkerMessage::Done(result))
     }
 
-    fn fail<T>(&self, error: &dyn std::error::Error) -> io::Result<T> {
-        control::write(&self.host, &WorkerMessage::Failed(error.to_string()))?;
+    fn fail<T>(&self, why: &WorkerMessage) -> io::Result<T> {
+        control::write(&self.host, why)?;
         signal_hook::low_level::exit(1)
     }
 

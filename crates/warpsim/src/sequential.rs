@@ -61,6 +61,7 @@ pub(crate) fn run(
                 return Err(halt(&out, *diagnostic, account(processed), launch));
             }
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
+            Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
         }
     }
 }

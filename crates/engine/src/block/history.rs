@@ -13,12 +13,13 @@
 //! While a block speculates, it keeps its last few pages even if all their steps are committed. So an LP that has
 //! only an event or two in a round can share a snapshot from an earlier round.
 
-use warpsim_model::{Effects, Envelope, Key, Model, snapshot};
+use warpsim_model::{Effects, Envelope, Key, Model};
 
 use super::Lp;
 use super::page::{Before, Ends, LINES, Mark, Page, Status, Step};
 use super::saving_time::SavingTime;
 use crate::Ledger;
+use crate::execution::Process;
 
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
 const BYTES_PER_EVENT: usize = 256;
@@ -122,7 +123,7 @@ impl<M: Model> History<M> {
         let page = &mut self.pages[slot as usize];
         let start = page.saved.len();
         let bytes = time.measure(|| {
-            snapshot::take(&lp.process, &mut page.saved).expect("states must be serialisable");
+            lp.process.take_snapshot(&mut page.saved);
             page.saved.len() - start
         });
         let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
@@ -231,7 +232,7 @@ impl<M: Model> History<M> {
             replay.push(&step.envelope);
         }
         let saved = &self.pages[mark.slot()].saved[step.before.snapshot.unwrap_or_default() as usize..];
-        lp.process = snapshot::restore(saved).expect("an LP's state must survive a trip through serde");
+        lp.process = Process::restore(saved);
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(model, envelope, scratch) {
                 panic!("a handler of {} is not deterministic: {reason}", model.name(envelope.to));

@@ -13,6 +13,7 @@ use warpsim_model::{Deferred, Effects, Envelope, Event, Key, LpId, Model, Time};
 use super::calendar::{Buckets, RING};
 use super::{Lp, Turn};
 use crate::Totals;
+use crate::panics::hook;
 
 /// A block's pending passive events.
 pub(super) struct PassiveQueue {
@@ -105,7 +106,8 @@ impl<M: Model> Turn<'_, M> {
         links.extend(events.iter().zip(0..u32::MAX).map(link));
         for (envelope, link) in events.iter().zip(links) {
             let lp = &lps[index(envelope)];
-            if lp.has_history() || !model.can_defer(&lp.process.state, envelope.event) {
+            if lp.has_history() || !hook("`can_defer`", || model.can_defer(&lp.process.state, envelope.event))
+            {
                 std::hint::cold_path();
                 *link += Deferred::TAKEN;
                 block.calendar.push(promote(envelope, &mut self.worker.ledger.totals));
@@ -123,7 +125,7 @@ impl<M: Model> Turn<'_, M> {
             let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize];
             lp.hints.deferred = Deferred::NONE;
             if link < Deferred::TAKEN {
-                model.absorb(&mut lp.process.state, envelope.event);
+                hook("`absorb`", || model.absorb(&mut lp.process.state, envelope.event));
             }
             totals.count_passive(envelope);
         }
@@ -140,7 +142,7 @@ impl<M: Model> Turn<'_, M> {
         let lp = &mut block.lps[index];
         worker.effects.fast_path.deferred.take_if(lp.hints.deferred, |envelope| {
             if envelope.key < key {
-                self.model.absorb(&mut lp.process.state, envelope.event);
+                hook("`absorb`", || self.model.absorb(&mut lp.process.state, envelope.event));
             } else {
                 block.calendar.push(promote(envelope, &mut worker.ledger.totals));
             }
@@ -175,7 +177,7 @@ pub(super) fn reconsider_deferred<M: Model>(
 ) -> Time {
     let mut soonest = Time::MAX;
     effects.fast_path.deferred.take_if(lp.hints.deferred, |envelope| {
-        let is_awaited = !model.can_defer(&lp.process.state, envelope.event);
+        let is_awaited = !hook("`can_defer`", || model.can_defer(&lp.process.state, envelope.event));
         if is_awaited {
             soonest = soonest.min(envelope.key.time());
             effects.sends.push(promote(envelope, totals));

@@ -13,7 +13,7 @@ use crate::Totals;
 use crate::breadcrumb::Breadcrumb;
 use crate::execution::{Process, tally_marked};
 use crate::lookahead::Lookaheads;
-use crate::panics::catch;
+use crate::panics::{catch, hook};
 
 /// The most events in a streak, so that what they send stays in the cache.
 const LONGEST_STREAK: usize = 512;
@@ -212,7 +212,11 @@ impl<M: Model> Lp<M> {
     ) -> Result<(), Impossible> {
         let Process { counters, state } = &mut self.process;
         let mut cx = Context::with_hints(envelope.to, envelope.key, counters, &self.hints, effects);
-        if model.shortcut(state, &envelope.event, &mut cx) {
+        if hook(
+            "`shortcut`",
+            #[inline(always)]
+            || model.shortcut(state, &envelope.event, &mut cx),
+        ) {
             Ok(())
         } else {
             self.handle(model, envelope, effects)

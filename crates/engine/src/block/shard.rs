@@ -7,7 +7,7 @@ use warpsim_model::{Envelope, Event, Key, LpId, Model, Output, Time};
 
 use super::{Lp, Turn};
 use crate::execution::Process;
-use crate::panics::attempt;
+use crate::panics::{attempt, hook};
 use crate::{Ledger, Totals, wire};
 
 /// Some or all of a run's state just before `time`.
@@ -64,7 +64,9 @@ impl<M: Model> Turn<'_, M> {
         let passive = block.passive.events().map(|envelope| envelope.map(M::Event::from_passive));
         let (pending, mut bytes) =
             (Vec::from_iter(block.calendar.events().copied().chain(passive)), Vec::new());
-        wire::append(&(processes, pending, None::<()>), &mut bytes);
+        hook("a state's or an event's `Serialize`", || {
+            wire::append(&(processes, pending, None::<()>), &mut bytes)
+        });
         Shard { lps: block.ids.clone(), totals: Totals::default(), bytes }
     }
 

@@ -12,9 +12,9 @@ use deferral::DeferralCheck;
 use warpsim_model::{Context, Effects, Envelope, Event, Impossible, Model, Time, impossible, snapshot};
 
 use crate::execution::Process;
-use crate::panics::{attempt, catch};
+use crate::panics::{attempt, catch, hook};
 use crate::sequential::{Pause, Sequential};
-use crate::{Diagnostic, Ledger};
+use crate::{Diagnostic, HookPanic, Ledger};
 
 /// Why a checked run stopped short.
 #[derive(Debug)]
@@ -23,6 +23,8 @@ pub enum Failure {
     Impossible(Box<Diagnostic>),
     /// A handler breaks the rules of the model API.
     Handler(Box<Diagnostic>),
+    /// Other code of the model's has panicked. Only a caller that [catches](crate::catch_hook_panics) that finds it.
+    Hook(HookPanic),
 }
 
 /// Runs a whole model in the check mode, and returns its ledger.
@@ -166,11 +168,13 @@ impl Behaviour {
 }
 
 fn reload<M: Model>(saved: &[u8]) -> Result<Process<M>, Impossible> {
-    load(saved).map_err(|error| impossible!("its state does not come back: {error}"))
+    hook("a state's `Deserialize`", || load(saved))
+        .map_err(|error| impossible!("its state does not come back: {error}"))
 }
 
 fn save<M: Model>(lp: &Process<M>) -> Result<Vec<u8>, Impossible> {
-    postcard::to_stdvec(lp).map_err(|error| impossible!("its state can't be saved: {error}"))
+    hook("a state's `Serialize`", || postcard::to_stdvec(lp))
+        .map_err(|error| impossible!("its state can't be saved: {error}"))
 }
 
 /// Loads an LP as from a checkpoint, and then as in a rollback.

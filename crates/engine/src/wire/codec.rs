@@ -11,6 +11,7 @@ use super::links::Links;
 use super::row::{self, NARROW, WIDE};
 use super::table::{MOST_ROWS, Table};
 use super::{Entry, Malformed, append};
+use crate::panics::hook;
 
 /// The tables of narrow rows. An event with no packed form has its length for its field.
 const ANTI_MESSAGES: usize = 0;
@@ -45,7 +46,11 @@ impl Codec {
         match entry {
             Entry::AntiMessage(_) => self.narrow[ANTI_MESSAGES].rows.push(narrow(0)),
             Entry::Passive(Envelope { event, .. }) => self.narrow[PASSIVE].rows.push(narrow(event)),
-            Entry::Event(Envelope { event, .. }) => match event.pack() {
+            Entry::Event(Envelope { event, .. }) => match hook(
+                "`pack`",
+                #[inline(always)]
+                || event.pack(),
+            ) {
                 Some(Packed { form, is_on_link, fields }) => {
                     assert!(form < Packed::FORMS, "an event was packed with a form that is too large");
                     let table = 2 * usize::from(form) + usize::from(is_on_link);
@@ -141,7 +146,12 @@ impl Codec {
             let (form, is_on_link) = ((table / 2) as u8, table % 2 == 1);
             for row in self.wide[0].read(links, is_on_link, bits)? {
                 let Envelope { key, to, event: fields } = row::to_fields(row);
-                let event = E::unpack(&Packed { form, is_on_link, fields }).ok_or(Malformed::Event(key))?;
+                let event = hook(
+                    "`unpack`",
+                    #[inline(always)]
+                    || E::unpack(&Packed { form, is_on_link, fields }),
+                )
+                .ok_or(Malformed::Event(key))?;
                 visit(Entry::Event(Envelope { key, to, event }))?;
             }
         }
