@@ -100,8 +100,10 @@ impl Work {
         let workers =
             offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
                 .await;
-        let workers =
-            workers.map_err(|error| Failure::Crashed(format!("it can't start workers: {error}")))?;
+        let workers = workers.map_err(|error| match error.kind() {
+            std::io::ErrorKind::Deadlock => Failure::Fatal(error.to_string()),
+            _ => Failure::Crashed(format!("it can't start workers: {error}")),
+        })?;
         tracing::info!("the workers have started");
         inbox.send_replace(Some(workers.inbox()));
         let is_reported = self.report_start(workers.pids());
@@ -317,8 +319,9 @@ fn diagnose(context: &Context, plan: &Plan, failure: ProcessFailure) -> Failure 
             Failure::Runaway { time: call.key.time(), why }
         }
         ProcessFailure::Crashed(_) | ProcessFailure::OutOfMemory(_) => Failure::Crashed(why),
-        ProcessFailure::Looping(call, _) | ProcessFailure::Aborted(call) | ProcessFailure::Growing(call) => {
-            Failure::Runaway { time: call.key.time(), why }
-        }
+        ProcessFailure::Looping(call, _)
+        | ProcessFailure::Blocked(call, _)
+        | ProcessFailure::Aborted(call)
+        | ProcessFailure::Growing(call) => Failure::Runaway { time: call.key.time(), why },
     }
 }

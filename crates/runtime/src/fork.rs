@@ -11,6 +11,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -22,11 +23,14 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::control::{self, WorkerConfig};
+use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
 /// A template that is stopped for so long is killed, and the epoch starts again.
 const LONGEST_STOP: Duration = Duration::from_secs(2);
+/// One that is blocked for so long is killed too, and the run ends.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A worker process, as its host sees it. It is killed when this is dropped.
 pub(crate) struct WorkerProcess {
@@ -67,15 +71,17 @@ impl Drop for WorkerProcess {
 }
 
 /// For the host: has the template fork the workers, and adopts them. Returns each with the socket to it.
+/// An error of the kind `Deadlock` is the model's fault, and would recur on any host.
 pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
     let (mut template, socket) = spawn_template()?;
     let (done, is_done) = mpsc::channel::<()>();
     let (pid, mut workers) = (Pid::from_child(&template), Vec::new());
+    let was_blocked = &AtomicBool::new(false);
     let received = thread::scope(|scope| -> io::Result<()> {
         let _done = done;
         thread::Builder::new()
             .stack_size(256 << 10)
-            .spawn_scoped(scope, move || kill_if_stopped(pid, &is_done))?;
+            .spawn_scoped(scope, move || kill_if_stuck(pid, &is_done, was_blocked))?;
         control::write(&socket, config)?;
         while workers.len() < config.plan.workers()
             && let Some(worker) = receive_worker(&socket)?
@@ -94,6 +100,12 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
             io::ErrorKind::OutOfMemory,
             format!("the run ran out of memory. {MEMORY_ADVICE}"),
         ));
+    }
+    if status.code() == Some(THREADS_STATUS.into()) {
+        return Err(io::Error::new(io::ErrorKind::Deadlock, THREAD_LEFT));
+    }
+    if was_blocked.load(Relaxed) {
+        return Err(io::Error::new(io::ErrorKind::Deadlock, BUILD_BLOCKED));
     }
     if workers.len() < config.plan.workers() {
         let why = received.err().map(|error| format!(": {error}")).unwrap_or_default();
@@ -117,12 +129,14 @@ fn spawn_template() -> io::Result<(Child, UnixStream)> {
     Ok((child, ours))
 }
 
-/// Nothing else watches the template, and the host would wait for a stopped one for ever.
-fn kill_if_stopped(template: Pid, is_done: &mpsc::Receiver<()>) {
+/// Nothing else watches the template, and the host would wait for ever for one that is stopped or blocked.
+fn kill_if_stuck(template: Pid, is_done: &mpsc::Receiver<()>, was_blocked: &AtomicBool) {
     let (mut watchdog, limits) =
         (Watchdog::default(), WatchdogLimits { handler: Duration::MAX, pause: LONGEST_STOP });
     while is_done.recv_timeout(LONGEST_STOP / 4) == Err(mpsc::RecvTimeoutError::Timeout) {
-        if watchdog.check(template.as_raw_nonzero().get() as u32, None, limits).is_some() {
+        let is_stopped = watchdog.check(template.as_raw_nonzero().get() as u32, None, limits).is_some();
+        was_blocked.fetch_or(watchdog.is_blocked_for(LONGEST_WAIT), Relaxed);
+        if is_stopped || was_blocked.load(Relaxed) {
             _ = process::kill_process(template, Signal::KILL);
         }
     }
@@ -147,9 +161,12 @@ fn receive_worker(template: &UnixStream) -> io::Result<Option<(WorkerProcess, Op
 /// For the template: forks so many workers. In each of them it returns its number and its socket to the host,
 /// and in the template nothing.
 pub(crate) fn fork_workers(host: UnixStream, workers: usize) -> io::Result<Option<(usize, UnixStream)>> {
+    if !threads::is_alone() {
+        signal_hook::low_level::exit(THREADS_STATUS.into());
+    }
     for me in 0..workers {
         let (ours, theirs) = UnixStream::pair()?;
-        // SAFETY: any other thread, such as one that helped to build the model, is idle by now and holds no lock.
+        // SAFETY: the process has no other thread, as was checked above.
         match unsafe { libc::fork() } {
             -1 => return Err(io::Error::last_os_error()),
             0 => {

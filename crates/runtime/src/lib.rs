@@ -22,6 +22,7 @@ mod sequential_watchdog;
 mod shared;
 mod simulation;
 mod starvation;
+mod threads;
 mod time_breakdown;
 mod timeline;
 mod usage;

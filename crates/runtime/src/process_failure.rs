@@ -24,6 +24,8 @@ pub enum ProcessFailure {
     OutOfMemory(Option<Call>),
     /// This call has used up this limit of processor time.
     Looping(Call, Duration),
+    /// This call has been asleep for this long.
+    Blocked(Call, Duration),
     /// This call ended the process.
     Aborted(Call),
     /// This call, which may be speculative, is taking much memory. It is only a reason to stop speculating.
@@ -60,6 +62,11 @@ impl ProcessFailure {
             }
             Self::Looping(call, limit) => format!(
                 "{}, did not return within {limit:?} of processor time. Look for an endless loop in it.\n\
+                 If it is only slow, run again with a larger --handler-limit",
+                name(call)
+            ),
+            Self::Blocked(call, limit) => format!(
+                "{}, did not return: it has waited for {limit:?}. A handler must not wait for a lock or a thread.\n\
                  If it is only slow, run again with a larger --handler-limit",
                 name(call)
             ),

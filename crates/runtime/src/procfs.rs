@@ -18,6 +18,15 @@ impl Stat {
         self.0.split_whitespace().next() == Some("T")
     }
 
+    /// Whether its main thread is waiting for something other than a disk.
+    pub fn is_asleep(&self) -> bool {
+        self.0.split_whitespace().next() == Some("S")
+    }
+
+    pub fn threads(&self) -> Option<u64> {
+        self.field(20)
+    }
+
     /// The processor time that the process has used.
     pub fn cpu(&self) -> Option<Duration> {
         Some(from_ticks(self.field(14)? + self.field(15)?))

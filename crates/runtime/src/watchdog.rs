@@ -10,11 +10,13 @@ use crate::procfs::{Stat, ran_and_waited};
 
 /// A speculative call that is seen to take so much memory is stopped, before it takes all of the machine's.
 const GROWTH_LIMIT: u64 = 1 << 30;
+/// A longer gap between two samples means that the watchdog was held up too, so it counts as only so long.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
 
 /// The limits that a [`Watchdog`] enforces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WatchdogLimits {
-    /// The processor time of one call of a handler.
+    /// The processor time of one call of a handler, and the time for which one is blocked.
     pub handler: Duration,
     /// The time for which a process is stopped.
     pub pause: Duration,
@@ -29,11 +31,24 @@ pub struct Watchdog {
     call: Option<(Call, Sample)>,
     /// When it was first seen stopped, and for how long it had run by then.
     stop: Option<(Instant, Option<Duration>)>,
+    sleep: Option<Sleep>,
+}
+
+/// A stretch of time in which a process's main thread has been asleep, and has not run at all.
+#[derive(Clone, Copy)]
+struct Sleep {
+    length: Duration,
+    last_seen: Instant,
+    /// How long that thread had run when it began.
+    ran: Duration,
+    /// The processor time of all threads, when it began and when it was last seen.
+    cpu: [Duration; 2],
 }
 
 #[derive(Clone, Copy)]
 struct Sample {
     is_stopped: bool,
+    is_asleep: bool,
     /// Not wall time, so that a handler is not blamed for a busy or paused machine.
     cpu: Duration,
     resident: u64,
@@ -55,20 +70,47 @@ impl Watchdog {
         if self.stop.is_some_and(|(since, _)| since.elapsed() >= limits.pause) {
             return Some(ProcessFailure::Interfered(format!("its worker with pid {pid} is stopped")));
         }
+        self.note_sleep(pid, now);
         self.call = call.map(|call| self.call.filter(|(last, _)| *last == call).unwrap_or((call, now)));
         let (call, first) = self.call?;
         if now.cpu.saturating_sub(first.cpu) >= limits.handler {
             return Some(ProcessFailure::Looping(call, limits.handler));
         }
+        if self.is_blocked_for(limits.handler) {
+            return Some(ProcessFailure::Blocked(call, limits.handler));
+        }
         (self.speculates && now.resident > first.resident + GROWTH_LIMIT)
             .then_some(ProcessFailure::Growing(call))
+    }
+
+    fn note_sleep(&mut self, pid: u32, now: Sample) {
+        let times = now.is_asleep.then(|| ran_and_waited(&[pid])).flatten();
+        self.sleep = times.map(|(ran, _)| {
+            let (length, began) = match self.sleep.filter(|sleep| sleep.ran == ran) {
+                Some(sleep) => (sleep.length + sleep.last_seen.elapsed().min(LONGEST_GAP), sleep.cpu[0]),
+                None => (Duration::ZERO, now.cpu),
+            };
+            Sleep { length, last_seen: Instant::now(), ran, cpu: [began, now.cpu] }
+        });
+    }
+
+    /// Whether the main thread has been asleep for so long, while no other thread was at work for it.
+    pub(crate) fn is_blocked_for(&self, limit: Duration) -> bool {
+        self.sleep.is_some_and(|Sleep { length, cpu: [began, now], .. }| {
+            length >= limit && now.saturating_sub(began) < length / 20
+        })
     }
 }
 
 impl Sample {
     fn of(pid: u32) -> Option<Self> {
         let stat = Stat::of(pid)?;
-        Some(Self { is_stopped: stat.is_stopped(), cpu: stat.cpu()?, resident: stat.resident()? })
+        Some(Self {
+            is_stopped: stat.is_stopped(),
+            is_asleep: stat.is_asleep(),
+            cpu: stat.cpu()?,
+            resident: stat.resident()?,
+        })
     }
 }
 

@@ -21,6 +21,7 @@ use crate::timeline::Timeline;
 use crate::waiting::Waiter;
 use crate::{
     Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, fork, load, on_out_of_memory,
+    threads,
 };
 
 /// The argument with which the program is started to make a host's workers. It should then call
@@ -51,6 +52,7 @@ impl Template {
         let host = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         let config: WorkerConfig = control::read(&host)?;
         fork::die_with(config.host_pid)?;
+        threads::confine_rayon()?;
         Ok(Self { host, config })
     }
 
