@@ -124,6 +124,11 @@ impl<'m, M: Model> Sequential<'m, M> {
         self.effects.observations.clear();
     }
 
+    /// The LPs that have been started.
+    pub(crate) fn lps(&self) -> &[Process<M>] {
+        &self.lps
+    }
+
     /// The events that have happened so far.
     pub fn totals(&self) -> Totals {
         self.ledger.totals

@@ -10,6 +10,7 @@ use warpsim_engine::{Diagnostic, Ledger, Totals, catch_hook_panics, count_lps};
 use warpsim_model::{Model, Rows, Segment, Summary, Table, TableId, TableSize, Time};
 
 use crate::Template;
+use crate::shared::SharedHeap;
 
 /// What the runtime and the program need of a model.
 pub trait Simulation: Send + Sync {
@@ -108,11 +109,14 @@ impl<M: Model> Simulation for M {
     }
 
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_> {
-        Box::new(Reference {
-            model: self,
-            run: Sequential::new(self),
-            checker: checked.then(|| Checker::new(self)),
-        })
+        if !checked {
+            return Box::new(Reference { model: self, run: Sequential::new(self), checker: None });
+        }
+        // The run allocates from a shared heap as a worker would, so that memory from before it can be told apart.
+        let heap = SharedHeap::create(1).expect("a process can make a heap for one checked run");
+        let checker = Checker::new(self).watch_memory(SharedHeap::private_frees);
+        let run = heap.within(0, || Sequential::new(self));
+        Box::new(Reference { model: self, run, checker: Some((checker, heap)) })
     }
 
     fn describe_call(&self, call: Call) -> String {
@@ -136,13 +140,13 @@ impl<M: Model> Simulation for M {
 struct Reference<'m, M: Model> {
     model: &'m M,
     run: Sequential<'m, M>,
-    checker: Option<Checker<'m, M>>,
+    checker: Option<(Checker<'m, M>, &'static SharedHeap)>,
 }
 
 impl<M: Model> Replay for Reference<'_, M> {
     fn run(&mut self, until: Time, budget: u64) -> Result<Pause, Failure> {
         catch_hook_panics(|| match &mut self.checker {
-            Some(checker) => checker.run(&mut self.run, until, budget),
+            Some((checker, heap)) => heap.within(0, || checker.run(&mut self.run, until, budget)),
             None => self.run.run(until, budget).map_err(Failure::Impossible),
         })
         .map_err(Failure::Hook)?

@@ -249,10 +249,18 @@ impl<M: Model> Turn<'_, M> {
     /// Builds the LPs, at time zero.
     pub fn start(&mut self) {
         self.block.lps.reserve_exact(self.block.ids.len());
+        let mut snapshot = Vec::new();
         for id in self.block.ids.clone().map(LpId) {
             let Workspace { effects, ledger, .. } = self.worker;
             match Process::start(self.model, id, effects, &mut ledger.output) {
-                Ok(process) => self.block.lps.push(Lp::new(id, process, self.pool)),
+                Ok(process) => {
+                    // `start` may have taken memory from the model, which is private to this process. A copy is in
+                    // the heap that all workers share.
+                    snapshot.clear();
+                    process.take_snapshot(&mut snapshot);
+                    drop(process);
+                    self.block.lps.push(Lp::new(id, Process::restore(&snapshot), self.pool));
+                }
                 Err(diagnostic) => return self.fail_to_start(id, diagnostic),
             }
             self.commit_sends();

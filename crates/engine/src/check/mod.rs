@@ -1,17 +1,19 @@
 //! The check mode: a sequential run in which every event is run, undone and run again.
 //!
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
-//! event that does not come back, a handler that is not deterministic, and one that breaks the rules on passive events.
+//! event that does not come back, a `start` or a handler that is not deterministic, a state that holds memory which other
+//! workers can't reach, and a breach of the rules on passive events.
 
 mod deferral;
+mod start;
 
 use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use deferral::DeferralCheck;
-use warpsim_model::{Context, Effects, Envelope, Event, Impossible, Model, Time, impossible, snapshot};
+use warpsim_model::{Context, Effects, Envelope, Event, Impossible, LpId, Model, Time, impossible, snapshot};
 
-use crate::execution::Process;
+use crate::execution::{Process, count_lps};
 use crate::panics::{attempt, catch, hook};
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, HookPanic, Ledger};
@@ -38,16 +40,34 @@ pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Failure> {
 pub struct Checker<'m, M: Model> {
     model: &'m M,
     deferral: Option<DeferralCheck<'m, M>>,
+    has_checked_starts: bool,
+    /// See [`Self::watch_memory`].
+    private_frees: fn() -> u64,
 }
 
 impl<'m, M: Model> Checker<'m, M> {
     /// A checker of `model`'s handlers.
     pub fn new(model: &'m M) -> Self {
-        Self { model, deferral: model.defers_passive_events().then(|| DeferralCheck::new(model)) }
+        let deferral = model.defers_passive_events().then(|| DeferralCheck::new(model));
+        Self { model, deferral, has_checked_starts: false, private_frees: || 0 }
+    }
+
+    /// Also checks that no handler puts memory from before the run into its LP. `private_frees` counts how often
+    /// this thread has freed such memory.
+    pub fn watch_memory(self, private_frees: fn() -> u64) -> Self {
+        Self { private_frees, ..self }
     }
 
     /// As [`Sequential::run`], with every event checked.
     pub fn run(&mut self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
+        if !std::mem::replace(&mut self.has_checked_starts, true) {
+            let mut effects = Effects::new(count_lps(&self.model.layout()));
+            for (id, lp) in (0..).map(LpId).zip(run.lps()) {
+                start::check_start(self.model, id, lp, &mut effects).map_err(|reason| {
+                    Failure::Handler(Box::new(Diagnostic::of_start(self.model, id, &reason)))
+                })?;
+            }
+        }
         let mut at_fault = false;
         let result = run.run_with(until, budget, |lp, envelope, effects| {
             self.run_twice(lp, envelope, effects).inspect_err(|_| at_fault = true)?
@@ -80,6 +100,14 @@ impl<'m, M: Model> Checker<'m, M> {
                 "the handler did something else when the event was undone and run again: it is not \
                  deterministic, or depends on state that does not come back (the other run left {:?})",
                 restored.state
+            ));
+        }
+        let frees = (self.private_frees)();
+        drop(restored);
+        if (self.private_frees)() != frees {
+            return Err(impossible!(
+                "the handler put memory that was allocated before the run into its LP, where other workers can't \
+                 reach it. Copy what the LP needs, and take nothing out of the model or a `static`"
             ));
         }
         if shortcut.is_some_and(|shortcut| shortcut != original) {

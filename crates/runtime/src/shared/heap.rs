@@ -10,6 +10,7 @@
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::io;
 use std::ptr::{self, null_mut};
 use std::sync::OnceLock;
@@ -24,6 +25,10 @@ use super::granules::{Granules, shared_slice};
 static HEAP: OnceLock<SharedHeap> = OnceLock::new();
 /// The arena that this process allocates from, if any.
 static CURRENT: AtomicPtr<Arena> = AtomicPtr::new(null_mut());
+
+thread_local! {
+    static PRIVATE_FREES: Cell<u64> = const { Cell::new(0) };
+}
 
 pub(crate) struct SharedHeap {
     granules: Granules,
@@ -44,11 +49,22 @@ impl SharedHeap {
         CURRENT.store(ptr::from_ref(&self.arenas[arena]).cast_mut(), Release);
     }
 
+    /// Has all that this process allocates come from an arena, until `work` returns.
+    pub fn within<T>(&'static self, arena: usize, work: impl FnOnce() -> T) -> T {
+        self.enter(arena);
+        let value = work();
+        CURRENT.store(null_mut(), Release);
+        value
+    }
+
+    /// How often this thread has freed memory that lies outside the heap.
+    pub fn private_frees() -> u64 {
+        PRIVATE_FREES.get()
+    }
+
     /// Makes a value in an arena, with all that it allocates, and never frees it.
     pub fn leak<T>(&'static self, arena: usize, make: impl FnOnce() -> T) -> io::Result<&'static T> {
-        self.enter(arena);
-        let value = Box::leak(Box::new(make()));
-        CURRENT.store(null_mut(), Release);
+        let value = self.within(arena, || Box::leak(Box::new(make())));
         match owner_of(ptr::from_mut(value).cast()) {
             Some(_) => Ok(value),
             None => {
@@ -116,7 +132,10 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         unsafe {
             match owner_of(pointer) {
                 Some(arena) => arena.lock().free(pointer, layout.size(), layout.align()),
-                None => System.dealloc(pointer, layout),
+                None => {
+                    PRIVATE_FREES.set(PRIVATE_FREES.get() + 1);
+                    System.dealloc(pointer, layout)
+                }
             }
         }
     }
