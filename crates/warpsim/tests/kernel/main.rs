@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod exactness;
+mod habits;
 mod memory_estimate;
 mod messages;
 mod processes;

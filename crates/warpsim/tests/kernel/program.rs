@@ -33,6 +33,12 @@ impl Program {
         Self { path, scenario: "tests/fixtures/relay_race.toml".into(), flags: flags.to_owned() }
     }
 
+    /// The other program in `fixtures`.
+    pub fn habit(habit: &str) -> Self {
+        let path = Path::new(WARPSIM).with_file_name("examples/habits");
+        Self { path, scenario: "tests/fixtures/habits.toml".into(), flags: format!("--set habit={habit}") }
+    }
+
     pub fn command(&self, flags: &str) -> (Command, TempDir) {
         self.command_in(TempDir::new().unwrap(), flags)
     }

@@ -1,0 +1,84 @@
+//! A model in safe Rust gets the sequential result, or is told what it does wrong. It never gets another result,
+//! and never hangs.
+
+use crate::program::{Finished, Program};
+
+/// Checks that a run has published nothing, and has said all of `phrases`, however its lines are wrapped.
+#[track_caller]
+fn assert_named(run: &Finished, phrases: &[&str]) {
+    let words =
+        Vec::from_iter(run.stderr.split_whitespace().filter(|word| !["│", "|"].contains(word))).join(" ");
+    assert!(run.status == Some(1) && phrases.iter().all(|phrase| words.contains(phrase)), "{words}");
+    assert_eq!((run.file("result.json"), run.file("diagnostic.json")), (None, None));
+}
+
+#[test]
+fn a_model_with_no_bad_habit_passes_the_check() {
+    let game = Program::habit("none");
+    assert_eq!(game.run("--check-handlers").result(), game.run("--workers 2").result());
+}
+
+#[test]
+fn a_list_that_start_takes_from_the_model_moves_with_its_lp() {
+    let game = Program::habit("moves-list-in-start");
+    assert_eq!(game.run("--workers 2 --optimism none").result(), game.run("--sequential").result());
+}
+
+#[test]
+fn the_check_names_a_start_that_changes_the_model() {
+    assert_named(
+        &Program::habit("moves-list-in-start").run("--check-handlers"),
+        &["LP 0", "`start` did something else"],
+    );
+}
+
+#[test]
+fn the_check_names_a_handler_that_keeps_memory_from_before_the_run() {
+    assert_named(
+        &Program::habit("pools-lists").run("--check-handlers"),
+        &["allocated before the run", "Copy"],
+    );
+}
+
+#[test]
+fn a_model_that_uses_rayon_gets_the_sequential_result() {
+    let game = Program::habit("uses-rayon");
+    assert_eq!(game.run("--workers 2").result(), game.run("--sequential").result());
+}
+
+#[test]
+fn a_build_that_leaves_a_thread_running_is_named() {
+    assert_named(&Program::habit("keeps-thread").run("--workers 2"), &["`build` left a thread running"]);
+}
+
+#[test]
+fn a_build_that_waits_for_a_thread_that_workers_do_not_have_is_named() {
+    assert_named(
+        &Program::habit("awaits-rayon-in-build").run("--workers 2"),
+        &["`build` waits", "`rayon::spawn`"],
+    );
+}
+
+#[test]
+fn a_handler_that_waits_for_ever_is_named() {
+    for flags in ["--sequential", "--workers 2"] {
+        let run = Program::habit("deadlocks").run(&format!("{flags} --handler-limit 500ms"));
+        assert_named(&run, &["the handler of LP", "a lock or a thread"]);
+    }
+}
+
+#[test]
+fn a_panic_in_a_hook_is_reported_as_that_and_not_as_a_bug_of_the_design() {
+    let (sequential, safe, speculative) =
+        ("--sequential", "--workers 2 --optimism none", "--workers 2 --optimism unbounded");
+    for (habit, hook, runs) in [
+        ("anticipate", "`anticipate`", &[sequential, speculative][..]),
+        ("hash", "an event's `Hash`", &[sequential, safe, speculative]),
+        ("serialize", "a state's `Serialize`", &["--check-handlers", speculative]),
+    ] {
+        for flags in runs {
+            let run = Program::habit(&format!("panics-in-{habit}")).run(flags);
+            assert_named(&run, &[&format!("{hook} panicked at"), "habits.rs", "butterfingers"]);
+        }
+    }
+}
