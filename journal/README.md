@@ -10,6 +10,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Cancelling lazily, and sending at once](cancellation.md)
 - [What suspension saves](suspension.md)
 - [One heap for a host's worker processes](shared-heap.md)
+- [State that is safe to move](portable-state.md)
 - [The seeded simulation test](simulation-test.md)
 - [How few events a packet can cost](router-events.md)
 - [What UGAL compares](ugal.md)

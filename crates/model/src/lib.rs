@@ -58,19 +58,32 @@
 //!
 //! # The rules
 //!
-//! - A handler depends only on the model, its LP's state, the event and its [`Context`]. No clocks,
+//! - States, events and observations are [plain owned data](Portable). The compiler checks that.
+//! - `start` and the handler depend only on the model, the LP's state, the event and the [`Context`]. No clocks,
 //!   no globals, no hash-map order, and `libm` for `ln` and `exp`.
+//! - The model does not change, and an LP takes copies of its data, never the memory itself.
 //! - All of an LP's state survives a trip through `serde`.
 //! - So does every event, and one that is [packed](Event::pack) by hand comes back the same.
 //!
-//! `warpsim run --check-handlers` tests all three on every event, and names the handler at fault.
+//! `warpsim run --check-handlers` tests the rest by repeating every `start` and every event, and names the one at
+//! fault. It runs in one process, so it can't catch:
 //!
-//! States, events and observations are also [plain data](Portable), which the compiler checks.
+//! - an input that is the same in two calls in a row, but not in two processes: a coarse clock, the process id, the
+//!   environment, a file, the number of threads, the platform's `ln`, or the order of a hash map that the model or a
+//!   `static` holds;
+//! - a `build`, `layout`, `tally`, `finish` or `conclude` that depends on any of those, or on earlier calls;
+//! - a mistake in code that the scenario never reaches, or that only a speculative state does.
+//!
+//! `warpsim verify` finds most of those, by comparing a parallel run with a sequential one in a new process.
+//!
+//! Workers are forked, and have one thread each. Rayon's parallel iterators work there, on that thread. A `build` that
+//! leaves a thread of its own running, or a handler that waits for ever, ends the run with exit status 1 and advice.
 //!
 //! Other mistakes can't change a result. No two events can have one [key](Key), and [`Statistics`] can't
 //! depend on order. An event that crosses a seam of the [layout](Model::layout) faster than the seam's
 //! lookahead halts every run with the same diagnostic, and so does a panic in `start`, `handle`, `tally`,
-//! `finish` or `conclude`.
+//! `finish` or `conclude`. A panic in any other code of the model's, such as `anticipate` or an event's `Hash`, is no
+//! verdict on the design: the run names that code, and ends with exit status 1.
 //!
 //! A handler may be shown a state that could never arise, because it is running ahead on a guess.
 //! It need not cope: it returns [`Impossible`], or panics, and the engine works out whether the

@@ -41,7 +41,8 @@ pub trait Model: Sized + Send + Sync + 'static {
         false
     }
 
-    /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away.
+    /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away,
+    /// so the LP may not be ready for it yet, and this must not panic then.
     #[inline]
     fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}
 
