@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use warpsim_recovery::{EtcdCluster, EtcdMember, HostId, Input, Proposal, RunState};
 
+use crate::machine::Sickness;
 use crate::world::{STEP, World};
 
 #[derive(Clone)]
@@ -107,7 +108,7 @@ impl World {
         let asked = cluster.voters[0];
         let group = Vec::from_iter(self.hosts().filter_map(|host| {
             let machine = &self.machines[host.index()];
-            let is_up = machine.process.as_ref()?.runs_etcd && self.reaches(asked.host, host);
+            let is_up = machine.process.as_ref()?.runs_etcd && self.reaches_member(asked.host, host);
             machine.disk.etcd_member.clone().filter(|data| is_up && data.cluster == cluster.id)
         }));
         let running = Vec::from_iter(group.iter().map(|data| data.member));
@@ -120,7 +121,7 @@ impl World {
         let leaders = Vec::from_iter(group.iter().filter(could_lead));
         if leaders.is_empty()
             || self.is_etcd_down
-            || !self.reaches(from, asked.host)
+            || !self.reaches_member(from, asked.host)
             || !running.contains(&asked)
         {
             return None;
@@ -133,6 +134,12 @@ impl World {
             self.machines[member.host.index()].disk.etcd_member.as_mut().unwrap().log = log.clone();
         }
         Some(answer)
+    }
+
+    fn reaches_member(&self, from: HostId, host: HostId) -> bool {
+        self.machines[host.index()].paused_until <= self.now
+            && self.can_connect(from, host)
+            && !self.suffers(host, Sickness::DiskHangs)
     }
 
     /// The hosts on which etcd members run.

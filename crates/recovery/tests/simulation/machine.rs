@@ -21,7 +21,19 @@ pub struct Machine {
     pub is_starved: bool,
     /// How long its disk takes over each task, beyond the usual.
     pub disk_delay: Duration,
-    pub cannot_start_workers: bool,
+    pub sickness: Option<Sickness>,
+}
+
+/// What may be wrong with a machine whose host runs and sends its heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sickness {
+    /// A firewall drops the connections that others open to it.
+    AcceptsNoConnections,
+    /// Or those that it opens.
+    OpensNoConnections,
+    DiskHangs,
+    WorkersCrash,
+    WorkersAreKilled,
 }
 
 pub struct Process {
@@ -33,6 +45,8 @@ pub struct Process {
     pub disk_idle_since: Duration,
     pub epoch: Option<EpochTask>,
     pub runs_etcd: bool,
+    /// Whether it is stopped by a signal, which its etcd member has not had.
+    pub is_stopped: bool,
 }
 
 pub struct EpochTask {

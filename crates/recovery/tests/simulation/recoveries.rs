@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, HostId, Input};
 
+use crate::machine::Sickness;
 use crate::workers::Runaway;
 use crate::world::{Setup, World};
 use crate::{SECOND, under_way};
@@ -120,7 +121,7 @@ fn a_run_of_three_ends_although_one_host_cannot_work_or_cannot_reach_another() {
     for is_cut in [false, true] {
         let mut world = under_way(Setup { end: Time(1000), ..Setup::of(3) });
         world.cuts.extend(is_cut.then_some((HostId(1), HostId(2))));
-        world.machines[2].cannot_start_workers = !is_cut;
+        world.machines[2].sickness = (!is_cut).then_some(Sickness::WorkersCrash);
         world.kill_worker(HostId(1));
         assert!(world.publishes_within(60 * SECOND, HostId(0)));
     }
@@ -129,7 +130,7 @@ fn a_run_of_three_ends_although_one_host_cannot_work_or_cannot_reach_another() {
 #[test]
 fn a_host_that_answers_but_cannot_work_is_left_out() {
     let mut world = under_way(Setup::of(4));
-    world.machines[2].cannot_start_workers = true;
+    world.machines[2].sickness = Some(Sickness::WorkersCrash);
     world.kill_worker(HostId(1));
     assert!(world.commits_within(3 * SECOND));
     assert_eq!(world.working(), [0, 1, 3]);

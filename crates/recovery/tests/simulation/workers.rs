@@ -9,7 +9,7 @@ use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, HostId, Input, Pids, Plan, Stored};
 
-use crate::machine::{DiskTask, EpochTask};
+use crate::machine::{DiskTask, EpochTask, Sickness};
 use crate::promises::totals;
 use crate::world::{STEP, World};
 
@@ -42,15 +42,20 @@ impl World {
             holders.iter().any(|&at| self.reaches(host, at) && self.machines[at.index()].disk.read(file))
                 || self.store.read(file)
         });
+        let holders = plan.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, holders)| holders);
+        let unreachable = holders.copied().find(|&at| self.is_firewalled(host, at)).map(Failure::Unreachable);
+        let has_workers = plan.working().any(|member| member.host == host);
         let machine = &mut self.machines[host.index()];
         machine.disk.has_joined = true;
         let (starved, to_store, awaited) = Default::default();
         machine.process.as_mut().unwrap().epoch =
             Some(EpochTask { plan, patience, starved, to_store, awaited });
-        let input = match is_loaded {
-            _ if machine.cannot_start_workers => Input::Failed(epoch, Failure::Crashed("no workers".into())),
-            true => Input::Started(epoch, Pids { host: host.0, workers: vec![] }),
-            false => Input::Failed(epoch, Failure::Transient("a file is missing".into())),
+        let input = match machine.sickness.filter(|_| has_workers) {
+            Some(Sickness::DiskHangs) => return,
+            Some(Sickness::WorkersCrash) => Input::Failed(epoch, Failure::Crashed("no workers".into())),
+            Some(Sickness::WorkersAreKilled) => Input::Failed(epoch, Failure::Killed("no memory".into())),
+            _ if is_loaded => Input::Started(epoch, Pids { host: host.0, workers: vec![] }),
+            _ => Input::Failed(epoch, unreachable.unwrap_or(Failure::Transient("a file is missing".into()))),
         };
         self.tell(host, input);
     }
@@ -125,6 +130,9 @@ impl World {
             let failed = |bug: Runaway| {
                 Input::Failed(plan.epoch, Failure::Runaway { time: bug.time, why: "it ran away".into() })
             };
+            if runaway.is_none() && self.suffers(plan.leader, Sickness::DiskHangs) {
+                return;
+            }
             return self.tell(plan.leader, runaway.map_or(Input::Published(b"result".into()), failed));
         }
         let stop = plan.stop(self.setup.until);

@@ -12,7 +12,7 @@ use warpsim_recovery::{
 };
 
 use crate::etcd::Request;
-use crate::machine::{Disk, DiskTask, Machine, Process};
+use crate::machine::{Disk, DiskTask, Machine, Process, Sickness};
 use crate::promises::Promises;
 use crate::workers::{Progress, Runaway};
 
@@ -76,6 +76,8 @@ pub struct World {
     pub promises: Promises,
     pub trace: bool,
     in_flight: Vec<(Duration, HostId, Event)>,
+    /// When a message last passed between two hosts, whichever way. Their link is closed once it is idle.
+    last_used: BTreeMap<[HostId; 2], Duration>,
 }
 
 impl World {
@@ -112,6 +114,7 @@ impl World {
             promises,
             trace: std::env::var_os("WARPSIM_TRACE").is_some(),
             in_flight: Vec::new(),
+            last_used: BTreeMap::new(),
             setup,
         }
     }
@@ -162,6 +165,7 @@ impl World {
             disk_idle_since: self.now,
             epoch: None,
             runs_etcd: false,
+            is_stopped: false,
         });
     }
 
@@ -221,11 +225,37 @@ impl World {
 
     pub fn is_awake(&self, host: HostId) -> bool {
         let machine = &self.machines[host.index()];
-        machine.process.is_some() && machine.paused_until <= self.now
+        machine.process.as_ref().is_some_and(|process| !process.is_stopped)
+            && machine.paused_until <= self.now
     }
 
+    pub fn suffers(&self, host: HostId, sickness: Sickness) -> bool {
+        self.machines[host.index()].sickness == Some(sickness)
+    }
+
+    /// Whether the first host can open a connection to the second.
     pub fn reaches(&self, a: HostId, b: HostId) -> bool {
-        self.is_awake(b) && !self.is_cut(a, b) && !self.is_cut(b, a)
+        self.is_awake(b) && self.can_connect(a, b)
+    }
+
+    /// Likewise, to any process on that machine.
+    pub fn can_connect(&self, a: HostId, b: HostId) -> bool {
+        !self.is_cut(a, b) && !self.is_cut(b, a) && !self.is_firewalled(a, b)
+    }
+
+    pub fn is_firewalled(&self, a: HostId, b: HostId) -> bool {
+        a != b
+            && (self.suffers(a, Sickness::OpensNoConnections)
+                || self.suffers(b, Sickness::AcceptsNoConnections))
+    }
+
+    /// Whether a message gets past the firewalls. It may use a link that its receiver has opened.
+    fn use_link(&mut self, from: HostId, to: HostId) -> bool {
+        let ends = [from.min(to), from.max(to)];
+        let is_open = self.last_used.get(&ends).is_some_and(|&used| self.now - used < STEP * 100);
+        let is_usable = is_open || !self.is_firewalled(from, to);
+        self.last_used.extend(is_usable.then_some((ends, self.now)));
+        is_usable
     }
 
     fn is_cut(&self, a: HostId, b: HostId) -> bool {
@@ -233,6 +263,9 @@ impl World {
     }
 
     fn use_disk(&mut self, host: HostId) {
+        if self.suffers(host, Sickness::DiskHangs) {
+            return;
+        }
         let Machine { process: Some(process), disk, disk_delay, .. } = &mut self.machines[host.index()]
         else {
             return;
@@ -295,8 +328,10 @@ impl World {
         let plan = self.process(host).unwrap().epoch.as_ref().map(|task| task.plan.clone());
         let is_shared = self.setup.has_store && plan.as_ref().is_some_and(|plan| plan.leader == host);
         let arrival = self.now + self.latency();
+        let has_disk = !self.suffers(host, Sickness::DiskHangs);
         match action {
             Action::Send(to, _) if self.is_cut(host, to) || self.random.chance(self.loss) => {}
+            Action::Send(to, _) if !self.use_link(host, to) => {}
             Action::Send(to, _) if self.process(to).is_none() => self.tell(host, Input::Gone(to)),
             Action::Send(to, message) => {
                 self.in_flight.push((arrival, to, Event::Input(Input::Message(host, message))))
@@ -325,6 +360,7 @@ impl World {
             }
             Action::RememberEtcd(etcd) => self.queue(host, DiskTask::RememberEtcd(etcd)),
             Action::RunEtcdMember(member) => self.run_etcd_member(host, member),
+            Action::Fetch(..) if !has_disk => {}
             Action::Fetch(_, bytes) => match self.fetch_time.filter(|_| !self.random.chance(self.loss)) {
                 Some(time) => self.deliver_after(time, host, Input::Published(bytes)),
                 None => self.tell(host, Input::FetchFailed),
@@ -348,7 +384,7 @@ impl World {
             Action::End(Ending::Failed(why)) => self.failures.push(why),
             Action::Exit => {
                 self.machines[host.index()].disk_delay = Duration::ZERO;
-                while !self.process(host).unwrap().disk_queue.is_empty() {
+                while has_disk && !self.process(host).unwrap().disk_queue.is_empty() {
                     self.use_disk(host);
                 }
                 self.machines[host.index()].process = None;

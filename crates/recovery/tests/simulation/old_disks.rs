@@ -1,0 +1,75 @@
+//! Runs drawn from seeds, in which some disks come back old or empty after a power cut.
+//!
+//! Before the cut, each host is left in the run, left behind, or left out while its etcd member goes on. So the
+//! hosts that record a commit need not be those that vote for it.
+
+use warpsim_recovery::HostId;
+
+use crate::SECOND;
+use crate::machine::Disk;
+use crate::random::{for_each_seed, keep_running};
+use crate::world::World;
+
+#[test]
+fn one_lost_disk_takes_no_commit_back() {
+    for_each_seed(|world| lose_disks_in_power_cuts(world, 1));
+}
+
+#[test]
+fn two_lost_disks_take_no_commit_back() {
+    for_each_seed(|world| lose_disks_in_power_cuts(world, 2));
+}
+
+fn lose_disks_in_power_cuts(world: &mut World, count: usize) {
+    for _ in 0..2 {
+        commit_with_every_host(world);
+        let old_disks = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.clone()));
+        let mut witnesses = commit_without_some_hosts(world);
+        world.cut_power();
+        for _ in 0..count.min(witnesses.len()).min(world.machines.len() - 1) {
+            let host = witnesses.swap_remove(world.random.below(witnesses.len() as u64) as usize);
+            let is_old = world.random.chance(0.8);
+            world.log(format_args!("{host} loses its disk; it gets an old one: {is_old}"));
+            world.machines[host.index()].disk =
+                if is_old { old_disks[host.index()].clone() } else { Disk::default() };
+        }
+        for host in world.hosts() {
+            if !witnesses.contains(&host) || world.random.chance(0.1) {
+                world.boot(host);
+            }
+        }
+        world.commits_within(13 * SECOND);
+    }
+    commit_with_every_host(world);
+}
+
+fn commit_with_every_host(world: &mut World) {
+    world.heal();
+    let before = world.promises.announced;
+    let is_whole = |world: &World| world.last_plan().members.len() == world.machines.len();
+    assert!(keep_running(world, |world| world.promises.announced > before && is_whole(world)));
+    world.run_for(2 * SECOND);
+}
+
+/// Returns the hosts that are left in the run.
+fn commit_without_some_hosts(world: &mut World) -> Vec<HostId> {
+    let (mut witnesses, mut voters) = (Vec::from_iter(world.hosts()), world.etcd_hosts());
+    // Any more, and etcd would have no quorum.
+    let mut spare_voters = voters.len().saturating_sub(1) / 2;
+    let least = (3 + world.random.below(3) as usize).min(witnesses.len());
+    while witnesses.len() > least {
+        let host = witnesses.swap_remove(world.random.below(witnesses.len() as u64) as usize);
+        let is_voter = voters.extract_if(.., |voter| *voter == host).count() > 0;
+        if is_voter && spare_voters == 0 {
+            world.log(format_args!("{host} is stopped, and its etcd member goes on"));
+            world.process(host).unwrap().is_stopped = true;
+        } else {
+            spare_voters -= usize::from(is_voter);
+            world.crash(host);
+        }
+    }
+    for _ in 0..3 {
+        world.commits_within(12 * SECOND);
+    }
+    witnesses
+}

@@ -1,0 +1,54 @@
+//! Runs drawn from seeds, in which one host falls sick at some moment and never recovers. As often as not it leads.
+
+use warpsim_model::Time;
+use warpsim_recovery::HostId;
+
+use crate::SECOND;
+use crate::machine::Sickness;
+use crate::random::for_each_seed;
+use crate::world::{STEP, World};
+
+#[test]
+fn no_host_behind_a_firewall_keeps_the_others_from_the_result() {
+    for_each_seed(|world| finish_despite(world, Sickness::AcceptsNoConnections));
+    for_each_seed(|world| finish_despite(world, Sickness::OpensNoConnections));
+}
+
+#[test]
+fn nor_does_one_whose_disk_hangs() {
+    for_each_seed(|world| finish_despite(world, Sickness::DiskHangs));
+}
+
+#[test]
+fn nor_does_one_that_cannot_start_its_workers() {
+    for_each_seed(|world| finish_despite(world, Sickness::WorkersCrash));
+}
+
+#[test]
+fn nor_does_one_whose_workers_are_always_killed() {
+    for_each_seed(|world| finish_despite(world, Sickness::WorkersAreKilled));
+}
+
+fn finish_despite(world: &mut World, sickness: Sickness) {
+    if world.machines.len() == 1 {
+        return;
+    }
+    world.boot_all();
+    world.setup.end = Time(100 + world.random.below(400));
+    let longest_wait = [1, 20, 500][world.random.below(3) as usize];
+    let wait = STEP * world.random.below(longest_wait) as u32;
+    world.run_for(wait);
+    let leader = world.promises.plans.last().map_or(HostId(0), |plan| plan.leader);
+    let sick = if world.random.chance(0.5) { leader } else { world.pick_host() };
+    world.log(format_args!("{sick} falls sick: {sickness:?}"));
+    world.machines[sick.index()].sickness = Some(sickness);
+    if world.random.chance(0.7) {
+        let host = world.pick_host();
+        world.kill_worker(host);
+    }
+    let have_others_ended = |world: &mut World| {
+        let mut others = world.hosts().filter(|&host| host != sick).map(|host| &world.machines[host.index()]);
+        others.all(|machine| machine.disk.published.is_some() && machine.process.is_none())
+    };
+    assert!(world.run_until(200 * SECOND, have_others_ended), "the run never ends: {:?}", world.failures);
+}
