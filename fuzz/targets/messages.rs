@@ -51,7 +51,7 @@ impl Host {
             checkpoint_every: Some(STEP),
             until: None,
         };
-        Self { me: config.me, node: Node::new(config, []), steps: 0, epoch: None, etcd: RunState::default() }
+        Self { me: config.me, node: Node::new(config, None), steps: 0, epoch: None, etcd: RunState::default() }
     }
 
     /// Returns the messages that it sends.
@@ -113,7 +113,7 @@ fn named_in(action: &Action) -> Vec<HostId> {
             members.chain(holders).collect()
         }
         Action::RunEtcdMember(Some((etcd, _)))
-        | Action::Propose(_, etcd, ..)
+        | Action::Propose(_, Some(etcd), ..)
         | Action::Reconfigure(_, etcd) => etcd.members().map(|member| member.host).collect(),
         _ => Vec::new(),
     }

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 use warpsim_recovery::{HostId, Input, Plan};
 
 use crate::bulk::{self, Request};
@@ -36,7 +37,8 @@ pub(crate) async fn publish(
     write: impl FnOnce() -> Result<(), String> + Send + 'static,
 ) {
     let here = context.clone();
-    match offload(move || write().map_err(Error::Other).and_then(|()| show_published(&here))).await {
+    let publish = offload(move || write().map_err(Error::Other).and_then(|()| show_published(&here)));
+    match context.say_if_slow(format!("{} to write the run's files", context.me), publish).await {
         Ok(mut completion) => {
             let members = plan.members.iter().map(|member| member.host).take(completion.quota());
             completion.keepers.extend(members.filter(|&host| host != context.me));
@@ -56,11 +58,13 @@ pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
 
 /// A host that has missed the ending may still find it, in a folder that it shares. One that was `told` of it
 /// when it last ran has by now given the keepers a chance to offer the files.
-pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) {
+pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) -> JoinHandle<()> {
     let look = move || {
-        show_published(&context).ok().or(told).map(|found| context.tell(Input::Published(found.to_bytes())))
+        if let Some(found) = show_published(&context).ok().or(told) {
+            context.tell(Input::Published(found.to_bytes()));
+        }
     };
-    tokio::task::spawn_blocking(look);
+    tokio::task::spawn_blocking(look)
 }
 
 impl Completion {
@@ -82,17 +86,24 @@ impl Completion {
     pub(crate) async fn fetch_files(self, context: Arc<Context>, source: HostId) {
         let (out, summary) = (context.settings.out.clone(), self.summary.clone());
         let is_keeper = context.me.index() < self.quota() || self.keepers.contains(&context.me);
-        let mut fetched = if is_keeper && !Publication::is_in(&out) { Err(Failure::Sender) } else { Ok(()) };
+        let folder = out.clone();
+        let mut fetched = if is_keeper && !offload(move || Publication::is_in(&folder)).await {
+            Err(Failure::Sender)
+        } else {
+            Ok(())
+        };
         if fetched.is_err() && self.table_bytes == 0 {
             fetched =
                 offload(move || Installation::begin(summary, &out)?.finish()).await.map_err(Failure::Disk);
         }
         let others = self.keepers.iter().filter(|&&keeper| keeper != source && keeper != context.me);
         for &keeper in [&source].into_iter().chain(others).take(KEEPERS) {
-            if matches!(fetched, Err(Failure::Sender))
-                && let Ok(link) = bulk::open(&context, keeper, Request::Publication).await
-            {
-                fetched = transfer::receive(link, &context.settings.out).await;
+            if matches!(fetched, Err(Failure::Sender)) {
+                let fetch = async {
+                    let link = bulk::open(&context, keeper, Request::Publication).await;
+                    transfer::receive(link.map_err(|_| Failure::Sender)?, &context.settings.out).await
+                };
+                fetched = context.say_if_slow(format!("{keeper} to send the run's files"), fetch).await;
             }
         }
         match fetched {

@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
-use warpsim_recovery::{Announcement, Config, Failure, HostId, Input};
+use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::Store;
 use warpsim_transport::{Network, PendingLinks};
@@ -83,6 +83,16 @@ impl Context {
 
     pub fn notice(&self, text: impl ToString) {
         self.raise(Event::Show(Status::Announcement(Announcement::Notice(text.to_string()))));
+    }
+
+    /// Waits for a task. If that takes seconds, it tells the user what the run is waiting for.
+    pub async fn say_if_slow<T>(&self, what: String, task: impl Future<Output = T>) -> T {
+        let mut task = std::pin::pin!(task);
+        if let Ok(done) = tokio::time::timeout(timeouts::WAIT_NOTICE, &mut task).await {
+            return done;
+        }
+        self.notice(format!("waiting for {what}"));
+        task.await
     }
 
     /// Stops this host, so that the others go on without it. Returns the failure to end its epoch with.

@@ -130,7 +130,7 @@ impl Work {
             let (sender, carry) = mesh.link(host, deliver);
             self.subtasks.spawn(async move {
                 Err(match carry.await {
-                    LinkFailure::Closed => Failure::Transient(format!("its link to {host} was closed")),
+                    LinkFailure::Closed => Failure::Disconnected(host),
                     LinkFailure::Unreachable => Failure::Unreachable(host),
                 })
             });

@@ -4,6 +4,7 @@
 //! machine          the name of the machine that last used it
 //! <fingerprint>/   checkpoints; the job's fingerprint keeps another scenario's from being loaded
 //! log              what the host has done, and why
+//! probe            synced every second, to see that the disk answers
 //! completion       how the run ended, if this host was not given its files
 //! etcd*            which etcd the run has, and the data and log of this host's member
 //! ```

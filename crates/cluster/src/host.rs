@@ -4,6 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::JoinHandle;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
 use warpsim_store::Store;
@@ -15,7 +16,7 @@ use crate::results::Collector;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
 };
-use crate::{completion, disk_queue};
+use crate::{completion, disk_probe, disk_queue};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -78,11 +79,13 @@ impl Host {
         let mut supervisor = self.prepare(folder, events, &inbox, disk_queue)?;
         let context = &supervisor.context;
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
+        let probe = context.spawn(disk_probe::watch(context.clone(), folder.path().into()));
         let ending = supervisor.supervise(&inbox).inspect_err(|error| tracing::error!("{error}"));
 
         let Supervisor { epoch, disk_queue, peers, .. } = supervisor;
+        probe.abort();
         drop((epoch, disk_queue));
-        peers.into_iter().for_each(|peers| peers.close(matches!(ending, Ok(Ending::Published(_)))));
+        peers.into_iter().for_each(Peers::close);
         _ = runtime.block_on(tokio::time::timeout(timeouts::TRANSFER, disk));
         drop(inside);
         runtime.shutdown_timeout(timeouts::TRANSFER);
@@ -117,7 +120,7 @@ impl Host {
         });
         let published =
             Publication::is_in(&settings.out).then(|| completion::show_published(&context)).transpose()?;
-        let remembered = listener.as_ref().map_or(Vec::new(), |listener| listener.etcd.recall());
+        let remembered = listener.as_ref().and_then(|listener| listener.etcd.recall());
         Ok(Supervisor {
             node: match published.clone() {
                 Some(completion) => Node::finished(context.config.clone(), completion.to_bytes()),
@@ -146,6 +149,7 @@ impl Host {
 impl Supervisor {
     fn supervise(&mut self, inbox: &mpsc::Receiver<Event>) -> Result<Ending, Error> {
         let (born, mut looked, mut input) = (Instant::now(), Instant::now(), Input::Tick);
+        let mut look: Option<JoinHandle<()>> = None;
         let tick =
             self.host.settings.checkpoint_every.map_or(TICK, |every| (every / 4).clamp(TICK / 20, TICK));
         loop {
@@ -163,9 +167,13 @@ impl Supervisor {
                 && !self.is_publishing
                 && self.ending.is_none()
                 && looked.elapsed() > LOOK_EVERY
+                && look.as_ref().is_none_or(JoinHandle::is_finished)
             {
                 looked = Instant::now();
-                completion::look_for_result(self.context.clone(), self.host.place.completion.clone());
+                look = Some(completion::look_for_result(
+                    self.context.clone(),
+                    self.host.place.completion.clone(),
+                ));
             }
             input = inbox.recv_timeout(tick).map_or(Ok(Input::Tick), |event| self.receive(event))?;
         }

@@ -7,6 +7,7 @@
 mod bulk;
 mod completion;
 mod context;
+mod disk_probe;
 mod disk_queue;
 mod epoch_task;
 mod etcd;

@@ -43,7 +43,7 @@ impl Listener {
         })?;
         network.interface().warning.iter().cloned().for_each(&notify);
         let port = wait_for_port(&network, inbox, notify)?;
-        let etcd = Etcd::new(&settings.etcd, hosts, network.interface().address, credentials, folder)?;
+        let etcd = Etcd::new(settings, hosts, network.interface().address, credentials, folder)?;
         Ok(Some(Self { network, etcd, port }))
     }
 
@@ -102,8 +102,8 @@ impl Peers {
     }
 
     /// Gives the last messages a moment to leave, and ends this host's etcd member.
-    pub fn close(self, is_published: bool) {
+    pub fn close(self) {
         self.messenger.drain(Duration::from_millis(200));
-        self.etcd.close(is_published);
+        self.etcd.close();
     }
 }

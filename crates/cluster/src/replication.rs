@@ -55,6 +55,9 @@ pub(crate) async fn put(context: &Context, store: &Store, file: &DataFile) -> Re
 /// Reads a file. A damaged one is removed, so that the next view change does not count on it.
 pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
     let (file, is_own_disk) = (store.get(id).await, std::ptr::eq(store, &context.disk));
+    if let Err(error @ Error::TooManyFiles(_)) = &file {
+        return Err(context.fail(error));
+    }
     // A shared store that fails in another way may only be out of reach.
     if let Some(error) = file.as_ref().err().filter(|error| is_own_disk || matches!(error, Error::Damaged(_)))
     {

@@ -114,7 +114,11 @@ impl Collector {
             let (stored, context) = (inherited.chain(new).collect(), context.clone());
             let last_rows = self.results.values_mut().filter_map(|result| result.last_rows.take()).collect();
             self.gathering.spawn(async move {
-                match rows::gather(&context, stored, last_rows).await {
+                let gather = rows::gather(&context, stored, last_rows);
+                match context
+                    .say_if_slow(format!("{} to collect the rows of the tables", context.me), gather)
+                    .await
+                {
                     Ok(sorter) => context.raise(Event::Collected(epoch, Outcome::Ended(sorter))),
                     Err(failure) => context.tell(Input::Failed(epoch, failure)),
                 }

@@ -41,6 +41,8 @@ pub struct Settings {
     pub store: Option<String>,
     /// The URLs of the site's etcd. With none, the run starts its own.
     pub etcd: Vec<String>,
+    /// The run's key in etcd. It depends on nothing that a lost disk or another set of hosts would change.
+    pub etcd_key: String,
 }
 
 /// One host's place in a run.
@@ -114,6 +116,7 @@ impl Settings {
             ("--until", format!("{:?}", self.options.until)),
             ("--store", format!("{:?}", self.store)),
             ("--etcd", format!("{:?}", self.etcd)),
+            ("--run-name", self.etcd_key.clone()),
         ];
         Ok(parts.map(|(what, value)| (what.into(), value)).into())
     }

@@ -55,15 +55,26 @@ impl Config {
         (0..self.host_count() as u32).map(HostId)
     }
 
+    /// Whether an epoch of these hosts may commit. Each member records each commit, and the run's own etcd can
+    /// be founded again only from records that most hosts have.
+    pub(crate) fn can_commit(&self, hosts: impl Iterator<Item = HostId>) -> bool {
+        let hosts = Vec::from_iter(hosts);
+        (self.etcd == EtcdMode::Site || self.is_majority(hosts.len())) && self.has_room_for_copies(hosts)
+    }
+
+    pub(crate) fn is_majority(&self, hosts: usize) -> bool {
+        hosts * 2 > self.host_count()
+    }
+
     /// Whether these hosts can keep copies as far apart as a commit needs: on three machines in two racks,
     /// or on as many as the run has.
-    pub(crate) fn has_room_for_copies(&self, hosts: impl Iterator<Item = HostId>) -> bool {
+    fn has_room_for_copies(&self, hosts: Vec<HostId>) -> bool {
         let spread = |hosts: Vec<HostId>| {
             let locations = hosts.iter().map(|host| self.locations[host.index()]);
             let (machines, racks): (BTreeSet<_>, BTreeSet<_>) =
                 locations.map(|at| (at.machine, at.rack)).unzip();
             (hosts.len().min(COPIES), machines.len().min(COPIES), racks.len().min(2))
         };
-        self.shared_store || spread(hosts.collect()) == spread(self.hosts().collect())
+        self.shared_store || spread(hosts) == spread(self.hosts().collect())
     }
 }

@@ -24,7 +24,7 @@ pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
     pub began: Duration,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
-    /// Whether its checkpoints get all their copies.
+    /// Whether its checkpoints get all their copies, and their records reach enough hosts.
     pub is_durable: bool,
     /// Whether it is sure not to begin before an announced commit: etcd says so, or every host was asked.
     pub is_up_to_date: bool,
@@ -50,15 +50,15 @@ pub(crate) struct Epoch {
 }
 
 impl Epoch {
-    pub fn new(now: Duration, plan: Plan, has_every_disk: bool, config: &Config) -> Self {
+    pub fn new(now: Duration, plan: Plan, config: &Config) -> Self {
         let (roster, requested, recording, recorded, retention, committed, cost, migration) =
             Default::default();
         Self {
             began: now,
             recorded_at: now,
             floor: plan.floor,
-            is_durable: config.has_room_for_copies(plan.members.iter().map(|member| member.host)),
-            is_up_to_date: has_every_disk,
+            is_durable: config.can_commit(plan.members.iter().map(|member| member.host)),
+            is_up_to_date: plan.has_every_record(config),
             have_all_resumed: false,
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(
@@ -196,7 +196,7 @@ impl Epoch {
         if state.is_none_or(|state| state.epoch != *epoch) {
             let others = members.iter().map(|member| member.host).filter(|host| host != leader);
             // A few hosts that can't commit must not take that right from the rest.
-            let is_worthy = self.is_durable || members.len() * 2 > config.host_count();
+            let is_worthy = self.is_durable || config.is_majority(members.len());
             return is_worthy
                 .then(|| Proposal::StartEpoch(*epoch, [*leader].into_iter().chain(others).collect()));
         }

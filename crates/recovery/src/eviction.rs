@@ -37,7 +37,7 @@ struct Record {
 pub(crate) enum Penalty {
     /// It is slow, so it gets no work, and keeps copies only if commits need it.
     Evicted,
-    /// It makes epochs fail, so it takes no part at all.
+    /// It makes epochs fail, or its disk hangs, so it takes no part at all.
     Quarantined,
 }
 
@@ -101,6 +101,13 @@ impl Evictions {
             Some(record) if record.blamed_for == Some(epoch) => {}
             Some(_) if self.has_room(working) => self.evict(offender, "it keeps falling silent", out),
             _ => _ = self.offend(offender, out.age),
+        }
+    }
+
+    /// Keeps a host out of the run for a while, unless it is out already.
+    pub fn quarantine(&mut self, offender: Offender, age: Duration) {
+        if self.penalty(offender.0) != Some(Penalty::Quarantined) {
+            self.offend(offender, age).punish(Penalty::Quarantined, timeouts::QUARANTINE, 0);
         }
     }
 

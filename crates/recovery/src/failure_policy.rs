@@ -1,41 +1,75 @@
 //! What a leader makes of a failure: whether to try again, how cautiously, and who may be to blame.
 
+use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
 use crate::{Failure, HostId, Plan};
 
 /// How many crashes with no checkpoint between them end the run.
 const CRASH_LIMIT: u32 = 5;
-/// And how many killed workers: a machine that is short of memory would kill them for ever.
+/// And how many killed workers: machines that are short of memory would kill them for ever.
 const KILL_LIMIT: u32 = 100;
+/// A failure that any host may meet by chance is blamed on its host once so many epochs in a row have failed.
+const CHANCE_LIMIT: u32 = 10;
+
+/// The failures since the last checkpoint. Heartbeats carry it, since a leader that is to blame is replaced.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    failures: u32,
+    /// Those that some host may be to blame for.
+    pub blamed: u32,
+    crashes: Streak,
+    kills: Streak,
+}
+
+/// Failures of one kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Streak {
+    count: u32,
+    first_host: Option<HostId>,
+    has_spread: bool,
+}
+
+impl Streak {
+    /// Counts one more. Returns whether the run must end: one host's failures end it only if there is no other.
+    fn is_fatal(&mut self, host: HostId, limit: u32, is_alone: bool) -> bool {
+        self.count = self.count.saturating_add(1);
+        self.has_spread |= *self.first_host.get_or_insert(host) != host;
+        self.count >= limit && (self.has_spread || is_alone)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct FailurePolicy {
     /// The time of an event whose handler ran away, and whether it did so without speculation too. Even then
     /// it may lie past the run's end or its first bug, so everything before it is committed before its last try.
     runaway: Option<(Time, bool)>,
-    crashes: u32,
-    kills: u32,
-    /// How many failures that some host may be to blame for there have been since the last checkpoint.
-    pub blamed: u32,
+    pub tally: Tally,
 }
 
 impl FailurePolicy {
+    pub fn new(tally: Tally) -> Self {
+        Self { runaway: None, tally }
+    }
+
     /// Returns what to tell the user and the hosts that may be to blame, or else why the run must end.
     pub fn examine(
         &mut self,
         plan: &Plan,
         host: HostId,
         failure: Failure,
+        is_alone: bool,
     ) -> Result<(String, Vec<HostId>), String> {
-        self.crashes += u32::from(matches!(failure, Failure::Crashed(_)));
-        self.kills += u32::from(matches!(failure, Failure::Killed(_)));
+        let Tally { failures, crashes, kills, .. } = &mut self.tally;
+        *failures = failures.saturating_add(1);
+        let unless_by_chance =
+            |hosts: &[HostId]| if *failures >= CHANCE_LIMIT { hosts.to_vec() } else { Vec::new() };
         match failure {
             Failure::Fatal(why) => Err(why),
-            Failure::Crashed(why) if self.crashes == CRASH_LIMIT => {
-                Err(format!("{host} has failed {CRASH_LIMIT} times running: {why}"))
+            Failure::Crashed(why) if crashes.is_fatal(host, CRASH_LIMIT, is_alone) => {
+                Err(format!("workers have failed {} times running, last on {host}: {why}", crashes.count))
             }
-            Failure::Killed(why) if self.kills == KILL_LIMIT => {
+            Failure::Killed(why) if kills.is_fatal(host, KILL_LIMIT, is_alone) => {
                 Err(format!("{host}: {why}, again and again; is memory short?"))
             }
             Failure::Runaway { time, why } if plan.cautious_until.is_some() && time == plan.start() => {
@@ -48,14 +82,13 @@ impl FailurePolicy {
                     Vec::new(),
                 ))
             }
-            Failure::Transient(why) | Failure::Killed(why) => Ok((why, Vec::new())),
+            Failure::Transient(why) | Failure::Killed(why) => Ok((why, unless_by_chance(&[host]))),
+            Failure::Disconnected(peer) => {
+                Ok((format!("its link to {peer} was closed"), unless_by_chance(&[host, peer])))
+            }
             Failure::Crashed(why) => Ok((why, vec![host])),
             Failure::Unreachable(peer) => Ok((format!("it can't reach {peer}"), vec![host, peer])),
         }
-    }
-
-    pub fn note_checkpoint(&mut self) {
-        (self.crashes, self.kills, self.blamed) = (0, 0, 0);
     }
 
     /// The [`Plan::cautious_until`] of an epoch that begins at `start`.

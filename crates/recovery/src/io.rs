@@ -25,6 +25,9 @@ pub enum Input {
     DiskListed(EpochId, Inventory),
     /// Answers [`Action::ListStore`].
     StoreListed(EpochId, Inventory),
+    /// For how long this host's disk, or its way to the shared store, has not answered. It is repeated, and is
+    /// zero once all is well again.
+    DiskSilent(Duration),
     /// Answers [`Action::Start`]: the workers are running, and [`Inventory::has_joined`] is synced.
     Started(EpochId, Pids),
     /// What this host's workers have had to do lately.
@@ -47,8 +50,8 @@ pub enum Input {
     Reconfigured(u64, Result<(), String>),
     /// Answers [`Action::RememberEtcd`] once it is synced. At the start, it gives what was remembered.
     EtcdRemembered(EtcdCluster),
-    /// This host's etcd member has stopped, and whether its data are kept. At the start, it tells of such data.
-    EtcdMemberStopped(EtcdMember, bool),
+    /// This host's etcd member has stopped, or could not start.
+    EtcdMemberStopped(EtcdMember),
     /// This host has published the run's files, or is done with [`Action::Fetch`]. The bytes are for every host.
     Published(Vec<u8>),
     /// [`Action::Fetch`] has failed.
@@ -75,13 +78,14 @@ pub enum Action {
     Record(Commit),
     /// Remove the checkpoints that are no longer wanted. The plan's leader does so in the shared store too.
     Prune(Retention),
-    /// Apply the proposal in this etcd within the timeout, through its first member. The number names the request.
-    Propose(u64, EtcdCluster, Proposal, Duration),
+    /// Apply the proposal within the timeout: in this etcd through its first member, or with none, in the site's.
+    /// The number names the request.
+    Propose(u64, Option<EtcdCluster>, Proposal, Duration),
     /// Through this etcd's first member, remove, add and promote members until it has just those listed.
     Reconfigure(u64, EtcdCluster),
     /// Sync to the disk that the run has this etcd.
     RememberEtcd(EtcdCluster),
-    /// Run this member of this etcd, from its data if it has any. With none, end the member and remove its data.
+    /// End the member that runs here, and remove its data. Then start this member of this etcd, if one is given.
     RunEtcdMember(Option<(EtcdCluster, EtcdMember)>),
     /// That host says that the run is published, with these bytes. Get the files, if this host is to have them.
     Fetch(HostId, Vec<u8>),
@@ -154,12 +158,14 @@ pub enum Move {
 /// Why an epoch can't go on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
-    /// One that a new epoch cures, such as a closed link or a missing file.
+    /// One that a new epoch cures, such as a missing file.
     Transient(String),
     /// A worker was killed or stopped from outside.
     Killed(String),
     /// One that may well recur on this host, such as a worker's crash outside any handler.
     Crashed(String),
+    /// The link to this peer was closed.
+    Disconnected(HostId),
     /// This peer does not answer.
     Unreachable(HostId),
     /// A handler looped or aborted.

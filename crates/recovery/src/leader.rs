@@ -9,11 +9,12 @@ use warpsim_model::Time;
 use crate::epoch::Epoch;
 use crate::etcd::Session;
 use crate::eviction::{Evictions, Penalty, few};
-use crate::failure_policy::FailurePolicy;
+use crate::failure_policy::{FailurePolicy, Tally};
 use crate::message::{Activity, Heartbeat, Orders, Outbox, Stage};
 use crate::migration::Migration;
 use crate::participant::Participant;
 use crate::view_change::{Followers, ViewChange};
+use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
 
 pub(crate) struct Leader {
@@ -25,6 +26,7 @@ pub(crate) struct Leader {
     /// The load that work was last moved for.
     profile: Option<Arc<Profile>>,
     next_review: Duration,
+    wait_notice: WaitNotice,
 }
 
 enum Phase {
@@ -49,9 +51,10 @@ impl Leader {
             evictions,
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
-            policy: FailurePolicy::default(),
+            policy: FailurePolicy::new(cx.me.tally.clone()),
             profile: cx.me.plan.as_ref().and_then(|plan| plan.profile.clone()),
             next_review: cx.now,
+            wait_notice: WaitNotice::default(),
         }
     }
 
@@ -61,9 +64,14 @@ impl Leader {
     }
 
     pub fn orders(&self, config: &Config) -> Orders {
-        let (Self { etcd, evictions, .. }, term) = (self, self.etcd.term(config));
-        let (etcd, restart_etcd, evictions) = (etcd.cluster.clone(), etcd.restart_members, evictions.clone());
-        let common = Orders { term, etcd, restart_etcd, evictions, ..Orders::default() };
+        let common = Orders {
+            term: self.etcd.term(config),
+            etcd: self.etcd.cluster.clone(),
+            probe_etcd: self.etcd.wants_probes(),
+            evictions: self.evictions.clone(),
+            tally: self.policy.tally.clone(),
+            ..Orders::default()
+        };
         match &self.phase {
             Phase::ViewChange(view) => Orders { epoch: view.epoch, ..common },
             Phase::Epoch(epoch) => Orders {
@@ -109,10 +117,17 @@ impl Leader {
         self.evictions.expire(cx.out.age, &self.followers);
         // A new etcd's members are chosen only once the hosts that are on their way have been waited for.
         let have_gathered = cx.me.plan.is_some() || self.followers.len() == cx.config.host_count();
-        if cx.config.etcd != EtcdMode::None && have_gathered {
+        if matches!(cx.config.etcd, EtcdMode::Own(_)) && have_gathered {
             self.etcd.find_cluster(&self.followers, cx);
         }
-        let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(cx) };
+        self.leave_out_hung_disks(cx);
+        // A review takes time for each host, so it is not made at every message.
+        let is_review = cx.now >= self.next_review;
+        if is_review {
+            self.next_review = cx.now + timeouts::heartbeat(cx.config.host_count()) / 2;
+            self.review(cx);
+        }
+        let Phase::ViewChange(view) = &mut self.phase else { return self.supervise(is_review, cx) };
         if !self.evictions.contains(cx.config.me)
             && let Some(plan) =
                 view.advance(&self.followers, &self.evictions, &self.etcd, cx).map_err(Ending::Failed)?
@@ -120,6 +135,37 @@ impl Leader {
             self.start_epoch(plan, cx);
         }
         Ok(())
+    }
+
+    /// Quarantines the hosts whose disks hang, this one included, for as long as they do. If most disks are silent,
+    /// they are probably one, and the run can only wait for it.
+    fn leave_out_hung_disks(&mut self, cx: &mut Context) {
+        let silent_for = |span| self.followers.iter().filter(move |(_, it)| it.status.disk_silence >= span);
+        let hung = Vec::from_iter(silent_for(timeouts::DISK_HANG).map(|(&host, it)| (host, it.incarnation)));
+        if hung.is_empty() || silent_for(timeouts::DISK_HANG / 2).count() * 2 > self.followers.len() {
+            return;
+        }
+        for (host, incarnation) in hung {
+            self.evictions.quarantine((host, incarnation), cx.out.age);
+            if matches!(&self.phase, Phase::Epoch(epoch) if epoch.plan.member(host).is_some()) {
+                cx.out.notice(format!("recovering, because of {host}: its disk does not answer"));
+                self.change_view(false, cx);
+            }
+        }
+    }
+
+    /// Says what the run is waiting for, and hands the lead over if that is only because this host can't reach etcd.
+    fn review(&mut self, cx: &mut Context) {
+        let me = cx.config.me;
+        let wait = match &self.phase {
+            Phase::ViewChange(view) => view.wait(&self.followers, me),
+            Phase::Epoch(epoch) => epoch.wait(&self.followers, cx),
+        };
+        self.wait_notice.update(wait, cx);
+        if self.etcd.fails_only_here(&self.followers) && !self.evictions.contains(me) {
+            self.evictions.evict((me, cx.config.incarnation), "it can't reach etcd", cx.out);
+            self.change_view(true, cx);
+        }
     }
 
     fn change_view(&mut self, is_move: bool, cx: &mut Context) {
@@ -150,25 +196,28 @@ impl Leader {
                 plan.working().count()
             ));
         }
-        let epoch = Epoch::new(cx.now, plan, members == all, cx.config);
+        let epoch = Epoch::new(cx.now, plan, cx.config);
         if !epoch.is_durable {
+            let need = match cx.config.etcd {
+                EtcdMode::Own(_) if !cx.config.is_majority(members) => "most of the hosts",
+                _ => "copies on three machines, and in two racks if there are several",
+            };
             cx.out.notice(format!(
-                "going on with {members} of {all} hosts; commits need copies on three machines, and in two racks \
-                 if there are several, and are not announced until more hosts return"
+                "going on with {members} of {all} hosts; commits need {need}, and are not announced until more \
+                 hosts return"
             ));
         }
         self.phase = Phase::Epoch(Box::new(epoch));
     }
 
-    fn supervise(&mut self, cx: &mut Context) -> Result<(), Ending> {
+    fn supervise(&mut self, is_review: bool, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &mut self.phase else { return Ok(()) };
         match epoch.works(&self.followers) {
             Err((host, failure)) => return self.recover(host, failure, cx),
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
-                self.policy.note_checkpoint();
+                self.policy.tally = Tally::default();
                 // Others may have committed while a lost checkpoint was computed again, so ask etcd once more.
-                let is_everyone = epoch.plan.members.len() == cx.config.host_count();
-                if epoch.recorded_time() == epoch.plan.lost() && !is_everyone {
+                if epoch.recorded_time() == epoch.plan.lost() && !epoch.plan.has_every_record(cx.config) {
                     (epoch.is_up_to_date, self.etcd.state) = (false, None);
                 }
             }
@@ -177,9 +226,7 @@ impl Leader {
         // A commit is announced before the epoch that made it may be left.
         let (false, Phase::Epoch(epoch)) = (self.consult_etcd(cx), &mut self.phase) else { return Ok(()) };
         if epoch.roster.is_some() {
-            // A review takes time for each host, so it is not made at every message.
-            if cx.now >= self.next_review {
-                self.next_review = cx.now + timeouts::heartbeat(cx.config.host_count()) / 2;
+            if is_review {
                 epoch.consider_migration(&self.followers, &mut self.evictions, cx);
             }
             epoch.request_checkpoint(cx);
@@ -189,17 +236,19 @@ impl Leader {
 
     fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        let (why, suspects) = self.policy.examine(&epoch.plan, host, failure).map_err(Ending::Failed)?;
-        if !suspects.is_empty() && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
-            self.policy.blamed += 1;
-            let others = suspects.into_iter().filter(|&host| host != cx.config.me);
-            let others = others.map(|host| (host, self.followers[&host].incarnation));
-            if let Some(worst) = self.evictions.blame(others, epoch.plan.epoch, cx.out.age) {
+        let is_alone = self.followers.len() == 1;
+        let (why, suspects) =
+            self.policy.examine(&epoch.plan, host, failure, is_alone).map_err(Ending::Failed)?;
+        // A suspect that has fallen silent is explanation enough.
+        if !is_alone && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
+            let suspects = suspects.into_iter().map(|host| (host, self.followers[&host].incarnation));
+            if let Some(worst) = self.evictions.blame(suspects, epoch.plan.epoch, cx.out.age) {
+                self.policy.tally.blamed = self.policy.tally.blamed.saturating_add(1);
                 let rest = self.followers.keys().copied().filter(|&host| {
                     host != worst && self.evictions.penalty(host) != Some(Penalty::Quarantined)
                 });
-                let do_commits_need_it = !cx.config.has_room_for_copies(rest);
-                self.evictions.consider_quarantine(worst, self.policy.blamed, do_commits_need_it);
+                let do_commits_need_it = !cx.config.can_commit(rest);
+                self.evictions.consider_quarantine(worst, self.policy.tally.blamed, do_commits_need_it);
             }
         }
         cx.out.notice(format!("recovering, because of {host}: {why}"));
@@ -220,8 +269,15 @@ impl Leader {
             let has_passed_it =
                 epoch.is_up_to_date && epoch.recording.as_ref().is_some_and(|last| last.time() >= floor);
             if floor > epoch.floor && !has_passed_it {
-                cx.out
-                    .notice(format!("other hosts have committed {floor}, so these begin again to catch up"));
+                let advice = match cx.config.etcd {
+                    EtcdMode::Site => {
+                        " (if those were another run of this scenario, give this one a --run-name)"
+                    }
+                    _ => "",
+                };
+                cx.out.notice(format!(
+                    "other hosts have committed {floor}, so these begin again to catch up{advice}"
+                ));
                 self.change_view(false, cx);
                 return false;
             }

@@ -25,9 +25,10 @@ mod plan;
 mod shutdown;
 pub mod timeouts;
 mod view_change;
+mod waiting;
 
 pub use config::{Config, Location};
-pub use etcd::{EtcdCluster, EtcdMember, EtcdMode, Ports, Proposal, RunState};
+pub use etcd::{EtcdCluster, EtcdMember, EtcdMode, Founders, Ports, Proposal, RunState};
 pub use io::{Action, Announcement, Ending, Failure, Input, Move, Pids, Stored};
 pub use message::Message;
 pub use node::Node;

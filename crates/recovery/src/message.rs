@@ -11,6 +11,7 @@ use warpsim_model::Time;
 
 use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
+use crate::failure_policy::Tally;
 use crate::plan::History;
 use crate::{Action, Announcement, Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan, Stored};
 
@@ -54,9 +55,10 @@ pub(crate) struct Orders {
     /// What etcd last granted to this leader, unless it has refused it since.
     pub term: Option<Term>,
     pub etcd: Option<EtcdCluster>,
-    /// Whether etcd members that are stopped are to start again from their disks.
-    pub restart_etcd: bool,
+    /// Whether etcd does not answer the leader, so that its followers are to try.
+    pub probe_etcd: bool,
     pub evictions: Evictions,
+    pub tally: Tally,
     pub epoch: EpochId,
     pub stage: Stage,
     /// Whether the epoch is sure not to begin before an announced commit.
@@ -80,6 +82,8 @@ pub(crate) struct Status {
     pub etcd: EtcdStatus,
     /// The time of the last commit that the host knows of, once it has listed its disk.
     pub floor: Option<Time>,
+    /// For how long its disk has not answered.
+    pub disk_silence: Duration,
     pub measurements: Measurements,
 }
 

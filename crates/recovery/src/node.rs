@@ -12,7 +12,7 @@ use crate::message::{Activity, Body, Heartbeat, Orders, Outbox, Stage, Status};
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
 use crate::view_change::Follower;
-use crate::{Action, Config, Ending, HostId, Input, Message, timeouts};
+use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
@@ -47,13 +47,12 @@ enum Role {
 }
 
 impl Node {
-    /// A host that has just started. Its clock reads zero. `remembered` is what its disk says about etcd.
-    pub fn new(config: Config, remembered: impl IntoIterator<Item = Input>) -> Self {
+    /// A host that has just started. Its clock reads zero. `remembered` is the etcd that its disk names.
+    pub fn new(config: Config, remembered: Option<EtcdCluster>) -> Self {
         let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
         let (mut participant, now) = (Participant::default(), Duration::ZERO);
         out.act(Action::ListDisk(EpochId::default()));
-        participant.etcd.offer_new_member(&config, &mut out);
-        remembered.into_iter().for_each(|input| participant.handle(now, input, &config, &mut out));
+        remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
         let leaders = (config.me != HostId(0)).then_some((HostId(0), (None, now))).into_iter().collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
@@ -76,7 +75,7 @@ impl Node {
         let stay = timeouts::suspicion(config.host_count()) * 2 * u32::from(config.host_count() > 1);
         Self {
             role: Role::Finished(Shutdown::new(Ending::Published(published), stay)),
-            ..Self::new(config, [])
+            ..Self::new(config, None)
         }
     }
 
@@ -102,6 +101,7 @@ impl Node {
         self.now += (clock - self.clock).min(heartbeat);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
         self.clock = clock;
+        self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
         match (input, &mut self.role) {
             (Input::Hurry, _) => self.config.checkpoint_every = Some(heartbeat),
             (Input::Message(from, message), _) => self.receive(from, message),
@@ -136,7 +136,15 @@ impl Node {
                 }
             }
             Role::Leading(_) => self.lead(is_beat),
-            Role::Fetching(source, _) if is_beat => self.out.send(*source, Body::Fetching),
+            Role::Fetching(..) if self.participant.disk_silence >= timeouts::TABLE_CHUNK => {
+                let why =
+                    "the run is over, and other hosts have its files, but this host's disk does not answer";
+                self.finish(Ending::Failed(why.into()));
+            }
+            // A host whose disk hangs must not keep the one that has the files from leaving.
+            Role::Fetching(source, _) if is_beat && !self.participant.has_hung_disk() => {
+                self.out.send(*source, Body::Fetching)
+            }
             Role::Finished(shutdown) if is_beat => shutdown.repeat(&mut self.out),
             _ => {}
         }
@@ -190,6 +198,7 @@ impl Node {
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
             self.participant.obey(heartbeat, &self.config, &mut self.out);
+            self.participant.etcd.probe(self.now, orders, &mut self.out);
         }
         if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
             self.leaders.remove(&from);
@@ -217,6 +226,7 @@ impl Node {
         };
         tracing::info!(leader = ?best.map(|(_, Reverse(host))| host), leads = matches!(self.role, Role::Leading(_)), "new leader");
         self.participant.stand_down(&mut self.out);
+        self.participant.etcd.status.has_answered = false;
         self.next_heartbeat = now;
     }
 

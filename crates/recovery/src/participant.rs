@@ -6,8 +6,9 @@ use std::time::Duration;
 use warpsim_catalog::{CheckpointId, Commit, Retention};
 use warpsim_model::Time;
 
-use crate::etcd::{EtcdStatus, LocalMember};
+use crate::etcd::LocalMember;
 use crate::eviction::Evictions;
+use crate::failure_policy::Tally;
 use crate::message::{Activity, Heartbeat, Measurements, Outbox, Report, Stage, Status, Work};
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
@@ -20,6 +21,8 @@ pub(crate) struct Participant {
     pub plan: Option<Arc<Plan>>,
     /// As the last leader had them.
     pub evictions: Evictions,
+    pub tally: Tally,
+    pub disk_silence: Duration,
     /// The time of the last commit that this host knows of, once it has listed its disk.
     floor: Option<Time>,
     /// The checkpoint that this host has begun to store, and when, until it is to be recorded.
@@ -46,7 +49,6 @@ enum Resumption {
 
 impl Participant {
     pub fn status(&self, now: Duration, config: &Config) -> Status {
-        let LocalMember { remembered, member, .. } = &self.etcd;
         let mut measurements = self.measurements.clone();
         let me = self.plan.as_ref().and_then(|plan| plan.member(config.me));
         if let Some((me, (_, since))) = me.zip(self.storing) {
@@ -54,8 +56,8 @@ impl Participant {
             let is_pending = |to: &&_| self.measurements.copy_times.iter().all(|(done, _)| done != *to);
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
-        let etcd = EtcdStatus { remembered: remembered.clone(), member: *member };
-        Status { activity: self.activity.clone(), etcd, floor: self.floor, measurements }
+        let (activity, etcd) = (self.activity.clone(), self.etcd.status.clone());
+        Status { activity, etcd, floor: self.floor, disk_silence: self.disk_silence, measurements }
     }
 
     /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
@@ -73,8 +75,9 @@ impl Participant {
 
     pub fn obey(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let orders = &heartbeat.orders;
-        self.etcd.obey(orders, config, out);
+        self.etcd.obey(orders, out);
         self.evictions.clone_from(&orders.evictions);
+        self.tally.clone_from(&orders.tally);
         match (&self.activity, &heartbeat.plan) {
             (Activity::Working(epoch, _), _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
             (Activity::Listed(epoch, report), Some(plan)) if [*epoch, plan.epoch] == [orders.epoch; 2] => {
@@ -160,13 +163,28 @@ impl Participant {
         }
     }
 
+    pub fn has_hung_disk(&self) -> bool {
+        self.disk_silence >= timeouts::DISK_HANG
+    }
+
+    fn note_disk_silence(&mut self, silence: Duration, config: &Config, out: &mut Outbox) {
+        let had_hung = self.has_hung_disk();
+        self.disk_silence = silence;
+        if self.has_hung_disk() != had_hung {
+            let owner = if config.host_count() > 1 { format!(" of {}", config.me) } else { String::new() };
+            let or_store = if config.shared_store { " or the shared store" } else { "" };
+            let state = if had_hung { "answers again" } else { "does not answer" };
+            out.notice(format!("the disk{owner}{or_store} {state}"));
+        }
+    }
+
     /// Takes note of what this host's disk, workers and etcd member have done.
     pub fn handle(&mut self, now: Duration, input: Input, config: &Config, out: &mut Outbox) {
         match (input, &mut self.activity) {
             (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
-            (Input::EtcdMemberStopped(member, has_data), _) => {
-                self.etcd.note_stopped(member, has_data, config, out)
-            }
+            (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
+            (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
+            (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
                 self.floor = Some(inventory.recorded);

@@ -10,7 +10,7 @@ use warpsim_engine::partition::{Partition, Shape};
 use warpsim_model::{Segment, Time};
 
 use crate::config::COPIES;
-use crate::{Config, HostId, Location};
+use crate::{Config, EtcdMode, HostId, Location};
 
 /// What some hosts do together, until the next failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,6 +152,11 @@ impl Plan {
     /// can tell whether that one still has all its copies.
     pub fn stop(&self, until: Option<Time>) -> Option<Time> {
         until.map(|until| until.max(self.floor))
+    }
+
+    /// Whether its members must know of the last commit. The site's etcd may know of one that other hosts made.
+    pub(crate) fn has_every_record(&self, config: &Config) -> bool {
+        self.members.len() == config.host_count() && config.etcd != EtcdMode::Site
     }
 
     pub(crate) fn history(&self) -> History {

@@ -22,6 +22,12 @@ pub const LINK_FACTOR: u32 = 4;
 pub const SUCCESSION: Duration = millis(40);
 /// How long a view change waits for a host's disk.
 pub const INVENTORY: Duration = millis(3_000);
+/// A disk that is silent for this long hangs, and its host is left out until it answers.
+pub const DISK_HANG: Duration = millis(5_000);
+/// The time between two probes of a host's disk.
+pub const DISK_PROBE: Duration = millis(1_000);
+/// The user is told of a step that takes this long.
+pub const WAIT_NOTICE: Duration = millis(5_000);
 /// How long a run that is starting waits for one more host, once most are there.
 pub const START: Duration = millis(5_000);
 /// How long half of the hosts or fewer wait for more, before they go on by themselves.
@@ -52,11 +58,13 @@ pub const ETCD_RETRY: Duration = millis(40);
 pub const ETCD_NOTICE: Duration = millis(3_000);
 /// An etcd member whose host is away for this long is replaced.
 pub const ETCD_MEMBER_AWAY: Duration = millis(4_000);
-/// The run's own etcd is given up if it is silent for this long although every host is there.
+/// The least and the most that a host waits before it offers an etcd member, once two have stopped on it.
+pub const ETCD_MEMBER_BACKOFF: [Duration; 2] = [millis(1_000), millis(30_000)];
+/// The run's own etcd is replaced if it is silent for this long although its members run.
 pub const ETCD_STUCK: Duration = millis(40_000);
 /// How long a host that is done stays up for another that has yet to hear of it, or to fetch the files.
 pub const LINGER: Duration = millis(10_000);
 /// How long a host waits for a link to copy a file on, and for its last writes when it exits.
 pub const TRANSFER: Duration = millis(10_000);
-/// How long a host waits for the next part of a published table.
+/// How long a host waits for the next part of a published table, and for its disk to take it.
 pub const TABLE_CHUNK: Duration = millis(60_000);

@@ -75,7 +75,7 @@ impl ViewChange {
         }
         let plan = self.plan(followers, &reports, evictions, etcd, config);
         // Evicted hosts are waited for only if they are needed, and an absent one may be about to return.
-        let is_short = plan.lost().is_some() || !config.has_room_for_copies(reports.keys().copied());
+        let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
         let may_return = followers.len() < config.host_count()
             && now - self.began < timeouts::suspicion(config.host_count()) * 2;
         let should_wait = is_short && !awaited.is_empty() || plan.lost().is_some() && may_return;
@@ -135,7 +135,7 @@ impl ViewChange {
         let recorded = inventories.iter().map(|(_, inventory)| inventory.recorded).fold(floor, Time::max);
 
         let is_fit = |host: &HostId| !evictions.contains(*host);
-        let needs_all = !config.has_room_for_copies(reports.keys().copied().filter(is_fit));
+        let needs_all = !config.can_commit(reports.keys().copied().filter(is_fit));
         let members =
             reports.iter().filter(|(host, _)| needs_all || is_fit(host)).map(|(&host, report)| Member {
                 host,

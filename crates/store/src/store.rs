@@ -17,6 +17,10 @@ use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId
 use crate::folder::make_folder_with;
 use crate::{Damaged, DataFile, FileId, checksum, name};
 
+/// The errors of a machine and of a process that can open no more files. They have no `io::ErrorKind`.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
 pub struct Store {
@@ -42,6 +46,9 @@ pub enum Error {
         "the disk is full, so {0} could not be written; what was committed is safe: make room, and run again"
     )]
     Full(String),
+    /// This process or its machine can open no more files.
+    #[error("can't open {0}, since too many files are open: raise `ulimit -n`")]
+    TooManyFiles(String),
     /// Anything else.
     #[error("can't use {0}: {1}")]
     Other(String, Box<dyn std::error::Error + Send + Sync>),
@@ -132,6 +139,11 @@ impl Store {
 
     async fn has_joined(&self) -> bool {
         self.objects.head(&name::JOINED.into()).await.is_ok()
+    }
+
+    /// Returns once the store has answered, in whatever way. The number is to be new, so that no cache answers.
+    pub async fn probe(&self, number: u64) {
+        _ = self.objects.head(&format!("probe-{number}").into()).await;
     }
 
     /// Reads a file.
@@ -238,7 +250,11 @@ impl Store {
 fn explain(file: String, error: Box<dyn std::error::Error + Send + Sync>) -> Error {
     let first: &dyn std::error::Error = &*error;
     let causes = std::iter::successors(Some(first), |error| error.source());
-    match causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).map(io::Error::kind).next() {
+    let cause = causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).next();
+    match cause.map(io::Error::kind) {
+        _ if matches!(cause.and_then(io::Error::raw_os_error), Some(ENFILE | EMFILE)) => {
+            Error::TooManyFiles(file)
+        }
         Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::Full(file),
         Some(io::ErrorKind::NotFound) => Error::Missing(file),
         _ => Error::Other(file, error),

@@ -216,10 +216,15 @@ pub(crate) struct Work {
     #[arg(long, value_name = "URL", help_heading = "Cluster")]
     pub store: Option<String>,
 
-    /// The site's etcd, with certificates from ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY [default:
-    /// hosts start the etcd on PATH]
+    /// The site's etcd, with credentials from ETCDCTL_USER, ETCDCTL_PASSWORD, ETCDCTL_CACERT, ETCDCTL_CERT and
+    /// ETCDCTL_KEY [default: hosts start the etcd on PATH]
     #[arg(long, value_name = "URL,...", value_delimiter = ',', help_heading = "Cluster")]
     pub etcd: Vec<String>,
+
+    /// Tells this run from others of the same scenario in the site's etcd [default: the full path of --out, or for
+    /// hosts that are started by hand, none]
+    #[arg(long, value_name = "NAME", requires = "etcd", help_heading = "Cluster")]
+    pub run_name: Option<String>,
 }
 
 impl Work {
@@ -232,7 +237,8 @@ impl Work {
     }
 
     /// Paths are made absolute, since a host on another machine starts in another folder.
-    pub fn settings(&self, scenario: &Scenario) -> Result<Settings, Failure> {
+    pub fn settings(&self, scenario: &Scenario, default_name: &str) -> Result<Settings, Failure> {
+        let name = self.run_name.as_deref().unwrap_or(default_name).trim_matches('/');
         let Self { optimism, memory, until, .. } = *self;
         let locate = |url: &String| match url.contains("://") {
             true => Ok(url.clone()),
@@ -256,6 +262,7 @@ impl Work {
             limits: WatchdogLimits { handler: self.handler_limit, pause: self.pause_limit },
             store: self.store.as_ref().map(locate).transpose().while_("finding --store")?,
             etcd: self.etcd.clone(),
+            etcd_key: format!("/warpsim/{}/{name}", scenario.job.fingerprint()),
         })
     }
 }

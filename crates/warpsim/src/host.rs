@@ -46,8 +46,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }
-    // No one host may stop the run, so it catches no signal.
-    let (settings, signals) = (work.settings(&scenario)?, StopSignals::default());
+    // No one host may stop the run, so it catches no signal. And each may have another folder, so that can't name it.
+    let (settings, signals) = (work.settings(&scenario, "")?, StopSignals::default());
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;

@@ -6,7 +6,7 @@ use warpsim_cluster::{Folder, Place, Publication, Settings};
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
-use crate::failure::Failure;
+use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::preemption::{StopSignals, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
@@ -75,7 +75,8 @@ fn run_in_folder(
         display.found_finished();
         return display.verdict(&out);
     }
-    let settings = Settings { cores, ..work.settings(&scenario)? };
+    let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
+    let settings = Settings { cores, ..work.settings(&scenario, &full_path.to_string_lossy())? };
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch, signals),

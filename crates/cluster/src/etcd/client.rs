@@ -1,110 +1,102 @@
-//! The calls that warpsim makes, through the JSON gateway that etcd has had since 3.4. A run has one key,
-//! `/warpsim/<id>`, whose value is its [`RunState`] in JSON.
+//! What warpsim asks of etcd. A run has one key, whose value is its [`RunState`] in JSON.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use reqwest::{Certificate, ClientBuilder, Identity};
-use serde_json::{Value, json};
+use reqwest::ClientBuilder;
 use warpsim_recovery::{EtcdCluster, EtcdMember, Proposal, RunState};
 use warpsim_transport::{Credentials, Hosts};
 
+use super::api::{AddMember, ListMembers, Member, PromoteMember, Range, RemoveMember, Transaction};
+use super::grpc::{Answer, Connection};
 use super::member::{name_of, peer_url, url};
-use crate::Error;
-
-type Answer<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+use super::site::Site;
+use crate::{Error, Settings};
 
 pub struct Client {
-    http: reqwest::Client,
+    key: String,
     hosts: Hosts,
-    site: Vec<String>,
-    /// Which of the site's members to ask. It moves on unless that member answers.
+    /// With none, the run has its own etcd.
+    site: Option<Site>,
+    own_http: Box<dyn Fn() -> ClientBuilder + Send + Sync>,
+    /// The last connection, unless a request has failed since: it may be dead, or its token may have expired.
+    connection: Mutex<Option<Connection>>,
+    /// Which of the site's members to ask. It moves on when a request fails.
     turn: AtomicUsize,
 }
 
-/// Gives a request a time limit, and describes its failure by the root cause.
-pub async fn within<T>(limit: Duration, request: impl Future<Output = Answer<T>>) -> Result<T, String> {
-    let answer = tokio::time::timeout(limit, request).await.unwrap_or_else(|_| Err("it timed out".into()));
-    let root_cause = |error: &(dyn std::error::Error + 'static)| {
-        std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
-    };
-    answer
-        .map_err(|error| root_cause(&*error))
-        .inspect_err(|why| tracing::info!("a request to etcd failed: {why}"))
-}
-
-/// Takes the certificates for the site's etcd from the variables that `etcdctl` uses.
-fn with_site_certificates(mut builder: ClientBuilder) -> Answer<ClientBuilder> {
-    let read = |variable| std::env::var_os(variable).map(std::fs::read).transpose();
-    if let Some(authority) = read("ETCDCTL_CACERT")? {
-        builder = builder.tls_certs_only(Certificate::from_pem_bundle(&authority)?);
-    }
-    if let Some((certificate, key)) = read("ETCDCTL_CERT")?.zip(read("ETCDCTL_KEY")?) {
-        builder = builder.identity(Identity::from_pem(&[certificate, key].join(&b'\n'))?);
-    }
-    Ok(builder)
-}
-
 impl Client {
-    pub fn new(site: &[String], hosts: &Hosts, credentials: &Credentials) -> Result<Self, Error> {
-        let builder = match reqwest::Client::builder().no_proxy() {
-            builder if site.is_empty() => builder.tls_backend_preconfigured(credentials.tls().0),
-            builder => with_site_certificates(builder).map_err(|error| {
-                Error::BadInput(format!("can't use the file in ETCDCTL_CACERT, _CERT or _KEY: {error}"))
-            })?,
-        };
-        let http = builder.build().map_err(Error::other)?;
-        Ok(Self { http, hosts: hosts.clone(), site: site.to_vec(), turn: AtomicUsize::new(0) })
+    pub fn new(settings: &Settings, hosts: &Hosts, credentials: &Credentials) -> Result<Self, Error> {
+        let mut tls = credentials.tls().0;
+        tls.alpn_protocols = vec![b"h2".into()];
+        Ok(Self {
+            key: settings.etcd_key.clone(),
+            hosts: hosts.clone(),
+            site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
+            own_http: Box::new(move || reqwest::Client::builder().tls_backend_preconfigured(tls.clone())),
+            connection: Mutex::default(),
+            turn: AtomicUsize::new(0),
+        })
+    }
+
+    /// Gives a request a time limit, and describes its failure by the root cause.
+    pub async fn within<T>(
+        &self,
+        limit: Duration,
+        request: impl Future<Output = Answer<T>>,
+    ) -> Result<T, String> {
+        let answer =
+            tokio::time::timeout(limit, request).await.unwrap_or_else(|_| Err("it timed out".into()));
+        answer.map_err(|error| {
+            let first: &(dyn std::error::Error + 'static) = &*error;
+            let why = std::iter::successors(Some(first), |error| error.source()).last().unwrap_or(first);
+            tracing::info!("a request to etcd failed: {why}");
+            *self.last_connection() = None;
+            self.turn.fetch_add(1, Relaxed);
+            why.to_string()
+        })
     }
 
     /// Applies the proposal by compare-and-swap. Returns the state that etcd holds then.
-    pub async fn propose(&self, cluster: &EtcdCluster, proposal: &Proposal) -> Answer<RunState> {
-        let (turn, key) =
-            (self.turn.fetch_add(1, Relaxed), BASE64.encode(format!("/warpsim/{:016x}", cluster.id)));
-        let endpoint = self.endpoint(cluster, turn);
-        let found = &self.call(&endpoint, "kv/range", json!({ "key": key })).await?["kvs"][0];
-        self.turn.store(turn, Relaxed);
-        let current = match found["value"].as_str() {
-            Some(value) => serde_json::from_slice(&BASE64.decode(value)?)?,
-            None => RunState::default(),
+    pub async fn propose(&self, cluster: Option<&EtcdCluster>, proposal: &Proposal) -> Answer<RunState> {
+        let (etcd, key) = (self.connect(cluster).await?, &self.key);
+        let (current, revision) = match etcd.call(Range { key: key.clone() }).await?.entries.pop() {
+            Some(entry) => {
+                let state = serde_json::from_slice(&entry.value);
+                (
+                    state.map_err(|_| format!("{key} holds something that is not a run's state"))?,
+                    entry.mod_revision,
+                )
+            }
+            None => (RunState::default(), 0),
         };
         let Some(next) = proposal.apply(&current) else { return Ok(current) };
-        let revision = found["mod_revision"].as_str().unwrap_or("0");
-        let swap = json!({
-            "compare": [{ "key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision }],
-            "success": [{ "request_put": { "key": key, "value": BASE64.encode(serde_json::to_vec(&next)?) } }],
-        });
-        match self.call(&endpoint, "kv/txn", swap).await?["succeeded"] {
-            Value::Bool(true) => Ok(next),
-            _ => Err("another leader wrote at the same moment".into()),
+        match etcd.call(Transaction::swap(key, revision, serde_json::to_vec(&next)?)).await?.succeeded {
+            true => Ok(next),
+            false => Err("another leader wrote at the same moment".into()),
         }
     }
 
     /// Removes the members that are not wanted, promotes the learner that is to vote, and adds the new learner.
     pub async fn reconfigure(&self, wanted: &EtcdCluster) -> Answer<()> {
-        let endpoint = self.endpoint(wanted, 0);
-        let call = async |verb: &str, request| {
-            self.call(&endpoint, &format!("cluster/member/{verb}"), request).await
-        };
-        let listed = call("list", json!({})).await?["members"].as_array().cloned().unwrap_or_default();
-        // A member has no name until it has started.
-        let is = |listed: &Value, member: &EtcdMember| {
-            listed["peerURLs"][0] == peer_url(&self.hosts, member)
-                && listed["name"].as_str().is_none_or(|name| name == name_of(member))
+        let etcd = self.connect(Some(wanted)).await?;
+        let listed = etcd.call(ListMembers {}).await?.members;
+        let is = |listed: &Member, member: &EtcdMember| {
+            listed.peer_urls == [peer_url(&self.hosts, member)]
+                && (listed.name.is_empty() || listed.name == name_of(member))
         };
         for stale in listed.iter().filter(|listed| !wanted.members().any(|member| is(listed, member))) {
-            call("remove", json!({ "ID": stale["ID"] })).await?;
+            etcd.call(RemoveMember { id: stale.id }).await?;
         }
         for member in wanted.members() {
             match (listed.iter().find(|listed| is(listed, member)), wanted.learner == Some(*member)) {
                 (None, true) => {
-                    _ = call("add", json!({ "peerURLs": [peer_url(&self.hosts, member)], "isLearner": true }))
-                        .await?
+                    etcd.call(AddMember { peer_url: peer_url(&self.hosts, member), is_learner: true }).await?
                 }
                 (None, false) => return Err("a voter is not listed".into()),
-                (Some(it), false) if it["isLearner"] == true => {
-                    _ = call("promote", json!({ "ID": it["ID"] })).await?
+                (Some(learner), false) if learner.is_learner => {
+                    etcd.call(PromoteMember { id: learner.id }).await?
                 }
                 (Some(_), _) => {}
             }
@@ -113,21 +105,25 @@ impl Client {
         Ok(())
     }
 
-    fn endpoint(&self, cluster: &EtcdCluster, turn: usize) -> String {
-        match cluster.voters.first().filter(|_| self.site.is_empty()) {
-            Some(member) => url(&self.hosts, member, member.ports.client),
-            None => self.site[turn % self.site.len()].clone(),
+    /// Connects to the site's etcd, or else to the first voter of this one.
+    async fn connect(&self, cluster: Option<&EtcdCluster>) -> Answer<Connection> {
+        let (url, http, login) = match (&self.site, cluster.and_then(|cluster| cluster.voters.first())) {
+            (Some(site), _) => (
+                site.urls[self.turn.load(Relaxed) % site.urls.len()].clone(),
+                site.http(),
+                site.login.clone(),
+            ),
+            (None, Some(member)) => (url(&self.hosts, member, member.ports.client), (self.own_http)(), None),
+            (None, None) => return Err("it has no members".into()),
+        };
+        if let Some(open) = self.last_connection().clone().filter(|open| open.url == url) {
+            return Ok(open);
         }
+        let connection = Connection::open(http, &url, login).await?;
+        Ok(self.last_connection().insert(connection).clone())
     }
 
-    async fn call(&self, endpoint: &str, method: &str, request: Value) -> Answer<Value> {
-        let scheme = if endpoint.contains("://") { "" } else { "http://" };
-        let url = format!("{scheme}{}/v3/{method}", endpoint.trim_end_matches('/'));
-        let answer: Value = self.http.post(url).json(&request).send().await?.json().await?;
-        if answer["header"].is_object() {
-            Ok(answer)
-        } else {
-            Err(answer["message"].as_str().unwrap_or("it is no etcd").into())
-        }
+    fn last_connection(&self) -> MutexGuard<'_, Option<Connection>> {
+        self.connection.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -5,24 +5,24 @@ use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use warpsim_recovery::{EtcdCluster, EtcdMember, Input, Ports};
+use warpsim_recovery::{EtcdCluster, EtcdMember, Input, Ports, timeouts};
 use warpsim_transport::{Credentials, Hosts};
 
 use crate::context::Context;
-use crate::{Error, Folder, tether, write_atomically};
+use crate::{Error, Folder, tether};
 
 /// Members take free ports from here: below those of outgoing connections, and above the hosts' own.
 const PORTS: Range<u16> = 12_000..16_000;
 /// A founding member waits a second for each peer that listens but does not answer yet, so they start in turn.
 const STAGGER: Duration = Duration::from_millis(80);
-/// The file that says which member a folder's data are of.
-const MEMBER: &str = "member.json";
+/// The least time between two notices that etcd can't run here.
+const COMPLAIN_EVERY: Duration = Duration::from_secs(600);
 const FLAGS: &str = "--data-dir=data --pre-vote --heartbeat-interval=50 --election-timeout=400 \
     --strict-reconfig-check=false --auto-compaction-mode=revision --auto-compaction-retention=100";
 
@@ -49,13 +49,6 @@ pub fn peer_url(hosts: &Hosts, member: &EtcdMember) -> String {
     url(hosts, member, member.ports.peer)
 }
 
-/// The member whose log is in this folder.
-pub fn stored_in(folder: &Path) -> Option<EtcdMember> {
-    serde_json::from_slice(&fs::read(folder.join(MEMBER)).ok()?)
-        .ok()
-        .filter(|_| folder.join("data/member/wal").is_dir())
-}
-
 /// Reserves a free TCP port. It is unbound between members, so the UDP port of the same number is what tells
 /// this machine's other hosts that it is taken.
 fn reserve(address: IpAddr, port: u16) -> Option<(u16, UdpSocket)> {
@@ -70,7 +63,8 @@ type Order = (Option<(EtcdCluster, EtcdMember)>, Arc<Context>);
 pub struct MemberRunner {
     pub ports: Ports,
     orders: mpsc::Sender<Order>,
-    thread: JoinHandle<()>,
+    /// It is closed when the thread ends.
+    has_ended: mpsc::Receiver<()>,
     _reservations: [UdpSocket; 2],
 }
 
@@ -98,67 +92,77 @@ impl MemberRunner {
         };
         let (launcher, (orders, queue)) =
             (Launcher { hosts: hosts.clone(), address, credentials, folder }, mpsc::channel());
-        let thread = thread::spawn(move || launcher.serve(&queue));
-        Ok(Self { ports: Ports { client, peer }, orders, thread, _reservations: [one, other] })
+        let (running, has_ended) = mpsc::channel();
+        thread::spawn(move || {
+            launcher.serve(&queue);
+            drop(running);
+        });
+        Ok(Self { ports: Ports { client, peer }, orders, has_ended, _reservations: [one, other] })
     }
 
     pub fn run(&self, member: Option<(EtcdCluster, EtcdMember)>, context: &Arc<Context>) {
         _ = self.orders.send((member, context.clone()));
     }
 
+    /// It does not wait for ever, since the disk may hang.
     pub fn stop(self) {
         drop(self.orders);
-        _ = self.thread.join();
+        _ = self.has_ended.recv_timeout(timeouts::TRANSFER);
     }
 }
 
 impl Launcher {
     fn serve(&self, orders: &mpsc::Receiver<Order>) {
-        let mut running: Option<(Child, EtcdMember, Arc<Context>)> = None;
+        let (mut running, mut last_complaint): (Option<(Child, EtcdMember, Arc<Context>)>, _) = (None, None);
+        let mut report_stop = |member, why: Option<String>, context: &Context| {
+            tracing::warn!(why, "this host's etcd member has stopped");
+            _ = fs::remove_dir_all(&self.folder);
+            if let Some(why) =
+                why.filter(|_| last_complaint.is_none_or(|at: Instant| at.elapsed() > COMPLAIN_EVERY))
+            {
+                last_complaint = Some(Instant::now());
+                context.notice(format!("etcd can't run on {}: {why}", context.me));
+            }
+            context.tell(Input::EtcdMemberStopped(member));
+        };
         loop {
             let order = orders.recv_timeout(STAGGER);
             if let Err(mpsc::RecvTimeoutError::Timeout) = order {
                 if let Some((mut etcd, member, context)) =
                     running.take_if(|(etcd, ..)| !matches!(etcd.try_wait(), Ok(None)))
                 {
-                    // A member that exits by itself has been removed, or can't use its data.
-                    let was_killed = etcd.wait().is_ok_and(|status| status.code().is_none());
-                    self.report_stop(member, was_killed, &context);
+                    // One that was killed, or removed from its etcd, has nothing to complain of.
+                    let has_failed =
+                        etcd.wait().is_ok_and(|status| status.code().is_some_and(|code| code != 0));
+                    report_stop(member, has_failed.then(|| self.last_words()), &context);
                 }
                 continue;
             }
             running.take().into_iter().for_each(|(mut etcd, ..)| drop(etcd.kill().and(etcd.wait())));
+            _ = fs::remove_dir_all(&self.folder);
             match order {
                 Ok((Some((cluster, member)), context)) => match self.start(&cluster, &member) {
                     Ok(etcd) => running = Some((etcd, member, context)),
-                    Err(error) => {
-                        context.notice(format!("can't start etcd: {error}"));
-                        self.report_stop(member, false, &context);
-                    }
+                    Err(error) => report_stop(member, Some(error.to_string()), &context),
                 },
-                Ok((None, _)) => _ = fs::remove_dir_all(&self.folder),
+                Ok((None, _)) => {}
                 Err(_) => return,
             }
         }
     }
 
-    fn report_stop(&self, member: EtcdMember, keeps_data: bool, context: &Context) {
-        tracing::warn!(keeps_data, "this host's etcd member has stopped");
-        if !keeps_data {
-            _ = fs::remove_dir_all(&self.folder);
-        }
-        context.tell(Input::EtcdMemberStopped(member, stored_in(&self.folder).is_some()));
+    /// Why a member has failed, by its log.
+    fn last_words(&self) -> String {
+        let path = self.folder.with_extension("log");
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        let line = log.lines().find(|line| line.starts_with("panic:")).or(log.lines().next_back());
+        format!("{} (see {})", line.unwrap_or("it stopped, and could not say why"), path.display())
     }
 
     fn start(&self, cluster: &EtcdCluster, member: &EtcdMember) -> io::Result<Child> {
         tracing::info!(?member, "starting an etcd member");
-        if stored_in(&self.folder) != Some(*member) {
-            Folder::private(&self.folder)?;
-            write_atomically(&self.folder, MEMBER, &serde_json::to_vec(member)?)?;
-            thread::sleep(
-                STAGGER * cluster.voters.iter().position(|voter| voter == member).unwrap_or(0) as u32,
-            );
-        }
+        Folder::private(&self.folder)?;
+        thread::sleep(STAGGER * cluster.voters.iter().position(|voter| voter == member).unwrap_or(0) as u32);
         let pem = self.credentials.pem(vec![self.hosts[member.host].name.to_string()]);
         for (name, text) in [("ca.pem", pem.authority), ("cert.pem", pem.certificate), ("key.pem", pem.key)] {
             let mut options = File::options();

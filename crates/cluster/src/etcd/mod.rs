@@ -1,7 +1,10 @@
 //! etcd: the site's, or one whose members the hosts run themselves.
 
+mod api;
 mod client;
+mod grpc;
 mod member;
+mod site;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -15,7 +18,7 @@ use warpsim_recovery::{Action, EtcdCluster, EtcdMode, Input, timeouts};
 use warpsim_transport::{Credentials, Hosts};
 
 use crate::context::Context;
-use crate::{Error, write_atomically};
+use crate::{Error, Settings, write_atomically};
 
 /// In a host's folder: its member's data; the etcd that the run has; and the hosts for which both are meant.
 pub(crate) const DATA: &str = "etcd";
@@ -37,19 +40,22 @@ pub(crate) fn remember(folder: &Path, cluster: &EtcdCluster) -> io::Result<()> {
 
 impl Etcd {
     pub fn new(
-        site: &[String],
+        settings: &Settings,
         hosts: &Hosts,
         address: IpAddr,
         credentials: Credentials,
         folder: &Path,
     ) -> Result<Self, Error> {
+        let site = &settings.etcd;
         // What is remembered names hosts by their places in one hosts file.
         let fingerprint = blake3::hash(format!("{hosts:?} {site:?}").as_bytes()).to_string();
         if fs::read_to_string(folder.join(HOSTS)).ok().as_ref() != Some(&fingerprint) {
-            _ = (fs::remove_file(folder.join(CLUSTER)), fs::remove_dir_all(folder.join(DATA)));
+            _ = fs::remove_file(folder.join(CLUSTER));
             _ = write_atomically(folder, HOSTS, fingerprint.as_bytes());
         }
-        let client = Arc::new(Client::new(site, hosts, &credentials)?);
+        // No member starts twice, so the data of one that was killed with its host are of no use.
+        _ = fs::remove_dir_all(folder.join(DATA));
+        let client = Arc::new(Client::new(settings, hosts, &credentials)?);
         let runner = site
             .is_empty()
             .then(|| MemberRunner::new(hosts, address, credentials, folder.join(DATA)))
@@ -58,13 +64,9 @@ impl Etcd {
         Ok(Self { mode, client, folder: folder.into(), runner })
     }
 
-    /// What this host's disk says about etcd.
-    pub fn recall(&self) -> Vec<Input> {
-        let cluster =
-            fs::read(self.folder.join(CLUSTER)).ok().and_then(|text| serde_json::from_slice(&text).ok());
-        let member =
-            member::stored_in(&self.folder.join(DATA)).map(|member| Input::EtcdMemberStopped(member, true));
-        cluster.map(Input::EtcdRemembered).into_iter().chain(member).collect()
+    /// The etcd that this host's disk names.
+    pub fn recall(&self) -> Option<EtcdCluster> {
+        serde_json::from_slice(&fs::read(self.folder.join(CLUSTER)).ok()?).ok()
     }
 
     pub fn perform(&self, action: Action, context: &Arc<Context>) {
@@ -77,13 +79,13 @@ impl Etcd {
                 _ = context.spawn(async move {
                     inbox.tell(Input::Proposed(
                         request,
-                        client::within(timeout, client.propose(&cluster, &proposal)).await,
+                        client.within(timeout, client.propose(cluster.as_ref(), &proposal)).await,
                     ));
                 })
             }
             Action::Reconfigure(request, cluster) => {
                 _ = context.spawn(async move {
-                    let answer = client::within(timeouts::ETCD_NOTICE, client.reconfigure(&cluster)).await;
+                    let answer = client.within(timeouts::ETCD_NOTICE, client.reconfigure(&cluster)).await;
                     inbox.tell(Input::Reconfigured(request, answer));
                 })
             }
@@ -91,11 +93,8 @@ impl Etcd {
         }
     }
 
-    /// Ends this host's member. Its data are needed until the run is published.
-    pub fn close(mut self, is_published: bool) {
-        self.runner.take().into_iter().for_each(MemberRunner::stop);
-        if is_published {
-            _ = fs::remove_dir_all(self.folder.join(DATA));
-        }
+    /// Ends this host's member, and removes its data.
+    pub fn close(self) {
+        self.runner.into_iter().for_each(MemberRunner::stop);
     }
 }

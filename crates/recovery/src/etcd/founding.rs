@@ -1,59 +1,102 @@
-//! Founding a run's etcd, which is the one decision that etcd can't make.
+//! Founding a run's etcd, at its start and whenever the last one has lost its quorum, as in a power cut.
 //!
-//! A new etcd knows of no commit, and an older one may still be running out of sight. So the leader first
-//! has every host sync the new one's name, which makes it drop the old one, and report its last commit. Only
-//! a run that is starting from nothing may do without some hosts: it takes so many that any two such groups
-//! share three, of which one will remember the other group's etcd.
+//! Raft trusts its disks, and a run must not, so a member that has stopped never starts again. A new etcd takes
+//! over from the hosts' own records. Each commit is recorded by most hosts, so among enough [`Founders`] one
+//! knows of the last, even if two have lost their disks.
+//!
+//! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
+//! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
 
+use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
 use super::membership::first_members;
-use crate::EtcdCluster;
-use crate::config::COPIES;
 use crate::leader::Context;
 use crate::message::Status;
 use crate::view_change::{Followers, latest_floor};
+use crate::{Config, EtcdCluster, HostId};
 
-#[derive(Default)]
-pub(crate) struct Founding {
-    /// The etcd that this leader has proposed last, and how many hosts must agree to it.
-    proposed: Option<(u64, usize)>,
+/// How many disks may come back old or empty without taking a commit back.
+const LOST_DISKS: usize = 2;
+
+/// The hosts that must agree to a new etcd.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founders {
+    /// How many they must be.
+    count: usize,
+    /// The hosts of the last etcd's voters. Half of them must be founders, so that it can't go on out of sight.
+    last_voters: Vec<HostId>,
 }
 
-impl Founding {
-    /// Takes a step towards a new etcd, if the run has none or if the one that it has `is_lost`.
-    pub fn advance(
-        &mut self,
-        etcd: &mut Option<EtcdCluster>,
-        is_lost: bool,
-        followers: &Followers,
-        cx: &mut Context,
-    ) {
-        let statuses = || followers.values().map(|follower| &follower.status);
-        let count = |test: &dyn Fn(&Status) -> bool| statuses().filter(|status| test(status)).count();
-        let (all, most) = (cx.config.host_count(), (cx.config.host_count() + COPIES).div_ceil(2));
-        let is_unknown =
-            statuses().all(|status| status.etcd.remembered.is_none() && status.floor <= Some(Time::ZERO));
-        let needed = if is_unknown && etcd.is_none() { most.min(all) } else { all };
-        match (etcd.as_mut(), self.proposed) {
-            (Some(etcd), _) if etcd.is_founded() && !is_lost => {}
-            (Some(etcd), Some((id, needed))) if etcd.id == id && !is_lost => {
-                let has_agreed = |status: &Status| {
-                    status.floor.is_some()
-                        && status.etcd.remembered.as_ref().is_some_and(|known| known.id == id)
-                };
-                if count(&has_agreed) >= needed {
-                    etcd.floor = latest_floor(followers);
-                    (etcd.version, etcd.voters) = (1, first_members(followers, cx.config));
-                    tracing::info!(?etcd, "founding etcd");
-                }
+impl Founders {
+    fn succeeding(last: Option<&EtcdCluster>, followers: &Followers, config: &Config) -> Self {
+        let all = config.host_count();
+        let (count, last_voters) = match last {
+            // So many share three hosts with any majority.
+            Some(last) if last.is_founded() => (all.div_ceil(2) + LOST_DISKS, &last.voters[..]),
+            // Any two such groups share three hosts, so one of them would remember an earlier etcd.
+            None if latest_floor(followers) == Time::ZERO => ((all + LOST_DISKS) / 2 + 1, &[][..]),
+            // Records that were made under another hosts file may be on any host. And an etcd that was only
+            // proposed, as far as these hosts know, may be running among the others.
+            _ => (all, &[][..]),
+        };
+        Self { count: count.min(all), last_voters: last_voters.iter().map(|voter| voter.host).collect() }
+    }
+
+    /// Whether the followers that have listed their disks and pass the test are enough. If not, it says why.
+    fn check(&self, followers: &Followers, test: impl Fn(&Status) -> bool) -> Result<(), String> {
+        let counts = |status: &Status| status.floor.is_some() && test(status);
+        let present = followers.values().filter(|follower| counts(&follower.status)).count();
+        let is_present = |host: &&HostId| followers.get(host).is_some_and(|it| counts(&it.status));
+        match (self.last_voters.iter().filter(is_present).count(), self.last_voters.len()) {
+            (0, voters @ 1..) => Err(format!("none of its {voters} members is in reach")),
+            (some, voters) if some * 2 < voters => {
+                Err(format!("only {some} of its {voters} members are in reach"))
             }
-            _ if count(&|status| status.floor.is_some()) >= needed => {
-                let (id, generation) = (cx.out.unique(), etcd.as_ref().map_or(1, |last| last.generation + 1));
-                *etcd = Some(EtcdCluster { id, generation, ..EtcdCluster::default() });
-                self.proposed = Some((id, needed));
-            }
-            _ => {}
+            _ if present < self.count => Err(format!(
+                "it is not running, and starting it takes the disks of {} hosts, of which {present} answer",
+                self.count
+            )),
+            _ => Ok(()),
         }
     }
+}
+
+/// Takes a step towards a new etcd, unless the run has one that works. It fails with what etcd is waiting for.
+pub(crate) fn advance(
+    etcd: &mut Option<EtcdCluster>,
+    is_stuck: bool,
+    followers: &Followers,
+    cx: &mut Context,
+) -> Result<(), String> {
+    let Some(last) = etcd.as_mut() else { return propose(etcd, followers, cx) };
+    let is_lost = is_stuck || !last.has_quorum(followers);
+    if last.is_founded() {
+        return if is_lost { propose(etcd, followers, cx) } else { Ok(()) };
+    }
+    // Any leader may finish what another has proposed. The members are the same, and each starts only once.
+    let id_on_disk =
+        |status: &Status| status.etcd.remembered.as_ref().map(|known| (known.generation, known.id));
+    let agreement =
+        last.founders.check(followers, |status| id_on_disk(status) == Some((last.generation, last.id)));
+    if agreement.is_ok() && !is_lost {
+        (last.version, last.floor) = (1, last.floor.max(latest_floor(followers)));
+        tracing::info!(etcd = ?last, "founding etcd");
+        return Ok(());
+    }
+    let mut remembered = followers.values().filter_map(|follower| id_on_disk(&follower.status));
+    let has_rival = remembered.any(|(generation, id)| generation == last.generation && id != last.id);
+    if is_lost || has_rival { propose(etcd, followers, cx) } else { agreement }
+}
+
+fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Context) -> Result<(), String> {
+    let founders = Founders::succeeding(etcd.as_ref(), followers, cx.config);
+    founders.check(followers, |_| true)?;
+    let voters =
+        first_members(followers, cx.config).ok_or("its members keep stopping; their hosts say why")?;
+    let last = etcd.take().unwrap_or_default();
+    let (id, generation, floor) =
+        (cx.out.unique(), last.generation + 1, last.floor.max(latest_floor(followers)));
+    *etcd = Some(EtcdCluster { id, generation, version: 0, founders, floor, voters, learner: None });
+    Err("it is starting".into())
 }

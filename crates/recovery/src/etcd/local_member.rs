@@ -1,71 +1,88 @@
 //! Each host's part in keeping etcd: it remembers which one the run has, and runs a member if told to.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::message::{Orders, Outbox};
-use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode};
+use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode, Proposal, timeouts};
 
 /// What a host tells its leader about etcd.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EtcdStatus {
     /// The etcd that its disk names.
     pub remembered: Option<EtcdCluster>,
-    pub member: Option<(EtcdMember, MemberState)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum MemberState {
-    /// The host could run this member. It is new each time, so no member ever starts twice with no data.
-    Offered,
-    Running,
-    /// The host has this member's data, which may be old.
-    Stopped,
+    /// A member that it could run. Each is started once at most, so none ever votes with an old or empty disk.
+    pub offered: Option<EtcdMember>,
+    pub running: Option<EtcdMember>,
+    /// Whether etcd has answered this host, while it does not answer the leader.
+    pub has_answered: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct LocalMember {
+    pub status: EtcdStatus,
     /// The latest etcd that this host has heard of, which may not be synced yet.
     known: Option<EtcdCluster>,
-    pub remembered: Option<EtcdCluster>,
-    pub member: Option<(EtcdMember, MemberState)>,
+    /// How many members have stopped here in quick succession, and the time before which no other is offered.
+    stops: u32,
+    next_offer: Duration,
+    next_probe: Duration,
 }
 
 impl LocalMember {
-    pub fn offer_new_member(&mut self, config: &Config, out: &mut Outbox) {
-        if let EtcdMode::Own(ports) = config.etcd {
-            self.member =
-                Some((EtcdMember { id: out.unique(), host: config.me, ports }, MemberState::Offered));
+    pub fn renew_offer(&mut self, now: Duration, config: &Config, out: &mut Outbox) {
+        if let EtcdMode::Own(ports) = config.etcd
+            && now >= self.next_offer
+        {
+            self.status.offered.get_or_insert_with(|| EtcdMember {
+                id: out.unique(),
+                host: config.me,
+                ports,
+            });
         }
     }
 
     pub fn note_remembered(&mut self, etcd: EtcdCluster) {
         self.known.get_or_insert_with(|| etcd.clone());
-        self.remembered = Some(etcd);
+        self.status.remembered = Some(etcd);
     }
 
-    pub fn note_stopped(&mut self, member: EtcdMember, has_data: bool, config: &Config, out: &mut Outbox) {
-        match self.member {
-            Some((other, MemberState::Running)) if other != member => {}
-            _ if has_data => self.member = Some((member, MemberState::Stopped)),
-            _ => self.offer_new_member(config, out),
+    /// A host on which etcd can't run tries less and less often, so that other hosts get their turn.
+    pub fn note_stopped(&mut self, now: Duration, member: EtcdMember) {
+        if self.status.running.take_if(|running| *running == member).is_some() {
+            let [least, most] = timeouts::ETCD_MEMBER_BACKOFF;
+            self.stops = if now > self.next_offer + most { 0 } else { self.stops };
+            self.next_offer = now + (least * ((1 << self.stops.min(16)) / 2)).min(most);
+            (self.stops, self.status.offered) = (self.stops + 1, None);
         }
     }
 
-    pub fn obey(&mut self, orders: &Orders, config: &Config, out: &mut Outbox) {
-        if let Some(etcd) = orders.etcd.as_ref().filter(|etcd| etcd.is_newer_than(self.known.as_ref())) {
-            self.known = Some(etcd.clone());
-            out.act(Action::RememberEtcd(etcd.clone()));
-        }
-        let Some((etcd, (member, state))) = self.known.as_ref().zip(self.member) else { return };
-        let is_listed = etcd.members().any(|listed| *listed == member);
-        let may_restart = orders.restart_etcd && self.remembered == orders.etcd;
-        let is_due = state == MemberState::Offered || state == MemberState::Stopped && may_restart;
-        if is_listed && is_due {
-            self.member = Some((member, MemberState::Running));
+    pub fn obey(&mut self, orders: &Orders, out: &mut Outbox) {
+        let Some(etcd) = orders.etcd.as_ref().filter(|etcd| etcd.is_newer_than(self.known.as_ref())) else {
+            return;
+        };
+        let is_same = self.known.replace(etcd.clone()).is_some_and(|last| last.id == etcd.id);
+        let is_listed = |member: &mut EtcdMember| etcd.is_founded() && etcd.members().any(|it| it == member);
+        out.act(Action::RememberEtcd(etcd.clone()));
+        if let Some(member) = self.status.offered.take_if(is_listed) {
+            self.status.running = Some(member);
             out.act(Action::RunEtcdMember(Some((etcd.clone(), member))));
-        } else if !is_listed && state != MemberState::Offered {
+        } else if self.status.running.take_if(|member| !is_same || !is_listed(member)).is_some() {
             out.act(Action::RunEtcdMember(None));
-            self.offer_new_member(config, out);
+        }
+    }
+
+    /// Tries etcd now and then, while it does not answer the leader. The trouble may be the leader's alone.
+    pub fn probe(&mut self, now: Duration, orders: &Orders, out: &mut Outbox) {
+        self.status.has_answered &= orders.probe_etcd;
+        if orders.probe_etcd && now >= self.next_probe {
+            self.next_probe = now + timeouts::ETCD_NOTICE;
+            let (request, mut etcd) = (out.unique(), orders.etcd.clone());
+            for EtcdCluster { voters, .. } in etcd.iter_mut() {
+                voters.sort_by_key(|voter| voter.id.wrapping_mul(request | 1));
+            }
+            out.act(Action::Propose(request, etcd, Proposal::Read, timeouts::ETCD_NOTICE));
         }
     }
 }

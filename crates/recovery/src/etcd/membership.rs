@@ -1,12 +1,11 @@
 //! Keeping the run's own etcd at three or five members, spread over racks and machines.
 //!
 //! While etcd has a quorum, a member that has stopped is removed and replaced through a learner, since its
-//! disk may be old. Members start again from their disks only when there is no quorum without them.
+//! disk may be old.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::MemberState;
 use crate::eviction::Evictions;
 use crate::leader::Context;
 use crate::view_change::Followers;
@@ -24,12 +23,9 @@ fn wanted_size(config: &Config) -> usize {
 }
 
 /// A member that is listed while it is still offered is about to run.
-fn state_of(member: &EtcdMember, followers: &Followers) -> Option<MemberState> {
-    match followers.get(&member.host)?.status.etcd.member? {
-        (other, _) if other != *member => None,
-        (_, MemberState::Stopped) => Some(MemberState::Stopped),
-        _ => Some(MemberState::Running),
-    }
+fn is_running(member: &EtcdMember, followers: &Followers) -> bool {
+    let status = followers.get(&member.host).map(|follower| &follower.status.etcd);
+    status.is_some_and(|status| [status.running, status.offered].contains(&Some(*member)))
 }
 
 /// How many of the members share a host's rack, and how many its machine.
@@ -49,12 +45,9 @@ fn best_offer(
     evictions: &Evictions,
     config: &Config,
 ) -> Option<EtcdMember> {
-    let offers = followers.iter().filter_map(|(&host, follower)| match follower.status.etcd.member? {
-        (offer, MemberState::Offered) if members.iter().all(|member| member.host != host) => {
-            Some(EtcdMember { host, ..offer })
-        }
-        _ => None,
-    });
+    let vacant = followers.iter().filter(|(host, _)| members.iter().all(|member| member.host != **host));
+    let offers =
+        vacant.filter_map(|(&host, follower)| Some(EtcdMember { host, ..follower.status.etcd.offered? }));
     let count = config.host_count();
     let ideal = count - 1 - members.len() * count / wanted_size(config) % count;
     offers.min_by_key(|offer| {
@@ -63,38 +56,22 @@ fn best_offer(
     })
 }
 
-pub(super) fn first_members(followers: &Followers, config: &Config) -> Vec<EtcdMember> {
+/// The members of a new etcd, if half of those that it should have are offered.
+pub(super) fn first_members(followers: &Followers, config: &Config) -> Option<Vec<EtcdMember>> {
     let mut members = Vec::new();
     for _ in 0..wanted_size(config) {
         members.extend(best_offer(&members, followers, &Evictions::default(), config));
     }
-    members
+    (members.len() * 2 >= wanted_size(config)).then_some(members)
 }
 
 impl EtcdCluster {
     pub(crate) fn running_voters(&self, followers: &Followers) -> Vec<EtcdMember> {
-        let is_running = |voter: &EtcdMember| state_of(voter, followers) == Some(MemberState::Running);
-        self.voters.iter().copied().filter(is_running).collect()
+        self.voters.iter().copied().filter(|voter| is_running(voter, followers)).collect()
     }
 
     pub(crate) fn has_quorum(&self, followers: &Followers) -> bool {
         self.running_voters(followers).len() * 2 > self.voters.len()
-    }
-
-    /// Whether to start stopped members from their disks. It takes one more than a quorum, so that one old
-    /// disk can't hide every host that knows of the last commit. Two can't either, if all five members are
-    /// there, or three hosts of any majority, or a shared store with the records.
-    pub(crate) fn should_restart(&self, followers: &Followers, config: &Config) -> bool {
-        let is_ready = |voter: &&EtcdMember| {
-            state_of(voter, followers).is_some() && followers[&voter.host].status.floor.is_some()
-        };
-        let with_data = self.voters.iter().filter(is_ready).count();
-        let (voters, all) = (self.voters.len(), config.host_count());
-        let listed = followers.values().filter(|follower| follower.status.floor.is_some()).count();
-        let outlives_two = with_data >= voters / 2 + 3 || listed >= all.min(all.div_ceil(2) + 2);
-        !self.has_quorum(followers)
-            && with_data >= voters.min(voters / 2 + 2)
-            && (outlives_two || config.shared_store)
     }
 }
 
@@ -113,7 +90,7 @@ impl Membership {
                 return now - *seen >= timeouts::ETCD_MEMBER_AWAY;
             }
             *seen = now;
-            state_of(member, followers) != Some(MemberState::Running)
+            !is_running(member, followers)
         };
         let mut next = EtcdCluster { version: etcd.version + 1, ..etcd.clone() };
         let offer = best_offer(&etcd.voters, followers, evictions, config);

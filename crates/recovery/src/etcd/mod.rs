@@ -5,8 +5,8 @@ mod local_member;
 mod membership;
 mod session;
 
-pub(crate) use founding::Founding;
-pub(crate) use local_member::{EtcdStatus, LocalMember, MemberState};
+pub use founding::Founders;
+pub(crate) use local_member::{EtcdStatus, LocalMember};
 pub(crate) use membership::Membership;
 use serde::{Deserialize, Serialize};
 pub(crate) use session::Session;
@@ -46,7 +46,7 @@ pub struct EtcdMember {
     pub ports: Ports,
 }
 
-/// The etcd that decides for a run, as its hosts remember it. With the site's etcd it names only a key.
+/// The run's own etcd, as its hosts remember it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EtcdCluster {
     /// A random name.
@@ -55,7 +55,9 @@ pub struct EtcdCluster {
     pub generation: u32,
     /// Counts the changes to this record. It is zero until the hosts have agreed on this etcd.
     pub version: u32,
-    /// The time of the last commit before this etcd was founded, or last started from its disks.
+    /// Which hosts must agree.
+    pub founders: Founders,
+    /// The time of the last commit before this etcd was founded.
     pub floor: Time,
     /// The members that vote.
     pub voters: Vec<EtcdMember>,
@@ -79,6 +81,7 @@ impl EtcdCluster {
 
     pub(crate) fn is_well_formed(&self, config: &Config) -> bool {
         self.members().all(|member| member.host.index() < config.host_count())
+            && !self.voters.is_empty()
             && self.generation.max(self.version) < u32::MAX / 2
     }
 }
@@ -104,6 +107,8 @@ pub struct RunState {
 /// A change to the [`RunState`].
 #[derive(Clone, Debug)]
 pub enum Proposal {
+    /// Change nothing.
+    Read,
     /// Grant the right to commit to this epoch of these hosts, and so take it from the last.
     StartEpoch(EpochId, Vec<HostId>),
     /// Record this commit, with its manifest.
@@ -115,6 +120,7 @@ impl Proposal {
     /// Proposing the same thing twice does no harm.
     pub fn apply(&self, current: &RunState) -> Option<RunState> {
         match self.clone() {
+            Self::Read => None,
             Self::StartEpoch(epoch, members) => (epoch != current.epoch).then(|| RunState {
                 number: current.number + 1,
                 epoch,

@@ -2,21 +2,25 @@
 
 use std::time::Duration;
 
-use super::{Founding, Membership, Term};
+use super::{Membership, Term, founding};
 use crate::eviction::Evictions;
 use crate::leader::Context;
-use crate::view_change::{Followers, latest_floor};
+use crate::view_change::Followers;
 use crate::{Action, Config, EtcdCluster, EtcdMode, Proposal, RunState, timeouts};
+
+/// A leader is to blame once so many of its requests have failed after another host's has succeeded.
+const LONE_FAILURES: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Session {
-    /// The latest etcd that any follower remembers.
+    /// The latest etcd of the run's own that any follower remembers, and when it became that.
     pub cluster: Option<EtcdCluster>,
+    adopted_at: Duration,
+    /// What that etcd needs before it can have a quorum.
+    obstacle: Option<String>,
     /// What that etcd held when it last answered.
     pub state: Option<RunState>,
-    pub restart_members: bool,
     pub outage: Option<Outage>,
-    founding: Founding,
     membership: Membership,
     /// The proposal that is under way, and the time before which no other is sent.
     proposing: Option<u64>,
@@ -34,7 +38,10 @@ pub(crate) struct Outage {
     pub why: String,
     since: Duration,
     failed_requests: u32,
-    is_reported: bool,
+    /// When the user was last told, and of which obstacle.
+    reported: Option<(Duration, Option<String>)>,
+    /// How many requests had failed when another host was found to get an answer.
+    failed_before_others_succeeded: Option<u32>,
 }
 
 impl Session {
@@ -44,7 +51,7 @@ impl Session {
         Some((self.cluster.as_ref().map_or(0, |etcd| etcd.generation), state.number))
     }
 
-    /// Adopts, restarts or founds an etcd.
+    /// Adopts or founds the run's own etcd.
     pub fn find_cluster(&mut self, followers: &Followers, cx: &mut Context) {
         let before = self.cluster.as_ref().map(|etcd| etcd.id);
         for known in followers.values().filter_map(|follower| follower.status.etcd.remembered.as_ref()) {
@@ -52,21 +59,25 @@ impl Session {
                 self.cluster = Some(known.clone());
             }
         }
-        let mut is_lost = self.outage.as_ref().is_some_and(|it| cx.now - it.since >= timeouts::ETCD_STUCK);
-        if let Some(etcd) = self.cluster.as_mut().filter(|etcd| etcd.is_founded()) {
-            let is_own = cx.config.etcd != EtcdMode::Site;
-            self.restart_members = is_own && etcd.should_restart(followers, cx.config);
-            is_lost = is_own && (is_lost || !etcd.has_quorum(followers) && !self.restart_members);
-            // If a disk is old, Raft may elect a member with an old log. So the hosts' own records count too.
-            if self.restart_members && etcd.floor < latest_floor(followers) {
-                (etcd.floor, etcd.version) = (latest_floor(followers), etcd.version + 1);
+        let silent_since = self.outage.as_ref().map(|outage| outage.since.max(self.adopted_at));
+        let is_stuck = silent_since.is_some_and(|since| cx.now - since >= timeouts::ETCD_STUCK)
+            && self.cluster.as_ref().map(|etcd| etcd.id) == before;
+        let obstacle = founding::advance(&mut self.cluster, is_stuck, followers, cx).err();
+        if self.cluster.as_ref().map(|etcd| etcd.id) != before {
+            let (cluster, outage) = (self.cluster.take(), self.outage.take());
+            *self = Self { cluster, outage, adopted_at: cx.now, ..Self::default() };
+        }
+        self.obstacle = obstacle.filter(|_| !self.has_quorum(followers));
+        match self.obstacle.clone() {
+            Some(why) => _ = self.note_outage(why, cx),
+            None => {
+                _ = self.outage.take_if(|outage| outage.failed_requests == 0 && outage.reported.is_none())
             }
         }
-        self.founding.advance(&mut self.cluster, is_lost, followers, cx);
-        if self.cluster.as_ref().map(|etcd| etcd.id) != before {
-            let (cluster, founding) = (self.cluster.take(), std::mem::take(&mut self.founding));
-            *self = Self { cluster, founding, ..Self::default() };
-        }
+    }
+
+    fn has_quorum(&self, followers: &Followers) -> bool {
+        self.cluster.as_ref().is_some_and(|etcd| etcd.is_founded() && etcd.has_quorum(followers))
     }
 
     /// Sends the proposal, unless an earlier one is under way. The caller repeats it until the state shows it.
@@ -76,29 +87,21 @@ impl Session {
         } else if self.proposing.is_none() && cx.now >= self.next_proposal {
             let failed = self.outage.as_ref().map_or(0, |outage| outage.failed_requests);
             let timeout = timeouts::ETCD_REQUEST * (1 + failed / 4).min(8);
-            match self.members_to_ask(followers, cx.config) {
-                Ok(etcd) => {
-                    let request = *self.proposing.insert(cx.out.unique());
-                    cx.out.act(Action::Propose(request, etcd, proposal, timeout));
-                }
-                Err(why) => _ = self.note_outage(why, cx),
+            let etcd = self.members_to_ask(followers);
+            if etcd.is_some() || cx.config.etcd == EtcdMode::Site {
+                let request = *self.proposing.insert(cx.out.unique());
+                cx.out.act(Action::Propose(request, etcd, proposal, timeout));
             }
         }
     }
 
-    /// The etcd with only its running voters, beginning with the one to ask; or else what it waits for.
-    fn members_to_ask(&self, followers: &Followers, config: &Config) -> Result<EtcdCluster, String> {
-        let (present, all) = (followers.len(), config.host_count());
-        let Some(etcd) = self.cluster.as_ref().filter(|etcd| etcd.is_founded()) else {
-            return Err(format!("starting etcd takes more than {present} of the {all} hosts"));
-        };
+    /// The run's own etcd with only its running voters, if it has any, beginning with the one to ask.
+    fn members_to_ask(&self, followers: &Followers) -> Option<EtcdCluster> {
+        let etcd = self.cluster.as_ref().filter(|etcd| etcd.is_founded())?;
         let mut voters = etcd.running_voters(followers);
-        if config.etcd != EtcdMode::Site && voters.is_empty() {
-            return Err(format!("none of its {} members is in reach", etcd.voters.len()));
-        }
-        let first = self.turn.checked_rem(voters.len()).unwrap_or(0);
+        let first = self.turn.checked_rem(voters.len())?;
         voters.rotate_left(first);
-        Ok(EtcdCluster { voters, ..etcd.clone() })
+        Some(EtcdCluster { voters, ..etcd.clone() })
     }
 
     pub fn hear_answer(&mut self, request: u64, answer: Result<RunState, String>, cx: &mut Context) {
@@ -106,7 +109,7 @@ impl Session {
             _ if self.proposing.take_if(|sent| *sent == request).is_none() => {}
             Ok(state) => {
                 self.state = Some(state);
-                if self.outage.take().is_some_and(|outage| outage.is_reported) {
+                if self.outage.take().is_some_and(|outage| outage.reported.is_some()) {
                     cx.out.notice("etcd answers again".into());
                 }
                 // Two leaders that reach etcd but not each other should each get some work done.
@@ -121,14 +124,40 @@ impl Session {
         }
     }
 
+    /// Tells the user once an outage has lasted, and again if it comes to wait for something else.
     fn note_outage(&mut self, why: String, cx: &mut Context) -> &mut Outage {
         let outage = self.outage.get_or_insert(Outage { since: cx.now, ..Outage::default() });
-        if cx.now - outage.since >= timeouts::ETCD_NOTICE && !std::mem::replace(&mut outage.is_reported, true)
-        {
-            cx.out.notice(format!("commits are not announced until etcd answers ({why}); work goes on"));
+        outage.why = self.obstacle.clone().unwrap_or(why);
+        let is_due = match &outage.reported {
+            None => cx.now - outage.since >= timeouts::ETCD_NOTICE,
+            Some((at, told)) => {
+                let has_lasted = cx.now - self.adopted_at.max(*at) >= timeouts::WAIT_NOTICE;
+                has_lasted && self.obstacle.is_some() && *told != self.obstacle
+            }
+        };
+        if is_due {
+            outage.reported = Some((cx.now, self.obstacle.clone()));
+            cx.out.notice(format!(
+                "commits are not announced until etcd answers ({}); work goes on",
+                outage.why
+            ));
         }
-        outage.why = why;
         outage
+    }
+
+    /// Whether an etcd that should work has long been silent, so that the followers are to try it too.
+    pub fn wants_probes(&self) -> bool {
+        let is_failing = |outage: &Outage| outage.reported.is_some() && outage.failed_requests > 0;
+        self.obstacle.is_none() && self.outage.as_ref().is_some_and(is_failing)
+    }
+
+    /// Whether etcd answers other hosts, and still not this one.
+    pub fn fails_only_here(&mut self, followers: &Followers) -> bool {
+        let Some(outage) = &mut self.outage else { return false };
+        let (failed, before) = (outage.failed_requests, outage.failed_before_others_succeeded);
+        let do_others_succeed = followers.values().any(|follower| follower.status.etcd.has_answered);
+        outage.failed_before_others_succeeded = do_others_succeed.then(|| before.unwrap_or(failed));
+        outage.failed_before_others_succeeded.is_some_and(|before| failed >= before + LONE_FAILURES)
     }
 
     /// Replaces the members that have failed. Only the leader of the granted epoch may call it.

@@ -1,4 +1,4 @@
-//! etcd decides what is announced; and how the run's own etcd is kept, revived and founded anew.
+//! etcd decides what is announced; and how the run's own etcd is kept and founded anew.
 
 use std::collections::BTreeSet;
 
@@ -8,8 +8,14 @@ use warpsim_recovery::HostId;
 use crate::world::{Setup, World};
 use crate::{SECOND, hosts, under_way};
 
+/// How many etcds the run has founded.
 fn generation(world: &World) -> u32 {
-    world.machines.iter().filter_map(|machine| Some(machine.disk.etcd.as_ref()?.generation)).max().unwrap()
+    world
+        .machines
+        .iter()
+        .filter_map(|machine| Some(machine.disk.etcd.as_ref()?.generation))
+        .max()
+        .unwrap_or(0)
 }
 
 #[test]
@@ -24,7 +30,9 @@ fn while_etcd_is_down_nothing_is_announced_the_run_says_why_and_no_work_is_lost(
         assert!(!world.commits_within(10 * SECOND));
         world.is_etcd_down = false;
         assert!(world.commits_within(6 * SECOND));
-        assert!(world.promises.announced > before + Time(1300) && generation(&world) == 1);
+        assert!(
+            world.promises.announced > before + Time(1300) && generation(&world) == u32::from(!has_site_etcd)
+        );
     }
 }
 
@@ -76,13 +84,13 @@ fn members_spread_over_the_racks_again_when_one_comes_back() {
 }
 
 #[test]
-fn after_a_power_cut_etcd_starts_from_its_disks_though_a_machine_stays_away() {
+fn after_a_power_cut_one_new_etcd_takes_over_though_a_machine_stays_away() {
     let mut world = under_way(Setup::of(6));
     let away = world.etcd_hosts()[0];
     world.cut_power();
     world.hosts().filter(|&host| host != away).for_each(|host| world.boot(host));
     assert!(world.commits_within(8 * SECOND));
-    assert_eq!(generation(&world), 1);
+    assert_eq!(generation(&world), 2);
 }
 
 #[test]
@@ -98,6 +106,49 @@ fn if_all_members_are_lost_the_run_ends_without_commits_or_founds_a_new_etcd_onc
         assert!(world.publishes_within(30 * SECOND, returning[0]));
         assert!(are_replaced || world.has_said("none of its 5 members is in reach"));
     }
+}
+
+#[test]
+fn four_hosts_of_five_that_return_from_a_power_cut_say_what_they_wait_for() {
+    let mut world = under_way(Setup::of(5));
+    world.cut_power();
+    (0..4).for_each(|host| world.boot(HostId(host)));
+    assert!(!world.commits_within(9 * SECOND) && world.has_said("the disks of 5 hosts, of which 4 answer"));
+    assert!(!world.has_said("in reach"));
+}
+
+#[test]
+fn members_that_keep_stopping_are_tried_less_and_less_often_and_the_run_says_so() {
+    let mut world = World::new(1, Setup::of(4));
+    world.boot_all();
+    world.run_until(60 * SECOND, |world| {
+        world.hosts().for_each(|host| world.stop_etcd_member(host, false));
+        false
+    });
+    assert!(generation(&world) < 20 && world.has_said("its members keep stopping"), "{}", generation(&world));
+    assert!(world.commits_within(35 * SECOND));
+}
+
+#[test]
+fn another_leader_finishes_the_founding_of_a_first_etcd() {
+    let mut world = World::new(1, Setup::of(5));
+    world.boot_all();
+    assert!(world.run_until(SECOND, |world| generation(world) == 1));
+    world.destroy(HostId(0));
+    assert!(world.commits_within(5 * SECOND) && generation(&world) == 1);
+}
+
+#[test]
+fn the_sites_etcd_needs_no_majority_of_the_hosts_and_knows_commits_that_no_disk_does() {
+    let mut world = World::new(1, Setup { has_site_etcd: true, ..Setup::of(7) });
+    (0..4).for_each(|host| world.boot(HostId(host)));
+    assert!(world.commits_within(8 * SECOND));
+    world.destroy(HostId(3));
+    world.run_for(SECOND);
+    assert!(world.commits_within(13 * SECOND));
+    world.hosts().for_each(|host| world.destroy(host));
+    world.boot_all();
+    assert!(world.commits_within(20 * SECOND) && world.last_plan().lost().is_some());
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! etcd, reduced to what Raft guarantees and no more. Members keep their logs on the machines' disks, so one
-//! with an old disk has an old log, and any member that a majority would vote for may be the one to lead.
+//! etcd, reduced to what Raft guarantees and no more: any member that a majority would vote for may be the one to
+//! lead. Members keep their logs on the machines' disks, and none may be started twice, since its log may be old.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ struct Log {
 }
 
 pub enum Request {
-    Propose(u64, EtcdCluster, Proposal, Duration),
+    Propose(u64, Option<EtcdCluster>, Proposal, Duration),
     Reconfigure(u64, EtcdCluster),
 }
 
@@ -36,8 +36,8 @@ impl World {
         machine.disk.etcd_member = member.map(|(cluster, member)| {
             // A learner knows nothing until it has been sent the log.
             let voters = if cluster.learner == Some(member) { Vec::new() } else { cluster.voters };
-            let fresh = MemberData { cluster: cluster.id, member, log: Log { voters, ..Log::default() } };
-            machine.disk.etcd_member.take().filter(|data| data.member == member).unwrap_or(fresh)
+            self.promises.note_member_start(member);
+            MemberData { cluster: cluster.id, member, log: Log { voters, ..Log::default() } }
         });
     }
 
@@ -45,7 +45,7 @@ impl World {
         let is_answer_lost = self.random.chance(self.loss);
         let (delay, input) = match request {
             Request::Propose(id, cluster, proposal, timeout) => {
-                match self.propose(from, &cluster, &proposal).filter(|_| !is_answer_lost) {
+                match self.propose(from, cluster.as_ref(), &proposal).filter(|_| !is_answer_lost) {
                     Some(state) => (STEP, Input::Proposed(id, Ok(state))),
                     None => (timeout, Input::Proposed(id, Err("no quorum".into()))),
                 }
@@ -58,15 +58,23 @@ impl World {
         self.deliver_after(delay, from, input);
     }
 
-    fn propose(&mut self, from: HostId, cluster: &EtcdCluster, proposal: &Proposal) -> Option<RunState> {
+    fn propose(
+        &mut self,
+        from: HostId,
+        cluster: Option<&EtcdCluster>,
+        proposal: &Proposal,
+    ) -> Option<RunState> {
         let apply = |state: &mut RunState| {
             *state = proposal.apply(state).unwrap_or(state.clone());
             state.clone()
         };
+        let is_blocked = self.suffers(from, Sickness::CannotReachEtcd);
         let state = match &mut self.site_etcd {
-            _ if self.is_etcd_down => return None,
-            Some(keys) => apply(keys.entry(cluster.id).or_default()),
-            None => self.replicate(from, cluster, |log, _| Some(apply(&mut log.state)))?,
+            _ if self.is_etcd_down || is_blocked => return None,
+            Some(state) => apply(state),
+            None => self.replicate(from, cluster.expect("the run has its own"), |log, _| {
+                Some(apply(&mut log.state))
+            })?,
         };
         self.promises.note_etcd(&state);
         Some(state)

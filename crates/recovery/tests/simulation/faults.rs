@@ -65,7 +65,7 @@ impl World {
             let data = &mut self.machines[host.index()].disk.etcd_member;
             let member = data.as_ref().unwrap().member;
             data.take_if(|_| !keeps_data);
-            self.tell(host, Input::EtcdMemberStopped(member, keeps_data));
+            self.tell(host, Input::EtcdMemberStopped(member));
         }
     }
 

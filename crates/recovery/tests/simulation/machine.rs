@@ -31,6 +31,7 @@ pub enum Sickness {
     AcceptsNoConnections,
     /// Or those that it opens.
     OpensNoConnections,
+    CannotReachEtcd,
     DiskHangs,
     WorkersCrash,
     WorkersAreKilled,
@@ -43,6 +44,9 @@ pub struct Process {
     /// What the disk has yet to do, in order, and when it finished its last task.
     pub disk_queue: VecDeque<DiskTask>,
     pub disk_idle_since: Duration,
+    /// When its disk was last not hanging, and the silence that the node was last told of.
+    pub disk_answered_at: Duration,
+    pub disk_silence: Duration,
     pub epoch: Option<EpochTask>,
     pub runs_etcd: bool,
     /// Whether it is stopped by a signal, which its etcd member has not had.

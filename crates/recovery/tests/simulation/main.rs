@@ -1,7 +1,7 @@
 //! Runs the protocol on simulated machines, with a simulated etcd.
 //!
 //! To run more seeds: `WARPSIM_SEEDS=0..100000`. To replay one with a trace: `WARPSIM_SEEDS=17..18`.
-//! `scripts/weakened-rules` shows that the random tests alone catch each safety rule being weakened.
+//! `scripts/weakened-rules` shows that the random tests alone catch each rule being weakened.
 
 mod authority;
 mod endings;

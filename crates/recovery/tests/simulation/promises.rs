@@ -7,7 +7,7 @@ use std::time::Duration;
 use warpsim_catalog::{CheckpointId, Commit, EpochId};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, HostId, Location, Plan, RunState};
+use warpsim_recovery::{Announcement, EtcdMember, HostId, Location, Plan, RunState};
 
 #[derive(Default)]
 pub struct Promises {
@@ -31,6 +31,7 @@ pub struct Promises {
     /// What had been announced when each view change began.
     floors: BTreeMap<EpochId, Time>,
     positions: u64,
+    started_members: BTreeSet<u64>,
 }
 
 /// Each rank has one event and rank 0 has the rest, so the sum is right only if all are counted once.
@@ -41,6 +42,10 @@ pub fn totals(time: Time, rank: u32, of: u32) -> Totals {
 impl Promises {
     pub fn note_view_change(&mut self, epoch: EpochId) {
         self.floors.entry(epoch).or_insert(self.announced);
+    }
+
+    pub fn note_member_start(&mut self, member: EtcdMember) {
+        assert!(self.started_members.insert(member.id), "{member:?} was started twice");
     }
 
     pub fn next_position(&mut self) -> u64 {

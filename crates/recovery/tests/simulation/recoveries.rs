@@ -43,16 +43,44 @@ fn a_host_that_returns_with_an_empty_disk_takes_a_share_and_not_the_lead() {
     assert!(world.working().len() == 4 && world.last_plan().leader != HostId(0));
 }
 
+/// The run's own etcd takes commits only from most of the hosts, and the site's from any three.
 #[test]
 fn any_rack_of_three_may_be_lost_with_its_disks_even_one_with_most_of_the_hosts() {
     for racks in [vec![0, 0, 0, 1, 1, 1, 2, 2, 2], vec![0, 1, 2, 0, 1, 2], vec![0, 0, 0, 0, 0, 0, 1, 1, 2]] {
-        for lost in 0..3 {
-            let mut world = under_way(Setup { racks: racks.clone(), ..Setup::of(0) });
+        for (lost, has_site_etcd) in (0..3).flat_map(|rack| [(rack, false), (rack, true)]) {
+            let setup = Setup { racks: racks.clone(), has_site_etcd, end: Time(1000), ..Setup::of(0) };
+            let mut world = under_way(setup);
             let committed = world.promises.announced;
-            world.hosts().filter(|host| racks[host.index()] == lost).for_each(|host| world.destroy(host));
-            assert!(world.commits_within(13 * SECOND), "rack {lost} of {racks:?}");
+            let (gone, left): (Vec<_>, Vec<_>) = world.hosts().partition(|host| racks[host.index()] == lost);
+            gone.iter().for_each(|&host| world.destroy(host));
+            let may_commit = has_site_etcd || left.len() > gone.len();
+            assert_eq!(world.commits_within(13 * SECOND), may_commit, "rack {lost} of {racks:?}");
+            assert!(may_commit || world.has_said("commits need most of the hosts"));
+            assert!(world.publishes_within(30 * SECOND, left[0]));
             assert!(world.promises.plans[1..].iter().all(|plan| plan.start() >= committed));
         }
+    }
+}
+
+#[test]
+fn a_step_that_takes_seconds_is_named_with_the_hosts_that_it_waits_for() {
+    let mut world = under_way(Setup::of(3));
+    world.machines.iter_mut().for_each(|machine| machine.disk_delay = 20 * SECOND);
+    world.run_for(7 * SECOND);
+    assert!(
+        world.has_said("waiting for host 0, host 1, host 2 to") && world.has_said("disk of host 1 does not")
+    );
+    assert_eq!(world.promises.plans.len(), 1);
+}
+
+#[test]
+fn workers_that_crash_on_every_host_end_the_run() {
+    for count in [1, 2, 3, 9] {
+        let mut world = World::new(1, Setup::of(count));
+        world.machines.iter_mut().for_each(|machine| machine.sickness = Some(Sickness::WorkersCrash));
+        world.boot_all();
+        world.run_for(10 * SECOND);
+        assert!(world.failures.len() == count && world.has_said("times running"), "{count} hosts");
     }
 }
 

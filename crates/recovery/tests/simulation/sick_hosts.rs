@@ -29,6 +29,18 @@ fn nor_does_one_whose_workers_are_always_killed() {
     for_each_seed(|world| finish_despite(world, Sickness::WorkersAreKilled));
 }
 
+#[test]
+fn a_leader_that_alone_cannot_reach_etcd_does_not_stop_the_commits() {
+    for_each_seed(|world| {
+        world.boot_all();
+        assert!(world.commits_within(20 * SECOND));
+        let leader = world.last_plan().leader;
+        world.machines[leader.index()].sickness = Some(Sickness::CannotReachEtcd);
+        world.run_for(SECOND);
+        assert!(world.commits_within(30 * SECOND));
+    });
+}
+
 fn finish_despite(world: &mut World, sickness: Sickness) {
     if world.machines.len() == 1 {
         return;

@@ -54,8 +54,8 @@ pub struct World {
     pub random: Random,
     pub machines: Vec<Machine>,
     pub store: Disk,
-    /// The keys of the site's etcd, if there is one.
-    pub site_etcd: Option<BTreeMap<u64, RunState>>,
+    /// What the site's etcd holds, if there is one.
+    pub site_etcd: Option<RunState>,
     pub is_etcd_down: bool,
     /// Nothing gets through between these pairs of hosts.
     pub cuts: BTreeSet<(HostId, HostId)>,
@@ -99,7 +99,7 @@ impl World {
             random: Random::new(seed, 0),
             machines: setup.racks.iter().map(|_| Machine::default()).collect(),
             store: Disk::default(),
-            site_etcd: setup.has_site_etcd.then(BTreeMap::new),
+            site_etcd: setup.has_site_etcd.then(RunState::default),
             is_etcd_down: false,
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
@@ -152,17 +152,17 @@ impl World {
             until: self.setup.until,
         };
         let Machine { process, disk, .. } = &mut self.machines[me.index()];
-        let member = disk.etcd_member.as_ref().map(|data| Input::EtcdMemberStopped(data.member, true));
-        let remembered = disk.etcd.clone().map(Input::EtcdRemembered).into_iter().chain(member);
         process.get_or_insert_with(|| Process {
             node: match disk.published.clone() {
                 Some(published) => Node::finished(config, published),
-                None => Node::new(config, remembered),
+                None => Node::new(config, disk.etcd.clone()),
             },
             born: self.now,
             inbox: Default::default(),
             disk_queue: Default::default(),
             disk_idle_since: self.now,
+            disk_answered_at: self.now,
+            disk_silence: Duration::ZERO,
             epoch: None,
             runs_etcd: false,
             is_stopped: false,
@@ -184,6 +184,7 @@ impl World {
                 if self.is_awake(host) {
                     self.work(host);
                     self.use_disk(host);
+                    self.probe_disk(host);
                     self.think(host);
                 }
             }
@@ -260,6 +261,21 @@ impl World {
 
     fn is_cut(&self, a: HostId, b: HostId) -> bool {
         self.cuts.contains(&(a, b)) || self.cuts.contains(&(b, a)) || self.one_way_cuts.contains(&(a, b))
+    }
+
+    /// A probe takes as long as any other task of the disk, and does not wait behind them.
+    fn probe_disk(&mut self, host: HostId) {
+        let (now, hangs) = (self.now, self.suffers(host, Sickness::DiskHangs));
+        let Machine { process: Some(process), disk_delay, .. } = &mut self.machines[host.index()] else {
+            return;
+        };
+        if !hangs && now - process.disk_answered_at >= *disk_delay {
+            process.disk_answered_at = now;
+        }
+        let silence = Duration::from_secs((now - process.disk_answered_at).as_secs());
+        if std::mem::replace(&mut process.disk_silence, silence) != silence {
+            process.inbox.push_back(Input::DiskSilent(silence));
+        }
     }
 
     fn use_disk(&mut self, host: HostId) {

@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::files::{files_in, json_in, records_in};
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
-use crate::wiring::Wiring;
+use crate::wiring::{Wiring, shell};
 
 /// Stops these processes until the run has said why it announces nothing, and has recorded more checkpoints.
 fn assert_no_commit_while_stopped(site: &mut Site, etcd: &[Value]) {
@@ -60,17 +60,16 @@ fn members_that_are_lost_one_after_another_are_replaced_through_learners() {
 }
 
 #[test]
-fn after_a_power_cut_the_same_etcd_starts_from_its_disks_though_a_machine_stays_away() {
+fn after_a_power_cut_a_new_etcd_takes_over_though_a_machine_stays_away() {
     let mut site = Site::under_way(Wiring::loopback(6));
     let voters = await_voters(&mut site, 5, &[]);
-    // The last members to start have their logs by then.
     (0..3).for_each(|_| site.await_commit());
     let id = remembered(&site, voters[1])["id"].clone();
     site.survive(5, |site| {
         site.cut_power();
         (0..6).filter(|&host| host != voters[0]).for_each(|host| site.start(host));
     });
-    assert_eq!(remembered(&site, voters[1])["id"], id);
+    assert_ne!(remembered(&site, voters[1])["id"], id);
     site.finish();
 }
 
@@ -138,6 +137,35 @@ fn the_sites_etcd_holds_each_commit_before_it_is_announced_and_no_member_is_star
     assert!(files_in(&site.path("default.etcd")).iter().any(holds_key));
     assert_no_commit_while_stopped(&mut site, &[etcd.id().into()]);
     etcd.kill().and(etcd.wait()).unwrap();
+    site.finish();
+}
+
+#[test]
+fn half_of_the_hosts_announce_nothing_though_they_have_most_of_etcd() {
+    let mut site = Site::under_way(Wiring::loopback(6));
+    let voters = await_voters(&mut site, 5, &[]);
+    site.wiring.all_but(&voters[..3]).into_iter().for_each(|host| site.kill(host));
+    site.wait_until("the run says why", |site| site.stderr().contains("most of the hosts").then_some(()));
+    let before = site.committed();
+    site.finish();
+    assert_eq!(site.committed(), before);
+}
+
+#[test]
+fn a_run_whose_etcd_cannot_start_says_why_and_finishes() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (folder, etcd) = (site.path("bin"), site.path("bin/etcd"));
+    shell(&format!(
+        "mkdir {folder:?}; printf '#!/bin/sh\necho no room >&2; exit 1' > {etcd:?}; chmod +x {etcd:?}"
+    ));
+    for host in 0..3 {
+        let mut command = site.host_command(host);
+        command.env("PATH", &folder);
+        site.spawn(command, site.disk(host));
+    }
+    for words in ["etcd can't run on host 1: no room", "until etcd answers"] {
+        site.wait_until("the run says why", |site| site.stderr().contains(words).then_some(()));
+    }
     site.finish();
 }
 

@@ -1,0 +1,47 @@
+//! Finds out whether this host's disk hangs, by syncing one byte every second.
+//!
+//! A run waits for disks in many places, and some of those waits are rightly long. One probe covers them all.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use warpsim_recovery::{Input, timeouts};
+
+use crate::context::{Context, offload};
+
+/// In a host's folder.
+const PROBE: &str = "probe";
+/// How often a silence is reported.
+const REPORT_EVERY: Duration = Duration::from_millis(250);
+
+/// Tells the protocol for how long the disk or the shared store has been silent. An error is an answer too.
+pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
+    loop {
+        sleep(timeouts::DISK_PROBE).await;
+        let file = folder.join(PROBE);
+        let mut probe = pin!(async {
+            _ = offload(move || sync_a_byte(&file)).await;
+            if let Some(shared) = &context.shared {
+                shared.probe(warpsim_transport::random()).await;
+            }
+        });
+        // It is added up and not read from a clock, so that a pause of this host is not blamed on its disk.
+        let mut silence = Duration::ZERO;
+        while timeout(REPORT_EVERY, &mut probe).await.is_err() {
+            silence += REPORT_EVERY;
+            context.tell(Input::DiskSilent(silence));
+        }
+        context.tell(Input::DiskSilent(Duration::ZERO));
+    }
+}
+
+fn sync_a_byte(path: &Path) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(b"\n")?;
+    file.sync_data()
+}
