@@ -86,6 +86,11 @@ impl Wiring {
         });
     }
 
+    /// The host can still open connections of its own.
+    pub fn drop_connections_to(&self, host: usize) {
+        self.nft(host, "add rule ip faults input iif wire tcp flags & (syn | ack) == syn drop");
+    }
+
     pub fn partition(&self, one: &[usize], other: &[usize]) {
         self.mute(one, other);
         self.mute(other, one);

@@ -1,0 +1,117 @@
+//! The site's etcd decides alone, whichever hosts a run has and however its users log in.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+
+use crate::site::Site;
+use crate::wiring::{Wiring, shell};
+
+/// A running etcd, and its URL.
+struct Etcd(Child, String);
+
+impl Etcd {
+    /// Starts it in the site's folder, and names it to the site's hosts.
+    fn start(site: &mut Site, scheme: &str, flags: &str) -> Self {
+        let address = site.wiring.address(0);
+        let url = format!("{scheme}://{address}:2479");
+        let mut etcd = Command::new("etcd");
+        etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
+        etcd.args(["--listen-peer-urls", &format!("http://{address}:2480")]).args(flags.split_whitespace());
+        site.flags = format!("--etcd {url}");
+        Self(etcd.current_dir(site.path("")).stderr(Stdio::null()).spawn().unwrap(), url)
+    }
+
+    /// Lets only `alice` use the keys under `/warpsim/`.
+    fn enable_authentication(&self, site: &mut Site, variables: &[(&str, String)]) {
+        for words in [
+            "user add root:secret",
+            "role add root",
+            "user grant-role root root",
+            "user add alice:secret",
+            "role add runs",
+            "role grant-permission runs --prefix readwrite /warpsim/",
+            "user grant-role alice runs",
+            "auth enable",
+        ] {
+            let mut etcdctl = Command::new("etcdctl");
+            etcdctl.args(["--endpoints", &self.1]).args(words.split(' ')).envs(variables.iter().cloned());
+            site.wait_until(words, |_| etcdctl.output().unwrap().status.success().then_some(()));
+        }
+    }
+
+    fn stop(mut self) {
+        self.0.kill().and(self.0.wait()).unwrap();
+    }
+}
+
+fn start_three_hosts(site: &mut Site, variables: &[(&str, String)]) {
+    for host in 0..3 {
+        let mut command = site.host_command(host);
+        command.envs(variables.iter().cloned());
+        site.spawn(command, site.disk(host));
+    }
+}
+
+#[test]
+fn a_run_commits_without_a_host_that_never_starts_and_finds_its_last_commit_with_no_disk_left() {
+    let mut site = Site::new(Wiring::loopback(4));
+    let etcd = Etcd::start(&mut site, "http", "");
+    start_three_hosts(&mut site, &[]);
+    (0..3).for_each(|_| site.await_commit());
+    site.survive(3, |site| site.replace_all_machines(3, 3));
+    assert!(site.has_recomputed());
+
+    // Under another name, the same scenario is another run.
+    site.flags += " --run-name second";
+    site.replace_all_machines(3, 3);
+    let earlier = site.lines().len();
+    site.skip_lines();
+    site.await_line("commit", |_| true);
+    assert!(site.lines()[earlier..].iter().all(|(_, line)| line["type"] != "recomputing"));
+    etcd.stop();
+}
+
+#[test]
+fn a_user_logs_in_by_password_and_is_told_if_it_is_wrong() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let etcd = Etcd::start(&mut site, "http", "");
+    etcd.enable_authentication(&mut site, &[]);
+    start_three_hosts(&mut site, &[("ETCDCTL_USER", "alice:wrong".into())]);
+    site.wait_until("the run says why", |site| {
+        site.stderr().contains("invalid user ID or password").then_some(())
+    });
+    site.cut_power();
+    start_three_hosts(&mut site, &[("ETCDCTL_USER", "alice:secret".into())]);
+    site.await_commit();
+    etcd.stop();
+    site.finish();
+}
+
+#[test]
+fn a_user_logs_in_by_certificate() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let (folder, address) = (site.path(""), site.wiring.address(0));
+    fs::write(
+        site.path("uses"),
+        format!("subjectAltName=IP:{address}\nextendedKeyUsage=serverAuth,clientAuth"),
+    )
+    .unwrap();
+    let new = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes";
+    shell(&format!(
+        "cd {folder:?}; {new} -x509 -keyout ca.key -out ca.pem -subj /CN=ca
+         for name in server alice; do
+           {new} -keyout $name.key -subj /CN=$name |
+             openssl x509 -req -CA ca.pem -CAkey ca.key -CAcreateserial -extfile uses -out $name.pem
+         done"
+    ));
+    let flags = "--client-cert-auth --trusted-ca-file ca.pem --cert-file server.pem --key-file server.key";
+    let etcd = Etcd::start(&mut site, "https", flags);
+    let variables =
+        [("ETCDCTL_CACERT", "ca.pem"), ("ETCDCTL_CERT", "alice.pem"), ("ETCDCTL_KEY", "alice.key")]
+            .map(|(variable, file)| (variable, site.path(file).display().to_string()));
+    etcd.enable_authentication(&mut site, &variables);
+    start_three_hosts(&mut site, &variables);
+    site.await_commit();
+    etcd.stop();
+    site.finish();
+}
