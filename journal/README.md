@@ -16,6 +16,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [What UGAL compares](ugal.md)
 - [Detours that always arrive, never deadlock, and cost little](detours.md)
 - [Recovery with etcd as the one authority](one-authority.md)
+- [A commit on most hosts, and a leader that can be blamed](most-hosts.md)
 - [etcd: never restart a member, and keep it off the critical path](etcd.md) (replaced)
 - [Recovery: anyone may compute, and only a quorum may announce](recovery.md) (replaced)
 - [The first version that does the whole job](first-version.md)
