@@ -43,7 +43,10 @@ A sender kept every unanswered transmission, so as to tell a late acknowledgemen
 Now it keeps the last eight whose packets are settled, and counts the rest. The first version (c8f11d9) also kept the last few late acknowledgements, to catch a
 duplicate soon after its twin. That made a miss unlikely and not impossible, so it gave way to a plain rule: a run with a planted duplicate forgets nothing.
 
-A receiver still keeps each message that has lost a packet for good, since nothing tells it so. `check` says when that may matter.
+A receiver kept each message that had lost a packet for good, since nothing told it so. With 10% loss and no retries, a small checkpoint grew from 43 to 166 kB between 1 and 4 ms.
+The sender could say when it gives a packet up. But that packet may only be late, so results would change, and a sender with no transport knows nothing. So whoever drops a packet tells its
+destination, which counts the drops: when they equal the transmissions that a packet may have, it will never come. These are maintenance events, so only their count and the digest change.
+They are not sent with the default of 8 retries or more. The window then lets so few messages fail that it is not worth changing every such run's digest.
 
 ## Creep
 

@@ -20,7 +20,7 @@ use crate::{Network, Scenario, round_trip, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 11;
+    const VERSION: u32 = 12;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {

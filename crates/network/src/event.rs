@@ -31,6 +31,8 @@ pub enum Event {
     Greeting(Greeting),
     /// One of the scenario's faults.
     Fault(Fault),
+    /// A transmission of a data packet to this endpoint has been [dropped](crate::loss).
+    Loss { source: EndpointId, sequence: u32 },
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -48,6 +50,7 @@ impl Event {
         "hello-timer",
         "greeting",
         "fault",
+        "loss",
     ];
 
     #[cold]
@@ -66,6 +69,7 @@ impl Event {
             Self::HelloTimer => 7,
             Self::Greeting(_) => 8,
             Self::Fault(_) => 9,
+            Self::Loss { .. } => 10,
         }
     }
 }
@@ -87,6 +91,7 @@ impl Hash for Event {
             Self::Arrival(_) | Self::Timeout | Self::HelloTimer => {}
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
+            Self::Loss { source, sequence } => (source, sequence).hash(hasher),
         }
     }
 }
@@ -100,7 +105,7 @@ const GREETING: u8 = 6;
 impl warpsim_model::Event for Event {
     #[inline]
     fn is_maintenance(&self) -> bool {
-        matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_))
+        matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_) | Self::Loss { .. })
     }
 
     #[inline(always)]

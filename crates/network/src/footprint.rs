@@ -17,8 +17,6 @@ const BUSY_ENDPOINT_BYTES: f64 = 1200.0;
 const PACKET_BYTES: f64 = 215.0;
 /// A message that waits at its source, and can't be generated again.
 const WAITING_MESSAGE_BYTES: f64 = 24.0;
-/// A message of which a part was lost for good. Its destination can't know that, and keeps it open.
-const FAILED_MESSAGE_BYTES: f64 = 120.0;
 /// An interval of the time series, and its row.
 const SAMPLE_BYTES: f64 = 230.0;
 /// A recorded row while it is sorted and written, and the most that rows take before they go to disk.
@@ -54,11 +52,9 @@ impl<'a> Footprint<'a> {
 
     /// What depends on how the run goes, and could more than double the estimate.
     pub fn caveats(&self) -> Vec<String> {
-        let Network { transport, links, faults, .. } = self.network;
         let (messages, packets) = (self.sum(|volume| volume.messages), self.sum(|volume| volume.packets));
         let all_through_one_link = self.sum(|volume| volume.wire_time);
-        let is_lossy = links.given.loss > 0.0;
-        let may_drop = is_lossy || faults.outages().next().is_some();
+        let is_lossy = self.network.links.given.loss > 0.0;
         let risks = [
             (
                 "if the network saturates, packets fill its buffers",
@@ -71,10 +67,6 @@ impl<'a> Footprint<'a> {
             (
                 "if sources on lossy links are overloaded, they log their backlog",
                 if is_lossy { messages * WAITING_MESSAGE_BYTES } else { 0.0 },
-            ),
-            (
-                "if packets are lost and not sent again, their messages stay open",
-                if may_drop && !transport.reliable { messages * FAILED_MESSAGE_BYTES } else { 0.0 },
             ),
         ];
         let negligible = (self.estimate().0.0 as f64).max(NEGLIGIBLE_BYTES);

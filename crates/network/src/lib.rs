@@ -20,6 +20,7 @@ mod ids;
 mod inventory;
 mod keys;
 mod link;
+mod loss;
 mod meter;
 mod network;
 mod numbering;

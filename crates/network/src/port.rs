@@ -11,8 +11,8 @@ use warpsim_model::{Impossible, LpId, Portable, Time, impossible};
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link::{LinkKind, Tier};
+use crate::loss::drop_packet;
 use crate::packet::Packet;
-use crate::report::Observation;
 use crate::{Context, Network};
 
 /// How many channels have their credits counted in the port itself.
@@ -106,9 +106,7 @@ impl Port {
         self.free_at = start + link.time_for(bytes);
         self.bytes_sent += u64::from(bytes);
         if self.fragile && self.loses(start, network, cx) {
-            if !packet.is_ack() {
-                cx.observe(Observation::Dropped(start));
-            }
+            drop_packet(packet, start, network, cx);
             if self.far == Far::Router {
                 cx.schedule(
                     self.free_at - now + link.latency * 2,

@@ -1,7 +1,7 @@
 //! The messages that an endpoint has part of. Each packet counts exactly once: one that belongs to no
 //! open message, or that its message already has, is a copy.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
@@ -16,23 +16,33 @@ use crate::small_map::SmallMap;
 pub struct Inbox {
     /// By source, and the sequence number of the first packet.
     open: SmallMap<(EndpointId, u32), Incoming>,
-    /// The packets that a later one of their message has overtaken, by source and sequence number.
-    gaps: BTreeSet<(EndpointId, u32)>,
+    /// The packets that a later one of their message has overtaken or that have been dropped, by source and
+    /// sequence number, and how often each has been dropped.
+    gaps: BTreeMap<(EndpointId, u32), u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 struct Incoming {
     manifest: Manifest,
     packets: u32,
-    /// One past the sequence number of the furthest packet that has come.
+    /// One past the sequence number of the furthest packet that has come or been dropped.
     reached: u32,
+    /// How many of its packets may yet come.
     missing: u32,
+    /// Whether any is lost for good.
+    failed: bool,
+}
+
+/// A message of which no more packets will come.
+pub struct Closed {
+    pub manifest: Manifest,
+    pub failed: bool,
 }
 
 /// What a new packet did for its message.
 pub struct Progress {
     pub created: Time,
-    pub completed: Option<Manifest>,
+    pub closed: Option<Closed>,
 }
 
 impl Inbox {
@@ -40,30 +50,50 @@ impl Inbox {
     pub fn expect(&mut self, source: EndpointId, manifest: Manifest, transport: &Transport) {
         let packets = transport.packets(manifest.size) as u32;
         let first = manifest.first;
-        self.open.entry((source, first), || Incoming { manifest, packets, reached: first, missing: packets });
+        self.open.entry((source, first), || Incoming {
+            manifest,
+            packets,
+            reached: first,
+            missing: packets,
+            failed: false,
+        });
     }
 
     /// Takes a data packet in, unless it is a copy.
     #[inline]
     pub fn accept(&mut self, packet: &Packet) -> Option<Progress> {
-        let covers = |(source, first): (EndpointId, u32), message: &Incoming| {
-            source == { packet.source } && packet.sequence.wrapping_sub(first) < message.packets
-        };
-        let (key, message) = self.open.covering((packet.source, packet.sequence), covers)?;
-        if packet.sequence >= message.reached {
-            for gap in message.reached..packet.sequence {
-                self.gaps.insert((packet.source, gap));
+        let (source, sequence) = (packet.source, packet.sequence);
+        let (key, message) = message_of(&mut self.open, source, sequence)?;
+        if sequence >= message.reached {
+            for gap in message.reached..sequence {
+                self.gaps.insert((source, gap), 0);
             }
-            message.reached = packet.sequence + 1;
-        } else if !self.gaps.remove(&(packet.source, packet.sequence)) {
-            return None;
+            message.reached = sequence + 1;
+        } else {
+            self.gaps.remove(&(source, sequence))?;
         }
         message.missing -= 1;
-        let (manifest, complete) = (message.manifest, message.missing == 0);
-        if complete {
-            self.open.remove(key);
+        let created = message.manifest.created;
+        Some(Progress { created, closed: if message.missing == 0 { self.close(key) } else { None } })
+    }
+
+    /// Notes that one transmission of a packet has been dropped. Once all have been, its message has failed.
+    pub fn lose(&mut self, source: EndpointId, sequence: u32, transport: &Transport) -> Option<Closed> {
+        let (key, message) = message_of(&mut self.open, source, sequence)?;
+        self.gaps.extend((message.reached..=sequence).map(|gap| ((source, gap), 0)));
+        message.reached = message.reached.max(sequence + 1);
+        let drops = self.gaps.get_mut(&(source, sequence))?;
+        *drops += 1;
+        if *drops > transport.max_retries {
+            self.gaps.remove(&(source, sequence));
+            (message.missing, message.failed) = (message.missing - 1, true);
         }
-        Some(Progress { created: manifest.created, completed: complete.then_some(manifest) })
+        if message.missing == 0 { self.close(key) } else { None }
+    }
+
+    #[inline]
+    fn close(&mut self, key: (EndpointId, u32)) -> Option<Closed> {
+        self.open.remove(key).map(|Incoming { manifest, failed, .. }| Closed { manifest, failed })
     }
 
     #[inline]
@@ -75,4 +105,16 @@ impl Inbox {
     pub fn unfinished(&self) -> impl Iterator<Item = (EndpointId, Manifest)> {
         self.open.iter().map(|(&(source, _), message)| (source, message.manifest))
     }
+}
+
+/// The open message that a packet belongs to, and its key.
+#[inline]
+fn message_of(
+    open: &mut SmallMap<(EndpointId, u32), Incoming>,
+    source: EndpointId,
+    sequence: u32,
+) -> Option<((EndpointId, u32), &mut Incoming)> {
+    open.covering((source, sequence), |(from, first), message| {
+        from == source && sequence.wrapping_sub(first) < message.packets
+    })
 }

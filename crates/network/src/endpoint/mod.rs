@@ -12,7 +12,7 @@ mod windows;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch};
 
-use self::inbox::Inbox;
+use self::inbox::{Closed, Inbox};
 pub use self::interface::{Interface, Submission};
 pub use self::transport::Transport;
 use crate::event::{Announcement, Event, Fault, Manifest};
@@ -81,6 +81,11 @@ impl Endpoint {
                 let host = &mut Host { entry, interface: &mut self.interface, network, cx };
                 network.traffic[entry.index()].on_timer(role, tag, host)?;
             }
+            Event::Loss { source, sequence } => {
+                if let Some(closed) = self.inbox.lose(source, sequence, &network.transport) {
+                    self.on_message(source, closed, network, cx)?;
+                }
+            }
             Event::Timeout => self.interface.on_timeout(network, cx),
             Event::Fault(Fault::DuplicateAck) => self.duplicates_next_ack = true,
             _ => return Err(event.unexpected_at("an endpoint")),
@@ -110,17 +115,22 @@ impl Endpoint {
             leg: packet.leg,
             measured: network.recording.window.contains(progress.created),
         }));
-        progress.completed.map_or(Ok(()), |manifest| self.on_message(packet.source, manifest, network, cx))
+        progress.closed.map_or(Ok(()), |closed| self.on_message(packet.source, closed, network, cx))
     }
 
     fn on_message(
         &mut self,
         source: EndpointId,
-        manifest: Manifest,
+        Closed { manifest, failed }: Closed,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
+        if failed {
+            let message = Message::new(source, self.interface.id, manifest, Time::MAX);
+            cx.observe(Observation::Failed { message, tag });
+            return Ok(());
+        }
         self.messages_received += 1;
         self.total_latency = self.total_latency.saturating_add(cx.now() - created);
         self.worst_latency = self.worst_latency.max(cx.now() - created);

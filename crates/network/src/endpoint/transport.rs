@@ -78,6 +78,12 @@ impl Transport {
         }
     }
 
+    /// Whether so many messages may fail that their destinations must be [told](crate::loss). With more retries,
+    /// a packet holds its part of the window for hundreds of timeouts before it is given up.
+    pub fn has_few_retries(&self) -> bool {
+        u64::from(self.max_retries) < DEFAULT_RETRIES
+    }
+
     /// How long a sender waits for the acknowledgement of a packet that it has retried so often.
     #[inline]
     pub fn patience(&self, retries: u32) -> Time {

@@ -59,6 +59,11 @@ pub enum Observation {
     /// It arrived again.
     Duplicate,
     Completed(Message),
+    /// A message has lost a packet for good. Those that its destination is not told of are found at the end.
+    Failed {
+        message: Message,
+        tag: u32,
+    },
     WindowStall(WindowStall),
     /// Only when every event is recorded.
     Event {

@@ -123,6 +123,10 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             }
             tables::record_message(&message, network, output);
         }
+        Observation::Failed { message, tag } => {
+            network.traffic[message.entry.index()].note_failed(tag, &mut totals.patterns);
+            tables::record_message(&message, network, output);
+        }
         Observation::WindowStall(stall) if recording.window.contains(stall.ended) => {
             totals.window_stalls.at(stall.class()).add(stall);
         }

@@ -26,10 +26,10 @@ use crate::event::{Event, Fault, Greeting};
 use crate::express::Express;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::keys::Keys;
+use crate::loss::drop_packet;
 use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::port::{Far, Port};
-use crate::report::Observation;
 use crate::routing::route;
 use crate::scenario::{self, Queueing};
 use crate::topology::Previous;
@@ -189,9 +189,7 @@ impl Router {
     /// Drops a packet that has no path, as it comes in.
     #[cold]
     fn discard(&mut self, packet: Packet, channel: Channel, bytes: u32, network: &Network, cx: &mut Context) {
-        if !packet.is_ack() {
-            cx.observe(Observation::Dropped(cx.now()));
-        }
+        drop_packet(packet, cx.now(), network, cx);
         let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
         self.ports.return_credit(packet.input, channel, bytes, gone_at, network, cx);
     }

@@ -80,3 +80,14 @@ fn a_backlog_survives_being_saved_and_restored() {
     let study = switch(4).with("transport.window = '1200B'\nlinks.loss = 0.01");
     assert!(study.traffic(&INCAST.replace("100000", "200")).check().delivered_everything());
 }
+
+#[test]
+fn messages_that_are_lost_for_good_are_forgotten() {
+    let study = switch(6).with("links.loss = 0.1").uniform(20_000, 0.2);
+    assert_flat(&study.with(UNRELIABLE));
+    for retries in 0..2 {
+        assert_flat(
+            &study.with(&format!("transport = {{ retransmit_after = '5us', max_retries = {retries} }}")),
+        );
+    }
+}

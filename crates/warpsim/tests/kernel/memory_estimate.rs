@@ -30,6 +30,5 @@ fn check_predicts_memory_within_a_factor_of_two() {
 fn check_says_what_only_the_run_can_tell() {
     let caveats = |settings| check(settings)["memory_caveats"].to_string();
     assert!(caveats("--set router.buffer=1MiB").contains("saturates"));
-    assert!(caveats("--set transport.kind=none --set links.loss=0.01").contains("stay open"));
     assert_eq!(caveats("--set traffic=[]"), "[]");
 }

@@ -1,0 +1,36 @@
+//! Dropping a packet, and telling its destination so.
+//!
+//! A destination keeps a message open until all of its packets have come, and no real one could tell a lost
+//! packet from a late one. So that memory does not grow with every message that fails, the simulator tells it.
+//! The notice takes no bandwidth, and changes nothing that the network does.
+
+use warpsim_model::Time;
+
+use crate::event::Event;
+use crate::packet::Packet;
+use crate::placement::Node;
+use crate::report::Observation;
+use crate::{Context, Network};
+
+/// Records that this LP drops a packet at `time`, which is now or when the packet's turn comes.
+#[cold]
+pub fn drop_packet(packet: Packet, time: Time, network: &Network, cx: &mut Context) {
+    if packet.is_ack() {
+        return;
+    }
+    cx.observe(Observation::Dropped(time));
+    if network.transport.has_few_retries() {
+        let (placement, to) = (&network.placement, packet.destination);
+        let here = match placement.node(cx.me()) {
+            Node::Router(router) => router,
+            Node::Endpoint(endpoint) => placement.home(endpoint).0,
+        };
+        // That is just too long for it to come before the message's manifest.
+        let delay = network.router.delay + placement.separation(here, placement.home(to).0) + Time(1);
+        cx.send(
+            placement.endpoint_lp(to),
+            delay,
+            Event::Loss { source: packet.source, sequence: packet.sequence },
+        );
+    }
+}
