@@ -120,7 +120,7 @@ pub use portable::Portable;
 pub use prefetch::{prefetch, prefetch_end, prefetch_one, touch};
 pub use random::{Random, mix};
 pub use rows::{Rows, TableSize};
-pub use scenario::{FromScenario, Inputs, Invalid, SharedBytes, Warning};
+pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, Warning};
 pub use schema::schema_of;
 pub use schemars::Schema;
 pub use snapshot::in_bulk;

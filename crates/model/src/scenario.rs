@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_path_to_error::Segment;
 
 use crate::{Bytes, Model, Schema};
 
@@ -17,6 +18,12 @@ pub trait FromScenario: Model {
     /// The scenario as it is written, less its `model` key. Use plain structs with
     /// `deny_unknown_fields`: errors inside tagged or flattened ones can't be traced to a line.
     type Scenario: DeserializeOwned;
+
+    /// Checks the form of any tables that [`Self::Scenario`] takes as they are written, because their keys depend
+    /// on their `kind`. The designer is told of an error as of one that `serde` found.
+    fn check_form(_scenario: &Self::Scenario) -> Result<(), Malformed> {
+        Ok(())
+    }
 
     /// Checks the scenario and builds the model.
     fn build(scenario: Self::Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid>;
@@ -88,6 +95,33 @@ pub struct Warning {
     pub code: &'static str,
     /// What was found and what to do about it, in whole sentences.
     pub text: String,
+}
+
+/// A key that is unknown or missing, or a value of the wrong type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Malformed {
+    /// The names and positions that lead to it.
+    pub path: Vec<String>,
+    /// In `serde`'s words.
+    pub message: String,
+}
+
+impl Malformed {
+    /// What `serde` has found at `path`.
+    pub fn new(path: &serde_path_to_error::Path, message: &str) -> Self {
+        let part = |segment: &Segment| match segment {
+            Segment::Seq { index } => Some(index.to_string()),
+            Segment::Map { key } => Some(key.clone()),
+            Segment::Enum { .. } | Segment::Unknown => None,
+        };
+        Self { path: path.iter().filter_map(part).collect(), message: message.to_owned() }
+    }
+
+    /// The same error, as seen from the table or list that has this one at `key`.
+    pub fn within(mut self, key: impl ToString) -> Self {
+        self.path.insert(0, key.to_string());
+        self
+    }
 }
 
 /// Something wrong with a scenario's value.

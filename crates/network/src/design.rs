@@ -1,22 +1,23 @@
 //! From a scenario to a [`Network`], and how large that is.
 
 use serde_json::{Value, json};
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, Warning, schema_of};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, Warning, schema_of};
 
 use crate::endpoint::Transport;
 use crate::express::Express;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::Inventory;
+use crate::keys::Keys;
+use crate::kinds::Kinds;
 use crate::link::Links;
 use crate::placement::Placement;
 use crate::report::Recording;
 use crate::router::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
 use crate::scenario::FaultKind;
-use crate::topology::Blueprint;
 use crate::traffic::Volume;
-use crate::{Network, Scenario, round_trip, topology, traffic};
+use crate::{Network, Scenario, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
@@ -29,22 +30,22 @@ impl FromScenario for Network {
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let router = RouterDesign::new(&given.router, transport.largest_packet())?;
         let mut links = Links::new(given.links, router.delay, transport.largest_packet())?;
-        let rule = given.routing.kind.build(&given, transport.largest_packet())?;
-        let topology = topology::build(Blueprint {
-            given: &given.topology,
-            paths: rule.paths(),
-            links: &mut links,
-            inputs,
-        })?;
+        let kinds = Kinds::installed();
+        let (routing, keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
+        let largest_packet = Bytes(transport.largest_packet().into());
+        let rule =
+            (routing.build)(&keys, &routing::Blueprint { largest_packet, buffer: given.router.buffer })?;
+        let (topology, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
+        let blueprint = &mut topology::Blueprint { paths: rule.traits().paths, links: &mut links, inputs };
+        let topology = (topology.build)(&keys, blueprint)?;
         links.report_unused_latencies(inputs);
         let placement = Placement::new(&*topology, &links);
         let mut network = Self {
             seed: given.seed,
-            routing: Routing::new(&given, rule, &*topology, inputs)?,
+            routing: Routing::new(&given, routing.name, rule, &*topology, inputs)?,
             hello: given.hello.as_ref().map(Hello::new).transpose()?,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
-            detours: Detours::default(),
             express: None,
             traffic: Vec::new(),
             traffic_awaits_acks: false,
@@ -56,7 +57,7 @@ impl FromScenario for Network {
         };
         network.express = Express::new(&network);
         if let Some(hello) = network.hello {
-            network.detours = Detours::new(hello.foresee(&network));
+            network.routing.detours = Detours::new(hello.foresee(&network));
         }
         let entries = given.traffic.iter().enumerate();
         network.traffic = entries
@@ -69,8 +70,14 @@ impl FromScenario for Network {
         Ok(network)
     }
 
+    fn check_form(given: &Scenario) -> Result<(), Malformed> {
+        Kinds::installed().check(given)
+    }
+
     fn schema() -> Option<Schema> {
-        Some(schema_of::<Scenario>())
+        let mut schema = schema_of::<Scenario>();
+        Kinds::installed().describe(schema.get_mut("properties")?);
+        Some(schema)
     }
 
     fn describe(&self) -> Vec<String> {
@@ -83,8 +90,7 @@ impl FromScenario for Network {
             ),
             format!(
                 "{} routing; virtual channels needed: {}{detours}",
-                self.routing.kind.name(),
-                self.routing.channels.classes
+                self.routing.name, self.routing.channels.classes
             ),
             format!(
                 "{:.0} messages in {:.0} packets",

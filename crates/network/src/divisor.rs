@@ -1,6 +1,6 @@
 //! Division by a number that is fixed for the run, done as one multiplication.
 
-/// A divisor and its reciprocal.
+/// A divisor and its reciprocal, with which a division takes one multiplication.
 #[derive(Clone, Copy, Debug)]
 pub struct Divisor {
     value: u32,
@@ -8,10 +8,12 @@ pub struct Divisor {
 }
 
 impl Divisor {
+    /// It panics if `value` is zero.
     pub fn new(value: u32) -> Self {
         Self { value, reciprocal: u64::MAX / u64::from(value) }
     }
 
+    /// The number that it divides by.
     #[inline]
     pub fn get(self) -> u32 {
         self.value

@@ -11,9 +11,10 @@ macro_rules! identity {
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
         #[derive(zerocopy::IntoBytes, zerocopy::TryFromBytes, zerocopy::Immutable)]
         #[repr(transparent)]
-        pub struct $name(pub $number);
+        pub struct $name(#[doc = "The number."] pub $number);
 
         impl $name {
+            /// The number, for indexing a list.
             #[inline]
             pub const fn index(self) -> usize {
                 self.0 as usize

@@ -26,7 +26,7 @@ pub fn utilisation(bytes: u64, bits_a_second: u128, time: Time) -> f64 {
     bytes as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / (bits_a_second as f64 * time.0 as f64)
 }
 
-/// A position in [`Links`].
+/// One of the kinds of link that a topology has asked for.
 #[derive(
     Clone,
     Copy,
@@ -46,20 +46,24 @@ pub struct LinkKind(u16);
 
 impl LinkKind {
     #[inline(always)]
-    pub fn index(self) -> usize {
+    pub(crate) fn index(self) -> usize {
         self.0.into()
     }
 }
 
+/// Which of the keys of `links.latency` a link goes by, and what the results call it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
+    /// Between an endpoint and its router.
     Endpoint,
+    /// Between two routers, where the link is not global.
     Local,
+    /// A long link: between a dragonfly's groups, or to a tree's top tier.
     Global,
 }
 
 impl Tier {
-    pub const NAMES: &[&str] = &["endpoint", "local", "global"];
+    pub(crate) const NAMES: &[&str] = &["endpoint", "local", "global"];
 }
 
 /// One direction of a link.

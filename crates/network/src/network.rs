@@ -15,7 +15,7 @@ use crate::placement::{Node, Placement};
 use crate::port::{PassiveCredit, Port};
 use crate::report::{self, Observation, Recording, Tally, Totals};
 use crate::router::{Hello, Router, RouterDesign};
-use crate::routing::{Detours, Routing};
+use crate::routing::Routing;
 use crate::scenario::Queueing;
 use crate::topology::Topology;
 use crate::traffic::Pattern;
@@ -31,7 +31,6 @@ pub struct Network {
     pub(crate) transport: Transport,
     pub(crate) hello: Option<Hello>,
     pub(crate) faults: Faults,
-    pub(crate) detours: Detours,
     pub(crate) traffic: Vec<Box<dyn Pattern>>,
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,

@@ -3,6 +3,7 @@
 //! Built-in topologies number them router by router, so a division finds an endpoint's router. A graph keeps the
 //! numbers of its file, which may come in any order and may have gaps.
 
+use foldhash::HashMap;
 use warpsim_model::Invalid;
 
 use crate::divisor::Divisor;
@@ -12,14 +13,25 @@ use crate::topology::Topology;
 
 pub enum Numbering {
     /// Router by router, where the routers that have endpoints come first and have equally many.
-    Regular { per_router: Divisor, count: u32 },
-    /// Sorted by endpoint.
-    Listed(Vec<Home>),
+    Regular {
+        per_router: Divisor,
+        count: u32,
+    },
+    Listed(Box<Listing>),
 }
 
-/// An endpoint, its router, and its place among that router's endpoints.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Home(EndpointId, RouterId, u32);
+/// An endpoint's router, and its place among that router's endpoints.
+type Home = (RouterId, u32);
+
+pub struct Listing {
+    ascending: Vec<EndpointId>,
+    /// By endpoint, for the numbers that are below [`SPREAD`] times the count of endpoints.
+    homes: Vec<Home>,
+    /// The rest, so that one large number does not make a large table.
+    outliers: HashMap<EndpointId, Home>,
+}
+
+const SPREAD: usize = 4;
 
 impl Numbering {
     pub fn new(topology: &dyn Topology) -> Self {
@@ -34,26 +46,30 @@ impl Numbering {
         let places =
             routers().flat_map(|router| (0..topology.endpoints_at(router)).map(move |place| (router, place)));
         let number = |position: u32| given.map_or(EndpointId(position), |given| given[position as usize]);
-        let mut homes: Vec<_> = (0..)
-            .zip(places)
-            .map(|(position, (router, place))| Home(number(position), router, place))
-            .collect();
-        homes.sort_unstable();
-        Self::Listed(homes)
+        let mut ascending = Vec::from_iter((0..count).map(number));
+        ascending.sort_unstable();
+        let listed = ascending.last().map_or(0, |last| last.index() + 1).min(SPREAD * ascending.len());
+        let mut listing =
+            Listing { ascending, homes: vec![Home::default(); listed], outliers: HashMap::default() };
+        for (endpoint, home) in (0..count).map(number).zip(places) {
+            match listing.homes.get_mut(endpoint.index()) {
+                Some(listed) => *listed = home,
+                None => _ = listing.outliers.insert(endpoint, home),
+            }
+        }
+        Self::Listed(Box::new(listing))
     }
 
     /// The router that an endpoint hangs on, and its place among that router's endpoints.
     #[inline]
-    pub fn home(&self, endpoint: EndpointId) -> (RouterId, u32) {
+    pub fn home(&self, endpoint: EndpointId) -> Home {
         match self {
             Self::Regular { per_router, .. } => {
                 let (router, place) = per_router.split(endpoint.0);
                 (RouterId(router), place)
             }
-            Self::Listed(homes) => {
-                let Home(_, router, place) =
-                    *find(homes, endpoint).expect("only endpoints that exist are named");
-                (router, place)
+            Self::Listed(listing) => {
+                listing.homes.get(endpoint.index()).copied().unwrap_or_else(|| listing.outlier(endpoint))
             }
         }
     }
@@ -61,7 +77,7 @@ impl Numbering {
     pub fn count(&self) -> u32 {
         match self {
             Self::Regular { count, .. } => *count,
-            Self::Listed(homes) => homes.len() as u32,
+            Self::Listed(listing) => listing.ascending.len() as u32,
         }
     }
 
@@ -69,7 +85,7 @@ impl Numbering {
     pub fn nth(&self, position: u32) -> EndpointId {
         match self {
             Self::Regular { .. } => EndpointId(position),
-            Self::Listed(homes) => homes[position as usize].0,
+            Self::Listed(listing) => listing.ascending[position as usize],
         }
     }
 
@@ -84,7 +100,7 @@ impl Numbering {
     /// The endpoint that a key of the scenario names.
     pub fn named(&self, keys: Keys, key: &str, value: Option<u64>) -> Result<EndpointId, Invalid> {
         let endpoint = EndpointId(keys.member(key, value, "endpoint", self.last().0 + 1)?);
-        if matches!(self, Self::Listed(homes) if find(homes, endpoint).is_none()) {
+        if matches!(self, Self::Listed(listing) if listing.ascending.binary_search(&endpoint).is_err()) {
             return Err(keys.invalid(
                 key,
                 format!("there is no {endpoint:?}"),
@@ -95,8 +111,9 @@ impl Numbering {
     }
 }
 
-#[inline(never)]
-fn find(homes: &[Home], endpoint: EndpointId) -> Option<&Home> {
-    let without_gaps = homes.get(endpoint.index()).filter(|home| home.0 == endpoint);
-    without_gaps.or_else(|| Some(&homes[homes.binary_search_by_key(&endpoint, |home| home.0).ok()?]))
+impl Listing {
+    #[inline(never)]
+    fn outlier(&self, endpoint: EndpointId) -> Home {
+        *self.outliers.get(&endpoint).expect("only endpoints that exist are named")
+    }
 }

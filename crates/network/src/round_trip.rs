@@ -3,7 +3,7 @@
 use warpsim_model::{Inputs, Time};
 
 use crate::Network;
-use crate::ids::{EndpointId, PortId};
+use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::topology::Trip;
 
@@ -41,9 +41,7 @@ pub fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<Round
     let mut path = vec![links[topology.endpoint_link(from)], links[topology.endpoint_link(to)]];
     let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
     while trip.at != trip.to && path.len() < MOST_HOPS {
-        let mut output = None;
-        topology.next_hops(trip, &mut |ports| output = Some(PortId(ports.start)));
-        let wire = topology.wire(trip.at, output?)?;
+        let wire = topology.wire(trip.at, topology.next_hops(trip).iter().last()?)?;
         path.push(links[wire.link]);
         trip.at = wire.router;
     }

@@ -12,8 +12,7 @@ use serde::de::{self, IntoDeserializer};
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-use crate::routing::RoutingKind;
-use crate::topology::TopologyKind;
+use crate::registry::KindTable;
 use crate::traffic::TrafficKind;
 
 /// An interconnect and its workload, simulated packet by packet.
@@ -25,14 +24,14 @@ pub struct Scenario {
     pub(crate) seed: u64,
     /// How the routers are wired. Routers and endpoints are each numbered from 0, endpoints router by router.
     /// In a graph they keep the numbers of its file.
-    pub(crate) topology: Topology,
+    pub(crate) topology: KindTable,
     /// The wires. Each carries data both ways at once.
     pub(crate) links: Links,
     /// All routers are alike: virtual cut-through, with credit flow control.
     pub(crate) router: Router,
     /// How a router picks the link by which a packet goes on.
     #[serde(default)]
-    pub(crate) routing: Routing,
+    pub(crate) routing: KindTable,
     /// How endpoints cut messages into packets and get them through.
     #[serde(default)]
     pub(crate) transport: Transport,
@@ -49,37 +48,6 @@ pub struct Scenario {
     /// What is measured and written.
     #[serde(default)]
     pub(crate) output: Output,
-}
-
-#[derive(Clone, Debug, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Topology {
-    /// The shape of the network.
-    pub kind: TopologyKind,
-    /// For `dragonfly`: how many groups there are.
-    pub groups: Option<u64>,
-    /// For `dragonfly`: how many routers a group has.
-    pub routers_per_group: Option<u64>,
-    /// For `dragonfly`, `torus`, `mesh`, `hyperx`, `graph`: the endpoints at each router. A graph uses it
-    /// only if its file names none, and then assumes 1.
-    pub endpoints_per_router: Option<u64>,
-    /// For `dragonfly`: a router's ports to other groups. Each pair of groups gets as many links as fit, and
-    /// needs one at least.
-    pub global_links_per_router: Option<u64>,
-    /// For `fat-tree`: a switch's ports, an even number.
-    pub radix: Option<u64>,
-    /// For `fat-tree`: 2, for `radix` leaves under `radix`/2 top switches; or 3, for `radix` pods of
-    /// `radix`/2 leaves each.
-    pub tiers: Option<u64>,
-    /// For `fat-tree`: a leaf's endpoints for each of its `radix`/2 uplinks. Default: `1`.
-    pub oversubscription: Option<f64>,
-    /// For `torus`, `mesh`, `hyperx`: the routers along each dimension, as in `[8, 8]`. The first varies
-    /// fastest.
-    pub dimensions: Option<Vec<u64>>,
-    /// For `graph`: a CSV edge list or a BookSim `anynet` file, relative to the scenario.
-    pub file: Option<String>,
-    /// For `graph`: the length of a cycle in an `anynet` file. Default: `"1ns"`.
-    pub cycle: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
@@ -129,16 +97,6 @@ pub enum Queueing {
     Voq,
     /// One queue for each channel of each input, with head-of-line blocking.
     Fifo,
-}
-
-#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Routing {
-    /// The rule. Default: `"minimal"`.
-    pub kind: RoutingKind,
-    /// For `ugal`: the load on the shortest path that it puts up with before it looks elsewhere. Default:
-    /// eight full packets, or half a buffer if that is less.
-    pub bias: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, JsonSchema)]

@@ -9,6 +9,7 @@ mod fifo;
 mod hello;
 mod per_channel;
 mod ports;
+mod route_view;
 mod voq;
 
 use std::hint::select_unpredictable;
@@ -21,6 +22,7 @@ use self::hello::Greeter;
 pub use self::hello::Hello;
 pub use self::ports::Buffered;
 use self::ports::Ports;
+use self::route_view::RouteView;
 use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
 use crate::express::Express;
@@ -30,8 +32,8 @@ use crate::loss::drop_packet;
 use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::port::{Far, Port};
-use crate::routing::route;
 use crate::scenario::{self, Queueing};
+use crate::state::AnyState;
 use crate::topology::Previous;
 use crate::{Context, Network};
 
@@ -71,6 +73,8 @@ pub struct Router {
     pub ports: Ports,
     queues: Queues,
     greeter: Greeter,
+    /// What the routing rule remembers.
+    routing: AnyState,
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -104,6 +108,7 @@ impl Router {
             ports,
             queues,
             greeter: Greeter::start(first_endpoint_port, network, cx),
+            routing: network.routing.start(),
         }
     }
 
@@ -159,9 +164,15 @@ impl Router {
         let (output, channel) = if goal == self.id {
             (PortId(self.first_endpoint_port + place as u16), Channel(0))
         } else {
-            let Some(output) =
-                route(self.id, &mut self.ports.all, &mut packet, from_router, goal, network, cx)
-            else {
+            let (view, state) = (RouteView { ports: &mut self.ports.all, network, cx }, &mut self.routing);
+            let Some(output) = network.routing.route(
+                &*network.topology,
+                view,
+                state,
+                (self.id, goal),
+                &mut packet,
+                from_router,
+            ) else {
                 self.discard(packet, input_channel, bytes, network, cx);
                 return Ok(());
             };

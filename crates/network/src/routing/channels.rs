@@ -22,7 +22,7 @@ pub struct Channels {
 }
 
 impl Channels {
-    pub fn new(given: &Scenario, classes: u8, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
+    pub fn new(given: &Scenario, rule: &str, classes: u8, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let spare = if given.hello.is_some() { FOR_DETOURS } else { 0 };
         let with_detours = classes.saturating_add(spare);
         let Some(count) = given.router.virtual_channels else {
@@ -33,8 +33,7 @@ impl Channels {
         let needed = if given.faults.is_empty() { classes } else { with_detours };
         if count < needed {
             let detours = if needed > classes { " and its detours" } else { "" };
-            let problem =
-                format!("with {count}, {} routing{detours} may deadlock", given.routing.kind.name());
+            let problem = format!("with {count}, {rule} routing{detours} may deadlock");
             inputs.warn(keys.invalid(
                 "virtual_channels",
                 problem,

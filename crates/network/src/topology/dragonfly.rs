@@ -5,16 +5,33 @@
 //! `i` leads to the group's `i`-th router, and its global ports follow.
 
 use std::hint::select_unpredictable as select;
-use std::ops::Range;
 
+use schemars::JsonSchema;
+use serde::Deserialize;
 use warpsim_model::{Invalid, Warning};
 
-use super::{
-    Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, largest, links_between_halves, only,
-};
+use super::blueprint::{Blueprint, KEYS};
+use super::shape::{Shape, Size, largest, links_between_halves};
+use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
+use crate::port_set::PortSet;
+
+pub const ABOUT: &str =
+    "Fully connected groups of routers, with equally many global links between each pair of groups.";
+
+#[derive(Deserialize, JsonSchema)]
+pub struct DragonflyKeys {
+    /// How many groups there are.
+    groups: u64,
+    /// How many routers a group has.
+    routers_per_group: u64,
+    /// The endpoints at each router.
+    endpoints_per_router: u64,
+    /// A router's ports to other groups. Each pair of groups gets as many links as fit, and needs one at least.
+    global_links_per_router: Option<u64>,
+}
 
 pub struct Dragonfly {
     shape: Shape,
@@ -36,7 +53,7 @@ struct Exit {
 }
 
 impl Dragonfly {
-    pub fn new(Blueprint { given, links, inputs, .. }: Blueprint) -> Result<Self, Invalid> {
+    pub fn new(given: DragonflyKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
         let groups = KEYS.count("groups", given.groups)?;
         let size = KEYS.count("routers_per_group", given.routers_per_group)?;
         let each = KEYS.count("endpoints_per_router", given.endpoints_per_router)?;
@@ -45,7 +62,7 @@ impl Dragonfly {
             _ => KEYS.count("global_links_per_router", given.global_links_per_router)?,
         };
         if groups == 1 && given.global_links_per_router.is_some() {
-            inputs.ignore("topology.global_links_per_router", "there is only one group");
+            blueprint.inputs.ignore("topology.global_links_per_router", "there is only one group");
         }
         let key = largest([
             ("topology.global_links_per_router", globals),
@@ -70,9 +87,9 @@ impl Dragonfly {
             return Err(KEYS.invalid("global_links_per_router", problem, fix));
         }
         let pairs = |count: u32| u64::from(count) * u64::from(count - 1) / 2;
-        let endpoint_link = links.standard(Tier::Endpoint, true)?;
-        let local = links.standard(Tier::Local, size > 1)?;
-        let global = links.standard(Tier::Global, groups > 1)?;
+        let endpoint_link = blueprint.link(Tier::Endpoint)?;
+        let local = blueprint.link_if(size > 1, Tier::Local)?;
+        let global = blueprint.link_if(groups > 1, Tier::Global)?;
         let shape = Shape {
             name: format!("dragonfly of {groups} groups"),
             key,
@@ -82,7 +99,7 @@ impl Dragonfly {
             most_ports,
             classes: groups.min(2),
             endpoint_link,
-            between_clusters: (groups > 1).then(|| links[global].latency),
+            between_clusters: (groups > 1).then(|| blueprint.latency_of(global)),
         };
         let sole_exit = |ahead: u32| match (ahead % groups).checked_sub(1) {
             None => Some((u16::MAX, 0)),
@@ -117,13 +134,20 @@ impl Dragonfly {
         (ahead - 1) * self.parallel.get() + copy
     }
 
-    /// The path over the `copy`-th link between two routers, each given as its group and its place.
+    /// The path over each link between the groups of two routers, each given as its group and its place.
     #[inline]
-    fn exit(&self, (group, here): (u32, u32), (goal, there): (u32, u32), copy: u32) -> Exit {
-        let (gateway, port) = self.owner(self.slot(group, goal, copy));
-        let (landing, _) = self.owner(self.slot(goal, group, copy));
-        let links = 1 + u32::from(gateway != here) + u32::from(landing != there);
-        Exit { port: if gateway == here { port } else { gateway }, links }
+    fn exits(&self, (group, here): (u32, u32), (goal, there): (u32, u32)) -> impl Iterator<Item = Exit> {
+        let size = self.group_size.get();
+        let (mut gateway, mut port) = self.owner(self.slot(group, goal, 0));
+        let (mut landing, _) = self.owner(self.slot(goal, group, 0));
+        (0..self.parallel.get()).map(move |_| {
+            let links = 1 + u32::from(gateway != here) + u32::from(landing != there);
+            let exit = Exit { port: select(gateway == here, port, gateway), links };
+            // The next slot is at the next router, or at the first one's next port.
+            (gateway, port) = select(gateway + 1 == size, (0, port + 1), (gateway + 1, port));
+            landing = select(landing + 1 == size, 0, landing + 1);
+            exit
+        })
     }
 }
 
@@ -151,17 +175,14 @@ impl Topology for Dragonfly {
         (0..self.shape.routers).for_each(|router| place(RouterId(router), self.group_size.split(router).0));
     }
 
-    fn next_hops(&self, trip: Trip, offer: &mut dyn FnMut(Range<u16>)) {
+    fn next_hops(&self, trip: Trip) -> PortSet {
         let (from, to) = (self.group_size.split(trip.at.0), self.group_size.split(trip.to.0));
         if from.0 == to.0 {
-            return offer(only(to.1));
+            return PortSet::only(PortId(to.1 as u16));
         }
-        if self.parallel.get() == 1 {
-            return offer(only(self.exit(from, to, 0).port));
-        }
-        let fewest = self.distance(trip.at, trip.to);
-        let exits = (0..self.parallel.get()).map(|copy| self.exit(from, to, copy));
-        exits.filter(|exit| Some(exit.links) == fewest).for_each(|exit| offer(only(exit.port)));
+        let fewest = self.exits(from, to).map(|exit| exit.links).min();
+        let shortest = self.exits(from, to).filter(|exit| Some(exit.links) == fewest);
+        shortest.map(|exit| PortId(exit.port as u16)).collect()
     }
 
     fn class(&self, _: Trip, previous: Option<Previous>, output: PortId) -> u8 {
@@ -181,7 +202,7 @@ impl Topology for Dragonfly {
         if from.0 == to.0 {
             return Some((from != to).into());
         }
-        (0..self.parallel.get()).map(|copy| self.exit(from, to, copy).links).min()
+        self.exits(from, to).map(|exit| exit.links).min()
     }
 
     fn radix(&self, router: RouterId) -> u32 {

@@ -4,14 +4,29 @@
 //! up come before those that lead down. The `i`-th middle switch of each pod is wired to the `i`-th
 //! run of `radix`/2 top switches.
 
-use std::ops::Range;
-
+use schemars::JsonSchema;
+use serde::Deserialize;
 use warpsim_model::{Invalid, Warning};
 
-use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, only};
+use super::blueprint::{Blueprint, KEYS};
+use super::shape::{Shape, Size};
+use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
+use crate::port_set::PortSet;
+
+pub const ABOUT: &str = "A folded Clos network. Its leaves are numbered first.";
+
+#[derive(Deserialize, JsonSchema)]
+pub struct FatTreeKeys {
+    /// A switch's ports, an even number.
+    radix: u64,
+    /// 2, for `radix` leaves under `radix`/2 top switches; or 3, for `radix` pods of `radix`/2 leaves each.
+    tiers: u64,
+    /// A leaf's endpoints for each of its `radix`/2 uplinks. Default: `1`.
+    oversubscription: Option<f64>,
+}
 
 pub struct FatTree {
     shape: Shape,
@@ -31,14 +46,14 @@ enum Switch {
 }
 
 impl FatTree {
-    pub fn new(Blueprint { given, links, .. }: Blueprint) -> Result<Self, Invalid> {
+    pub fn new(given: FatTreeKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
         let radix = KEYS.count("radix", given.radix)?;
         if radix % 2 == 1 {
             return Err(KEYS.invalid("radix", format!("{radix} ports can't be halved"), "use an even radix"));
         }
         let deep = KEYS.within("tiers", given.tiers, 2..=3)? == 3;
         let half = radix / 2;
-        let ratio = KEYS.within("oversubscription", given.oversubscription.or(Some(1.0)), 0.001..=1000.0)?;
+        let ratio = KEYS.within("oversubscription", given.oversubscription.unwrap_or(1.0), 0.001..=1000.0)?;
         let each = (ratio * f64::from(half)).round();
         if each < 1.0 || (each - ratio * f64::from(half)).abs() > 1e-6 {
             let problem = format!("a leaf can't have {ratio} × {half} endpoints");
@@ -56,8 +71,8 @@ impl FatTree {
         let (routers, endpoints, most_ports) = size.check(key)?;
         let leaves = radix * per_pod;
         let middles = if deep { leaves } else { 0 };
-        let endpoint_link = links.standard(Tier::Endpoint, true)?;
-        let (local, global) = (links.standard(Tier::Local, deep)?, links.standard(Tier::Global, true)?);
+        let endpoint_link = blueprint.link(Tier::Endpoint)?;
+        let (local, global) = (blueprint.link_if(deep, Tier::Local)?, blueprint.link(Tier::Global)?);
         let shape = Shape {
             name: format!("fat tree of {} tiers", 2 + u8::from(deep)),
             key,
@@ -67,7 +82,7 @@ impl FatTree {
             most_ports,
             classes: 1,
             endpoint_link,
-            between_clusters: Some(links[global].latency),
+            between_clusters: Some(blueprint.latency_of(global)),
         };
         Ok(Self { shape, half: Divisor::new(half), leaves, middles, local, global })
     }
@@ -88,6 +103,18 @@ impl FatTree {
     #[inline]
     fn pod_of(&self, leaf: u32) -> (u32, u32) {
         if self.middles == 0 { (leaf, 0) } else { self.half.split(leaf) }
+    }
+
+    /// The port that leads down towards a leaf, if that lies below the switch.
+    #[inline]
+    fn way_down(&self, at: RouterId, leaf: RouterId) -> Option<PortId> {
+        match (self.switch(at), self.pod_of(leaf.0)) {
+            (Switch::Top(_), (goal, _)) => Some(PortId(goal as u16)),
+            (Switch::Middle { pod, .. }, (goal, place)) if pod == goal => {
+                Some(PortId((self.half.get() + place) as u16))
+            }
+            _ => None,
+        }
     }
 
     fn first_top(&self) -> u32 {
@@ -141,22 +168,12 @@ impl Topology for FatTree {
         }
     }
 
-    fn next_hops(&self, trip: Trip, offer: &mut dyn FnMut(Range<u16>)) {
-        let (goal, leaf) = self.pod_of(trip.to.0);
-        offer(match self.switch(trip.at) {
-            Switch::Top(_) => only(goal),
-            Switch::Middle { pod, .. } if pod == goal => only(self.half.get() + leaf),
-            _ => 0..self.half.get() as u16,
-        });
+    fn next_hops(&self, trip: Trip) -> PortSet {
+        self.way_down(trip.at, trip.to).map_or_else(|| PortSet::range(0..self.half.get()), PortSet::only)
     }
 
     fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
-        let (goal, leaf) = self.pod_of(to.0);
-        match self.switch(at) {
-            Switch::Top(_) => Some((PortId(goal as u16), 0)),
-            Switch::Middle { pod, .. } if pod == goal => Some((PortId((self.half.get() + leaf) as u16), 0)),
-            _ => None,
-        }
+        Some((self.way_down(at, to)?, 0))
     }
 
     fn unused_ports(&self) -> Option<Warning> {

@@ -1,24 +1,41 @@
 //! Any wiring, read from a file. A router's ports are in the order in which the file names its links,
 //! followed by those for its endpoints. Routers and endpoints keep the file's numbers.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::OnceLock;
 
+use foldhash::HashMap;
+use schemars::JsonSchema;
+use serde::Deserialize;
 use warpsim_model::{Invalid, Time};
 
+use super::blueprint::{Blueprint, KEYS};
+use super::path_table::PathTable;
+use super::shape::{Shape, Size};
+use super::wiring::{Previous, Topology, Trip, Wire};
 use super::wiring_file::{Rating, Wiring};
-use super::{Blueprint, KEYS, Previous, Shape, Size, Topology, Trip, Wire, class_after_valleys, only};
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::{LinkKind, Links, Tier};
-use crate::{scenario, text_file};
+use crate::link::{LinkKind, Tier};
+use crate::port_set::PortSet;
+use crate::text_file;
+
+pub const ABOUT: &str = "Any wiring, from a file.";
+
+#[derive(Deserialize, JsonSchema)]
+pub struct GraphKeys {
+    /// A CSV edge list or a BookSim `anynet` file, relative to the scenario.
+    file: String,
+    /// The length of a cycle in an `anynet` file. Default: `"1ns"`.
+    cycle: Option<Time>,
+    /// Used only if the file names no endpoints. Default: `1`.
+    endpoints_per_router: Option<u64>,
+}
 
 pub struct Graph {
     shape: Shape,
     routers: Vec<Vertex>,
     /// Router by router.
     endpoints: Vec<EndpointId>,
-    endpoint_links: BTreeMap<EndpointId, LinkKind>,
+    endpoint_links: HashMap<EndpointId, LinkKind>,
     /// Every router and its cluster, in the order of their LPs.
     arrangement: Vec<(RouterId, u32)>,
 }
@@ -27,61 +44,72 @@ pub struct Graph {
 struct Vertex {
     wires: Vec<Wire>,
     endpoints: u32,
-    /// For each destination, a bit for each port that begins a shortest path. It is worked out when
-    /// the router first routes, so that a worker holds only its own routers' tables.
-    table: OnceLock<Vec<u8>>,
+    /// The ports that lead to routers with higher numbers.
+    ascending: PortSet,
+    /// It is worked out when the router first routes, so that a worker holds only its own routers' tables.
+    table: OnceLock<PathTable>,
+}
+
+impl Vertex {
+    /// The same as [`class_after_valleys`](super::class_after_valleys), without reading the wires.
+    #[inline]
+    fn class(&self, previous: Previous, output: PortId) -> u8 {
+        let is_valley = self.ascending.contains(previous.input) & self.ascending.contains(output);
+        previous.class.saturating_add(is_valley.into())
+    }
 }
 
 impl Graph {
-    pub fn new(Blueprint { given, links, inputs, .. }: Blueprint) -> Result<Self, Invalid> {
-        let path = KEYS.required("file", given.file.as_ref())?;
-        let text = text_file::read(KEYS, "file", path, inputs)?;
-        let cycle = KEYS.period("cycle", given.cycle.or(Some(Time::from_ns(1))))?;
+    pub fn new(given: GraphKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
+        let path = &given.file;
+        let text = text_file::read(KEYS, "file", path, blueprint.inputs)?;
+        let cycle = KEYS.period("cycle", given.cycle.unwrap_or(Time::from_ns(1)))?;
         let wiring = Wiring::parse(path, &text, cycle)?;
         if given.cycle.is_some() && wiring.fallback.is_none() {
-            inputs.ignore("topology.cycle", &format!("{path} is CSV, whose latencies have units"));
+            blueprint.inputs.ignore("topology.cycle", &format!("{path} is CSV, whose latencies have units"));
         }
         if given.endpoints_per_router.is_some() && !wiring.endpoints.is_empty() {
-            inputs.ignore("topology.endpoints_per_router", &format!("{path} names the endpoints"));
+            blueprint.inputs.ignore("topology.endpoints_per_router", &format!("{path} names the endpoints"));
         }
-        let mut graph = Self::wired(path, &wiring, given, links)?;
+        let mut graph = Self::wired(&wiring, &given, blueprint)?;
         let whole = graph.components(0..graph.shape.routers, |_| true);
         if whole.last().is_some_and(|found| found.component > 0) {
             let fix = "packets that have no path will be dropped";
-            inputs.warn(KEYS.invalid("file", format!("the routers of {path} are not all connected"), fix));
+            blueprint.inputs.warn(KEYS.invalid(
+                "file",
+                format!("the routers of {path} are not all connected"),
+                fix,
+            ));
         }
-        if let Some((last, _)) =
-            graph.endpoint_links.last_key_value().filter(|(last, _)| last.0 >= graph.shape.endpoints)
-        {
+        if let Some(last) = graph.endpoints.iter().max().filter(|last| last.0 >= graph.shape.endpoints) {
             let problem = format!("{path} goes up to {last:?}, but names only {}", graph.shape.endpoints);
             let fix = "they keep their numbers, so rank i of a trace is not always endpoint i";
-            inputs.warn(KEYS.invalid("file", problem, fix));
+            blueprint.inputs.warn(KEYS.invalid("file", problem, fix));
         }
         // No shortest path is longer than twice the depth, and at most every other router is a valley.
         graph.shape.classes =
             whole.iter().map(|found| found.depth + 1).max().unwrap_or(1).min(u8::MAX.into());
-        graph.cluster(&whole, links);
+        graph.cluster(&whole, blueprint);
         Ok(graph)
     }
 
     /// Its routers, endpoints and links, as yet without classes or clusters.
-    fn wired(
-        path: &str,
-        wiring: &Wiring,
-        given: &scenario::Topology,
-        links: &mut Links,
-    ) -> Result<Self, Invalid> {
+    fn wired(wiring: &Wiring, given: &GraphKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
         let mut kind = |tier, rating: Rating| {
-            let standard = || links.latency(tier).or_else(|missing| wiring.fallback.ok_or(missing));
+            let standard = || blueprint.given_latency(tier).or_else(|missing| wiring.fallback.ok_or(missing));
             let latency = rating.latency.map_or_else(standard, Ok)?;
-            links.custom(tier, latency, rating.bandwidth.unwrap_or(links.given.bandwidth))
+            blueprint.custom_link(tier, latency, rating.bandwidth.unwrap_or(blueprint.given_bandwidth()))
         };
         let mut routers: Vec<Vertex> = (0..wiring.routers).map(|_| Vertex::default()).collect();
         for cable in &wiring.cables {
             let ports = cable.ends.map(|end| routers[end as usize].wires.len() as u32);
             for (near, far) in [(0, 1), (1, 0)] {
                 let wire = Wire::to(cable.ends[far], ports[far], kind(Tier::Local, cable.ratings[near])?);
-                routers[cable.ends[near] as usize].wires.push(wire);
+                let router = &mut routers[cable.ends[near] as usize];
+                router.wires.push(wire);
+                if cable.ends[far] > cable.ends[near] {
+                    router.ascending.insert(PortId(ports[near] as u16));
+                }
             }
         }
         let mut attached: Vec<_> =
@@ -89,12 +117,12 @@ impl Graph {
         attached.sort_by_key(|&(_, (router, _))| router);
         let mut each = 0;
         if attached.is_empty() {
-            each = KEYS.count("endpoints_per_router", given.endpoints_per_router.or(Some(1)))?;
+            each = KEYS.count("endpoints_per_router", given.endpoints_per_router.unwrap_or(1))?;
             Size::regular(wiring.routers.into(), 0.0, each).check("topology.endpoints_per_router")?;
         }
         let implied =
             (0..wiring.routers * each).map(|endpoint| (endpoint, (endpoint / each, Rating::default())));
-        let (mut endpoints, mut endpoint_links) = (Vec::new(), BTreeMap::new());
+        let (mut endpoints, mut endpoint_links) = (Vec::new(), HashMap::default());
         for (endpoint, (router, rating)) in attached.into_iter().chain(implied) {
             routers[router as usize].endpoints += 1;
             endpoints.push(EndpointId(endpoint));
@@ -109,7 +137,7 @@ impl Graph {
         let key = "topology.file";
         let (_, endpoint_count, most_ports) = size.check(key)?;
         let shape = Shape {
-            name: format!("graph from {path}"),
+            name: format!("graph from {}", given.file),
             key,
             routers: wiring.routers,
             endpoints: endpoint_count,
@@ -123,10 +151,10 @@ impl Graph {
     }
 
     /// Cuts at the longest latency that leaves no more than half of the routers in one cluster.
-    fn cluster(&mut self, whole: &[Found], links: &Links) {
+    fn cluster(&mut self, whole: &[Found], blueprint: &Blueprint) {
         let latency = |wire: &Wire| {
             let back = self.routers[wire.router.index()].wires[wire.port.index()];
-            links[wire.link].latency.min(links[back.link].latency)
+            blueprint.latency_of(wire.link).min(blueprint.latency_of(back.link))
         };
         let mut latencies: Vec<_> =
             self.routers.iter().flat_map(|router| &router.wires).map(latency).collect();
@@ -167,21 +195,22 @@ impl Graph {
         found
     }
 
-    /// The [`Vertex::table`] of a router, with `width` bytes for each destination.
-    fn table(&self, root: RouterId, width: usize) -> Vec<u8> {
+    #[inline]
+    fn table(&self, router: RouterId) -> &PathTable {
+        self.routers[router.index()].table.get_or_init(|| self.search(router))
+    }
+
+    fn search(&self, root: RouterId) -> PathTable {
         let found = self.components([root.0].into_iter(), |_| true);
         let mut depths = vec![0; self.routers.len()];
         found.iter().for_each(|found| depths[found.router.index()] = found.depth);
-        let mut table = vec![0; self.routers.len() * width];
-        for (port, wire) in self.routers[root.index()].wires.iter().enumerate() {
-            table[wire.router.index() * width + port / 8] |= 1 << (port % 8);
-        }
+        let first_hops = &self.routers[root.index()].wires;
+        let mut table = PathTable::new(self.routers.len(), first_hops.len());
+        (0..).zip(first_hops).for_each(|(port, wire)| table.insert(wire.router, PortId(port)));
         for Found { router, depth, .. } in found {
             let onward = |wire: &&Wire| depths[wire.router.index()] > depth;
             for wire in self.routers[router.index()].wires.iter().filter(onward) {
-                for byte in 0..width {
-                    table[wire.router.index() * width + byte] |= table[router.index() * width + byte];
-                }
+                table.inherit(wire.router, router);
             }
         }
         table
@@ -213,7 +242,7 @@ impl Topology for Graph {
     }
 
     fn table_bytes(&self) -> u64 {
-        self.routers.iter().map(|router| (router.wires.len().div_ceil(8) * self.routers.len()) as u64).sum()
+        self.routers.iter().map(|router| PathTable::bytes(self.routers.len(), router.wires.len())).sum()
     }
 
     fn endpoint_numbers(&self) -> Option<&[EndpointId]> {
@@ -228,19 +257,16 @@ impl Topology for Graph {
         self.arrangement.iter().for_each(|&(router, cluster)| place(router, cluster));
     }
 
-    fn next_hops(&self, trip: Trip, offer: &mut dyn FnMut(Range<u16>)) {
-        let router = &self.routers[trip.at.index()];
-        let width = router.wires.len().div_ceil(8);
-        let table = router.table.get_or_init(|| self.table(trip.at, width));
-        for (byte, mut bits) in (0..).zip(table[trip.to.index() * width..][..width].iter().copied()) {
-            while bits != 0 {
-                offer(only(8 * byte + bits.trailing_zeros()));
-                bits &= bits - 1;
-            }
-        }
+    fn next_hops(&self, trip: Trip) -> PortSet {
+        self.table(trip.at).ports(trip.to)
     }
 
     fn class(&self, trip: Trip, previous: Option<Previous>, output: PortId) -> u8 {
-        previous.map_or(0, |previous| class_after_valleys(self, trip.at, previous, output))
+        previous.map_or(0, |previous| self.routers[trip.at.index()].class(previous, output))
+    }
+
+    fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
+        let output = self.table(at).sole_port(to)?;
+        Some((output, self.routers[at.index()].class(previous, output)))
     }
 }

@@ -1,13 +1,18 @@
 //! Meshes and tori. In dimension `d`, port `2d` leads up and port `2d + 1` leads down.
 
 use std::hint::select_unpredictable;
-use std::ops::Range;
 
 use warpsim_model::Invalid;
 
-use super::lattice::{Axis, Lattice, Offset};
-use super::{Blueprint, Paths, Previous, Shape, Topology, TopologyKind, Trip, Wire, only};
+use super::blueprint::{Blueprint, Paths};
+use super::lattice::{Axis, Lattice, LatticeKeys, Offset};
+use super::shape::Shape;
+use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::ids::{PortId, RouterId};
+use crate::port_set::PortSet;
+
+pub const ABOUT_TORUS: &str = "A grid whose rows close into rings.";
+pub const ABOUT_MESH: &str = "A grid. One of `[1]` is a single switch.";
 
 pub struct Grid {
     shape: Shape,
@@ -29,11 +34,18 @@ enum Scheme {
 }
 
 impl Grid {
-    pub fn new(Blueprint { given, paths, links, .. }: Blueprint) -> Result<Self, Invalid> {
-        let torus = given.kind == TopologyKind::Torus;
+    pub fn torus(given: LatticeKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
+        Self::new(true, given, blueprint)
+    }
+
+    pub fn mesh(given: LatticeKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
+        Self::new(false, given, blueprint)
+    }
+
+    fn new(torus: bool, given: LatticeKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
         let row_links = |row| if torus && row > 2 { row } else { row - 1 };
         let (lattice, shape) =
-            Lattice::new(given, if torus { "torus" } else { "mesh" }, |_| 2, row_links, links)?;
+            Lattice::new(given, if torus { "torus" } else { "mesh" }, |_| 2, row_links, blueprint)?;
         let mut grid = Self { shape, lattice, torus, scheme: Scheme::DimensionOrder };
         let axes = &grid.lattice.axes;
         let rings = axes.iter().filter(|axis| grid.is_ring(axis)).count() as u32;
@@ -41,7 +53,7 @@ impl Grid {
             |axis: &Axis| if grid.is_ring(axis) { axis.length.get() / 2 } else { axis.length.get() - 1 };
         let diameter = axes.iter().map(across).sum::<u32>().max(1);
         let directions = 1 << axes.len().saturating_sub(1);
-        (grid.scheme, grid.shape.classes) = match paths {
+        (grid.scheme, grid.shape.classes) = match blueprint.paths {
             Paths::DimensionOrder => (Scheme::DimensionOrder, 1 + rings.min(1)),
             Paths::Any if diameter < directions * (rings + 1) => (Scheme::Hops, diameter),
             Paths::Any => (Scheme::Directions(directions as u8), directions * (rings + 1)),
@@ -87,18 +99,19 @@ impl Topology for Grid {
         Some(Wire::to(axis.moved(router.0, here, there), (port.0 ^ 1).into(), self.lattice.link))
     }
 
-    fn next_hops(&self, trip: Trip, offer: &mut dyn FnMut(Range<u16>)) {
-        for offset in self.lattice.offsets(trip) {
-            offer(only(offset.axis.first_port + u32::from(self.goes_down(offset, trip))));
-            if self.scheme == Scheme::DimensionOrder {
-                break;
+    fn next_hops(&self, trip: Trip) -> PortSet {
+        let port = |way: Offset| PortId(way.axis.first_port as u16 + u16::from(self.goes_down(way, trip)));
+        match self.scheme {
+            Scheme::DimensionOrder => {
+                self.lattice.first_offset(trip.at, trip.to).map(port).into_iter().collect()
             }
+            _ => self.lattice.offsets(trip).map(port).collect(),
         }
     }
 
     fn class(&self, trip: Trip, previous: Option<Previous>, output: PortId) -> u8 {
         let down = output.0 % 2 == 1;
-        let along = || self.lattice.offsets(trip).find(|offset| offset.dimension == output.index() / 2);
+        let along = || self.lattice.offset_in(output.index() / 2, trip);
         match (self.scheme, previous) {
             (Scheme::Hops, _) => previous.map_or(0, |previous| previous.class + 1),
             (Scheme::DimensionOrder, Some(previous)) if previous.input.0 ^ 1 == output.0 => previous.class,
@@ -114,8 +127,10 @@ impl Topology for Grid {
     }
 
     fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
-        let trip = Trip { at, to, salt: 0 };
-        let way = self.lattice.offsets(trip).next().filter(|_| self.scheme == Scheme::DimensionOrder)?;
+        if self.scheme != Scheme::DimensionOrder {
+            return None;
+        }
+        let way = self.lattice.first_offset(at, to)?;
         let (twice, length) = (2 * way.here.abs_diff(way.there), way.axis.length.get());
         let wraps = self.is_ring(&way.axis) & (twice > length);
         let output = (way.axis.first_port + u32::from((way.there < way.here) ^ wraps)) as u16;

@@ -1,12 +1,15 @@
 //! A lattice in which every row is fully connected. In each dimension, port `i` leads to coordinate `i`.
 
-use std::ops::Range;
-
 use warpsim_model::Invalid;
 
-use super::lattice::Lattice;
-use super::{Blueprint, Paths, Previous, Shape, Topology, Trip, Wire, links_between_halves, only};
+use super::blueprint::{Blueprint, Paths};
+use super::lattice::{Lattice, LatticeKeys, Offset};
+use super::shape::{Shape, links_between_halves};
+use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::ids::{PortId, RouterId};
+use crate::port_set::PortSet;
+
+pub const ABOUT: &str = "A grid whose rows are fully connected.";
 
 pub struct HyperX {
     shape: Shape,
@@ -15,14 +18,20 @@ pub struct HyperX {
 }
 
 impl HyperX {
-    pub fn new(Blueprint { given, paths, links, .. }: Blueprint) -> Result<Self, Invalid> {
+    pub fn new(given: LatticeKeys, blueprint: &mut Blueprint) -> Result<Self, Invalid> {
+        let paths = blueprint.paths;
         let (lattice, mut shape) =
-            Lattice::new(given, "HyperX", |length| length, |row| row * (row - 1) / 2, links)?;
+            Lattice::new(given, "HyperX", |length| length, |row| row * (row - 1) / 2, blueprint)?;
         if paths == Paths::Any {
             shape.classes = lattice.axes.len().max(1) as u32;
         }
         Ok(Self { shape, lattice, paths })
     }
+}
+
+#[inline]
+fn port(way: Offset) -> PortId {
+    PortId((way.axis.first_port + way.there) as u16)
 }
 
 impl Topology for HyperX {
@@ -37,12 +46,12 @@ impl Topology for HyperX {
             .then(|| Wire::to(axis.moved(router.0, here, there), axis.first_port + here, self.lattice.link))
     }
 
-    fn next_hops(&self, trip: Trip, offer: &mut dyn FnMut(Range<u16>)) {
-        for offset in self.lattice.offsets(trip) {
-            offer(only(offset.axis.first_port + offset.there));
-            if self.paths == Paths::DimensionOrder {
-                break;
+    fn next_hops(&self, trip: Trip) -> PortSet {
+        match self.paths {
+            Paths::DimensionOrder => {
+                self.lattice.first_offset(trip.at, trip.to).map(port).into_iter().collect()
             }
+            Paths::Any => self.lattice.offsets(trip).map(port).collect(),
         }
     }
 
@@ -50,10 +59,9 @@ impl Topology for HyperX {
         previous.filter(|_| self.paths == Paths::Any).map_or(0, |previous| previous.class + 1)
     }
 
-    fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
-        let first = self.lattice.offsets(Trip { at, to, salt: 0 }).next()?;
-        (self.paths == Paths::DimensionOrder)
-            .then_some((PortId((first.axis.first_port + first.there) as u16), 0))
+    fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
+        let climbs = (self.paths == Paths::Any) & (previous.input.0 < self.shape.most_ports);
+        Some((port(self.lattice.forced_offset(at, to, self.paths)?), previous.class + u8::from(climbs)))
     }
 
     fn distance(&self, at: RouterId, to: RouterId) -> Option<u32> {

@@ -1,11 +1,23 @@
 //! Routers at the points of a box, as meshes, tori and HyperX networks have them.
 
+use schemars::JsonSchema;
+use serde::Deserialize;
 use warpsim_model::{Invalid, LpId};
 
-use super::{KEYS, Shape, Size, Trip, largest};
+use super::blueprint::{Blueprint, KEYS, Paths};
+use super::shape::{Shape, Size, largest};
+use super::wiring::Trip;
 use crate::divisor::Divisor;
-use crate::link::{LinkKind, Links, Tier};
-use crate::scenario;
+use crate::ids::RouterId;
+use crate::link::{LinkKind, Tier};
+
+#[derive(Deserialize, JsonSchema)]
+pub struct LatticeKeys {
+    /// The routers along each dimension, as in `[8, 8]`. The first varies fastest.
+    dimensions: Vec<u64>,
+    /// The endpoints at each router.
+    endpoints_per_router: u64,
+}
 
 pub struct Lattice {
     /// Those longer than one router. The first varies fastest.
@@ -19,6 +31,9 @@ pub struct Axis {
     /// The difference between the numbers of neighbouring routers.
     pub stride: u32,
     pub first_port: u32,
+    /// 2⁶⁴ / (`stride` × `length`), rounded up. A router's number times this, wrapping, is the fraction of the way
+    /// along the axis at which it lies, with the earlier axes as its lesser digits.
+    reciprocal: u64,
 }
 
 /// A dimension in which a packet has yet to travel, from one coordinate to another.
@@ -33,17 +48,17 @@ pub struct Offset {
 impl Lattice {
     /// Along an axis of some length, a router has `ports(length)` and a row `row_links(length)`.
     pub fn new(
-        given: &scenario::Topology,
+        given: LatticeKeys,
         name: &str,
         ports: impl Fn(u32) -> u32,
         row_links: impl Fn(u64) -> u64,
-        links: &mut Links,
+        blueprint: &mut Blueprint,
     ) -> Result<(Self, Shape), Invalid> {
-        let dimensions = KEYS.required("dimensions", given.dimensions.as_ref())?;
+        let dimensions = &given.dimensions;
         if dimensions.is_empty() {
             return Err(KEYS.invalid("dimensions", "there are none", "list their lengths, as in [8, 8]"));
         }
-        let lengths = dimensions.iter().map(|&length| KEYS.count("dimensions", Some(length)));
+        let lengths = dimensions.iter().map(|&length| KEYS.count("dimensions", length));
         let mut lengths = lengths.collect::<Result<Vec<_>, _>>()?;
         let name = format!("{} {name}", lengths.iter().map(u32::to_string).collect::<Vec<_>>().join("×"));
         lengths.retain(|&length| length > 1);
@@ -61,17 +76,18 @@ impl Lattice {
             links: 0,
             most_ports,
             classes: 1,
-            endpoint_link: links.standard(Tier::Endpoint, true)?,
+            endpoint_link: blueprint.link(Tier::Endpoint)?,
             between_clusters: None,
         };
         let (mut axes, mut stride, mut first_port) = (Vec::new(), 1, 0);
         for length in lengths {
-            axes.push(Axis { length: Divisor::new(length), stride, first_port });
+            let reciprocal = u64::MAX / u64::from(stride * length) + 1;
+            axes.push(Axis { length: Divisor::new(length), stride, first_port, reciprocal });
             shape.links += u64::from(shape.routers / length) * row_links(length.into());
             stride *= length;
             first_port += ports(length);
         }
-        Ok((Self { axes, link: links.standard(Tier::Local, shape.routers > 1)? }, shape))
+        Ok((Self { axes, link: blueprint.link_if(shape.routers > 1, Tier::Local)? }, shape))
     }
 
     /// The fewest links that a plane across the middle of one axis cuts, if it cuts `in_row(axis)` in each row.
@@ -82,23 +98,51 @@ impl Lattice {
     /// The axis that a port belongs to, and the router's coordinate on it.
     pub fn locate(&self, router: u32, port: u32) -> (Axis, u32) {
         let axis = self.axes[self.axes.partition_point(|axis| axis.first_port <= port) - 1];
-        (axis, axis.length.split(router / axis.stride).1)
+        (axis, axis.coordinate(router))
     }
 
     /// The dimensions in which a trip's two ends differ, in order.
     #[inline]
     pub fn offsets(&self, trip: Trip) -> impl Iterator<Item = Offset> {
-        let (mut from, mut to) = (trip.at.0, trip.to.0);
-        self.axes.iter().enumerate().filter_map(move |(dimension, &axis)| {
-            let (here, there);
-            ((from, here), (to, there)) = (axis.length.split(from), axis.length.split(to));
-            (here != there).then_some(Offset { dimension, axis, here, there })
-        })
+        (0..self.axes.len()).filter_map(move |dimension| self.offset_in(dimension, trip))
+    }
+
+    /// How a trip's ends differ in one dimension, if they do.
+    #[inline]
+    pub fn offset_in(&self, dimension: usize, trip: Trip) -> Option<Offset> {
+        let axis = self.axes[dimension];
+        let (here, there) = (axis.coordinate(trip.at.0), axis.coordinate(trip.to.0));
+        (here != there).then_some(Offset { dimension, axis, here, there })
+    }
+
+    /// The first dimension in which two routers differ, found with no branch that depends on the routers.
+    #[inline(always)]
+    pub fn first_offset(&self, at: RouterId, to: RouterId) -> Option<Offset> {
+        // Two routers agree up to an axis if their numbers differ by a multiple of `stride` × `length`.
+        let difference = u64::from(at.0.abs_diff(to.0));
+        let agrees = |axis: &&Axis| difference.wrapping_mul(axis.reciprocal) < axis.reciprocal;
+        let dimension = self.axes.iter().filter(agrees).count();
+        let axis = *self.axes.get(dimension)?;
+        Some(Offset { dimension, axis, here: axis.coordinate(at.0), there: axis.coordinate(to.0) })
+    }
+
+    /// The dimension that a packet must take next, if `paths` leave it no other.
+    #[inline(always)]
+    pub fn forced_offset(&self, at: RouterId, to: RouterId, paths: Paths) -> Option<Offset> {
+        let is_last = |way: &Offset| way.axis.moved(at.0, way.here, way.there) == to.0;
+        self.first_offset(at, to).filter(|way| paths == Paths::DimensionOrder || is_last(way))
     }
 }
 
 impl Axis {
+    #[inline(always)]
+    fn coordinate(&self, router: u32) -> u32 {
+        let fraction = self.reciprocal.wrapping_mul(router.into());
+        ((u128::from(fraction) * u128::from(self.length.get())) >> 64) as u32
+    }
+
     /// The router that differs from `router` only in being at `there` on this axis, and not `here`.
+    #[inline]
     pub fn moved(&self, router: u32, here: u32, there: u32) -> u32 {
         router - here * self.stride + there * self.stride
     }

@@ -4,14 +4,18 @@ use warpsim_model::{Invalid, LpId, Time};
 
 use crate::link::LinkKind;
 
+/// What is the same all over a topology.
+///
 /// It has no default on purpose: a field that a topology forgot would give wrong answers without a word.
 #[derive(Clone, Debug)]
 pub struct Shape {
     /// Such as "8×8 torus".
     pub name: String,
-    /// The key that most decides its size.
+    /// The key that most decides its size, such as `topology.groups`.
     pub key: &'static str,
+    /// They are numbered from 0.
     pub routers: u32,
+    /// At all routers together.
     pub endpoints: u32,
     /// Between routers, counting both directions as one.
     pub links: u64,
@@ -19,6 +23,7 @@ pub struct Shape {
     pub most_ports: u16,
     /// How many classes of virtual channel its shortest paths need: at least one.
     pub classes: u32,
+    /// The link between an endpoint and its router.
     pub endpoint_link: LinkKind,
     /// The least latency of a link between two [clusters](super::Topology::arrange), if it has several.
     pub between_clusters: Option<Time>,
@@ -26,7 +31,9 @@ pub struct Shape {
 
 /// How large a scenario asks a topology to be, in real numbers, which can't overflow.
 pub struct Size {
+    /// In all.
     pub routers: f64,
+    /// In all.
     pub endpoints: f64,
     /// At one router, for other routers.
     pub most_ports: f64,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use warpsim_model::{Bandwidth, Invalid, LpId, Time};
 
-use super::KEYS;
+use super::blueprint::KEYS;
 use crate::keys::LONGEST_DELAY;
 use crate::link::BANDWIDTHS;
 use crate::text_file;

@@ -27,7 +27,7 @@ use miette::Severity;
 pub(crate) use overrides::Override;
 use serde_json::Value;
 use settings::Settings;
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, SharedBytes};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, SharedBytes};
 use warpsim_runtime::{CompiledFiles, Job, Simulation};
 
 use crate::arguments::Source;
@@ -61,12 +61,13 @@ impl ModelKind {
     pub fn of<M: FromScenario>() -> Self {
         let build = |mut table: toml::Table, inputs: &mut Files| {
             let schema = schema_of::<M>();
-            let parse = |table| {
+            let explain = |error| serde_errors::explain(error, &schema);
+            let parse = |table: toml::Table| {
                 serde_path_to_error::deserialize(table)
-                    .map_err(|error| serde_errors::from_serde(error, &schema))
+                    .map_err(|error| explain(Malformed::new(error.path(), error.inner().message())))
             };
             // Even a key that does not apply must be well formed.
-            parse(table.clone())?;
+            M::check_form(&parse(table.clone())?).map_err(explain)?;
             inputs.ignored.extend(ignored::remove_other_kinds(&mut table, &schema, ""));
             let model = M::build(parse(table)?, inputs)?;
             Ok(Built {

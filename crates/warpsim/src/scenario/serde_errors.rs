@@ -1,20 +1,12 @@
 //! `serde`'s complaints in a designer's words, each with its likeliest fix.
 
 use serde_json::Value;
-use serde_path_to_error::Segment;
-use warpsim_model::Invalid;
+use warpsim_model::{Invalid, Malformed};
 
 use super::keys;
 
 /// With the model's `schema`, it can also say where a stray key belongs, and what a table holds.
-pub(super) fn from_serde(error: serde_path_to_error::Error<toml::de::Error>, schema: &Value) -> Invalid {
-    let part = |segment: &Segment| match segment {
-        Segment::Seq { index } => Some(index.to_string()),
-        Segment::Map { key } => Some(key.clone()),
-        Segment::Enum { .. } | Segment::Unknown => None,
-    };
-    let mut path: Vec<_> = error.path().iter().filter_map(part).collect();
-    let message = error.inner().message();
+pub(super) fn explain(Malformed { mut path, message }: Malformed, schema: &Value) -> Invalid {
     let quoted: Vec<_> = message.split('`').skip(1).step_by(2).collect();
 
     let key = keys::at(schema, &path);
@@ -47,7 +39,7 @@ pub(super) fn from_serde(error: serde_path_to_error::Error<toml::de::Error>, sch
             Some((problem, expected)) => {
                 (problem.to_owned(), format!("write {}", in_plain_words(expected, key)))
             }
-            None => (message.to_owned(), "correct the value".to_owned()),
+            None => (message.clone(), "correct the value".to_owned()),
         },
     };
     Invalid::new(path.join("."), problem, fix)

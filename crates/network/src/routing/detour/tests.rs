@@ -9,6 +9,7 @@ use warpsim_model::{FromScenario, Inputs, Invalid, Random, Time};
 use super::Detours;
 use crate::Network;
 use crate::ids::{PortId, RouterId};
+use crate::port_set::PortSet;
 use crate::topology::{Shape, Topology, Trip, Wire, far_end, wires};
 
 type Dead = BTreeMap<(RouterId, PortId), Vec<Range<Time>>>;
@@ -153,8 +154,8 @@ impl Topology for Metered<'_> {
         self.0.wire(router, port)
     }
 
-    fn next_hops(&self, trip: Trip, offer: &mut dyn FnMut(Range<u16>)) {
-        self.0.next_hops(trip, offer);
+    fn next_hops(&self, trip: Trip) -> PortSet {
+        self.0.next_hops(trip)
     }
 
     fn distance_bound(&self, from: RouterId, to: RouterId) -> u32 {

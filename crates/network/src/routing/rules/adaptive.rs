@@ -2,24 +2,30 @@
 
 use warpsim_model::Invalid;
 
-use super::Rule;
 use crate::ids::PortId;
-use crate::routing::Junction;
-use crate::scenario::Scenario;
+use crate::registry::NoKeys;
+use crate::routing::context::RouteContext;
+use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::{Paths, Trip};
+
+pub const ABOUT: &str = "The least loaded next hop on a shortest path.";
 
 pub struct Adaptive;
 
-impl Rule for Adaptive {
-    fn new(_: &Scenario, _: u32) -> Result<Self, Invalid> {
+impl Adaptive {
+    pub fn new(_: NoKeys, _: &Blueprint) -> Result<Self, Invalid> {
         Ok(Self)
     }
+}
+
+impl Rule for Adaptive {
+    type State = ();
 
     fn paths(&self) -> Paths {
         Paths::Any
     }
 
-    fn choose(&self, junction: &Junction, trip: Trip) -> Option<PortId> {
-        junction.cheapest(trip, |port| junction.load(port))
+    fn choose(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
+        cx.least_loaded(cx.next_hops(trip), trip.salt)
     }
 }

@@ -2,15 +2,22 @@
 
 use warpsim_model::Invalid;
 
-use super::Rule;
-use crate::scenario::Scenario;
+use crate::registry::NoKeys;
+use crate::routing::rule::{Blueprint, Rule};
+
+pub const ABOUT: &str =
+    "One shortest path for each flow, picked by a hash; dimension order on a torus, mesh or HyperX.";
 
 pub struct Minimal;
 
-impl Rule for Minimal {
-    fn new(_: &Scenario, _: u32) -> Result<Self, Invalid> {
+impl Minimal {
+    pub fn new(_: NoKeys, _: &Blueprint) -> Result<Self, Invalid> {
         Ok(Self)
     }
+}
+
+impl Rule for Minimal {
+    type State = ();
 
     fn reads_load(&self) -> bool {
         false

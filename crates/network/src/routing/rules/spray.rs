@@ -2,16 +2,22 @@
 
 use warpsim_model::Invalid;
 
-use super::Rule;
-use crate::scenario::Scenario;
+use crate::registry::NoKeys;
+use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::Paths;
+
+pub const ABOUT: &str = "A random shortest path for each packet.";
 
 pub struct Spray;
 
-impl Rule for Spray {
-    fn new(_: &Scenario, _: u32) -> Result<Self, Invalid> {
+impl Spray {
+    pub fn new(_: NoKeys, _: &Blueprint) -> Result<Self, Invalid> {
         Ok(Self)
     }
+}
+
+impl Rule for Spray {
+    type State = ();
 
     fn reads_load(&self) -> bool {
         false

@@ -2,26 +2,32 @@
 
 use warpsim_model::Invalid;
 
-use super::Rule;
 use crate::ids::PortId;
-use crate::routing::Junction;
-use crate::scenario::Scenario;
+use crate::registry::NoKeys;
+use crate::routing::context::RouteContext;
+use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::{Paths, Trip};
+
+pub const ABOUT: &str = "The less loaded of two random next hops on a shortest path.";
 
 pub struct TwoChoices;
 
-impl Rule for TwoChoices {
-    fn new(_: &Scenario, _: u32) -> Result<Self, Invalid> {
+impl TwoChoices {
+    pub fn new(_: NoKeys, _: &Blueprint) -> Result<Self, Invalid> {
         Ok(Self)
     }
+}
+
+impl Rule for TwoChoices {
+    type State = ();
 
     fn paths(&self) -> Paths {
         Paths::Any
     }
 
-    fn choose(&self, junction: &Junction, trip: Trip) -> Option<PortId> {
-        let draw = |salt| junction.cheapest(trip, |port| junction.lot(salt, port));
-        let (first, second) = (draw(trip.salt)?, draw(!trip.salt)?);
-        Some(if junction.load(second) < junction.load(first) { second } else { first })
+    fn choose(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
+        let ports = cx.next_hops(trip);
+        let (first, second) = (cx.pick(&ports, trip.salt)?, cx.pick(&ports, !trip.salt)?);
+        Some(if cx.load(second) < cx.load(first) { second } else { first })
     }
 }

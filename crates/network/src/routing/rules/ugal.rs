@@ -1,52 +1,65 @@
 //! UGAL: Valiant's routing, but only when the first router finds that it looks quicker.
 
-use warpsim_model::Invalid;
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::{Bytes, Invalid};
 
-use super::Rule;
 use super::valiant::Valiant;
-use crate::Context;
 use crate::ids::{PortId, RouterId};
-use crate::routing::Junction;
-use crate::scenario::Scenario;
+use crate::routing::context::RouteContext;
+use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::Trip;
 
+pub const ABOUT: &str =
+    "Direct, or by way of a random router when that looks quicker. Only on a dragonfly or a HyperX.";
+
 /// In full packets, unless that is more than half a buffer.
-const DEFAULT_BIAS: u32 = 8;
+const DEFAULT_BIAS: u64 = 8;
 
 /// How often it tries for a waypoint that is worth comparing.
 const DRAWS: u32 = 4;
 
+#[derive(Deserialize, JsonSchema)]
+pub struct UgalKeys {
+    /// The load on the shortest path that it puts up with before it looks elsewhere. Default: eight full packets,
+    /// or half a buffer if that is less.
+    bias: Option<Bytes>,
+}
+
 pub struct Ugal {
-    /// The load on the shortest path that it puts up with before it looks elsewhere.
     bias: u64,
 }
 
-impl Rule for Ugal {
-    fn new(given: &Scenario, largest_packet: u32) -> Result<Self, Invalid> {
-        let default = u64::from(DEFAULT_BIAS * largest_packet).min(given.router.buffer.0 / 2);
-        Ok(Self { bias: given.routing.bias.map_or(default, |bias| bias.0) })
+impl Ugal {
+    pub fn new(given: UgalKeys, blueprint: &Blueprint) -> Result<Self, Invalid> {
+        let default = (DEFAULT_BIAS * blueprint.largest_packet.0).min(blueprint.buffer.0 / 2);
+        Ok(Self { bias: given.bias.map_or(default, |bias| bias.0) })
     }
+}
 
-    fn choose(&self, junction: &Junction, trip: Trip) -> Option<PortId> {
-        junction.cheapest(trip, |port| junction.load(port))
+impl Rule for Ugal {
+    type State = ();
+
+    fn choose(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
+        cx.least_loaded(cx.next_hops(trip), trip.salt)
     }
 
     fn waypoints_from(&self) -> Option<u64> {
         Some(self.bias.saturating_add(1))
     }
 
-    fn waypoint(&self, junction: &Junction, trip: Trip, cx: &mut Context) -> Option<RouterId> {
-        let mut draw = || Valiant.waypoint(junction, trip, cx);
-        let Some(direct) = self.choose(junction, trip) else { return draw() };
-        let excess = junction.load(direct).checked_sub(self.bias).filter(|&excess| excess > 0)?;
+    fn waypoint(&self, state: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
+        let Some(direct) = self.choose(state, trip, cx) else { return Valiant.waypoint(state, trip, cx) };
+        let excess = cx.load(direct).checked_sub(self.bias).filter(|&excess| excess > 0)?;
         // A waypoint behind the same port would look just as congested, and so always lose.
         let (waypoint, indirect) = (0..DRAWS).find_map(|_| {
-            let waypoint = draw()?;
-            let port = self.choose(junction, Trip { to: waypoint, ..trip })?;
+            let waypoint = Valiant.waypoint(state, trip, cx)?;
+            let port = self.choose(state, Trip { to: waypoint, ..trip }, cx)?;
             (port != direct).then_some((waypoint, port))
         })?;
-        let links = |from, to| junction.network.topology.distance(from, to).map(u64::from);
+        let topology = cx.topology();
+        let links = |from, to| topology.distance(from, to).map(u64::from);
         let longer = links(trip.at, waypoint)? + links(waypoint, trip.to)?;
-        (junction.load(indirect) * longer < excess * links(trip.at, trip.to)?).then_some(waypoint)
+        (cx.load(indirect) * longer < excess * links(trip.at, trip.to)?).then_some(waypoint)
     }
 }

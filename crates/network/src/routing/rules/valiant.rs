@@ -2,19 +2,24 @@
 
 use warpsim_model::Invalid;
 
-use super::Rule;
-use crate::Context;
 use crate::ids::RouterId;
-use crate::routing::Junction;
-use crate::scenario::Scenario;
+use crate::registry::NoKeys;
+use crate::routing::context::RouteContext;
+use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::Trip;
+
+pub const ABOUT: &str = "By way of a random router. Only on a dragonfly or a HyperX.";
 
 pub struct Valiant;
 
-impl Rule for Valiant {
-    fn new(_: &Scenario, _: u32) -> Result<Self, Invalid> {
+impl Valiant {
+    pub fn new(_: NoKeys, _: &Blueprint) -> Result<Self, Invalid> {
         Ok(Self)
     }
+}
+
+impl Rule for Valiant {
+    type State = ();
 
     fn reads_load(&self) -> bool {
         false
@@ -24,8 +29,9 @@ impl Rule for Valiant {
         Some(0)
     }
 
-    fn waypoint(&self, junction: &Junction, trip: Trip, cx: &mut Context) -> Option<RouterId> {
-        let waypoint = RouterId(cx.random().below(junction.network.topology.shape().routers.into()) as u32);
+    fn waypoint(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
+        let routers = cx.topology().shape().routers;
+        let waypoint = RouterId(cx.random().below(routers.into()) as u32);
         (waypoint != trip.at && waypoint != trip.to).then_some(waypoint)
     }
 }

@@ -1,0 +1,111 @@
+//! The topologies, routing rules and traffic patterns that this program has.
+
+use std::sync::{Arc, OnceLock};
+
+use serde_json::Value;
+use warpsim_model::{Invalid, Malformed};
+
+use crate::registry::{Given, KeySet, Registry};
+use crate::routing::rules::{adaptive, minimal, spray, two_choices, ugal, valiant};
+use crate::routing::{self, AnyRule, Rule};
+use crate::scenario::Scenario;
+use crate::state::{self, StateType};
+use crate::topology::{self, Topology, dragonfly, fat_tree, graph, grid, hyperx};
+
+type BuildTopology =
+    dyn Fn(&Given, &mut topology::Blueprint) -> Result<Box<dyn Topology>, Invalid> + Send + Sync;
+type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>, Invalid> + Send + Sync;
+
+/// The values that the `kind` of `[topology]`, `[routing]` and `[[traffic]]` can have.
+///
+/// Each has a name, a sentence for the schema and the reference, and a function that builds it from its
+/// [keys](KeySet). A program adds its own to the [built-in](Self::built_in) ones, and [installs](Self::install) them.
+pub struct Kinds {
+    pub(crate) topologies: Registry<BuildTopology>,
+    pub(crate) rules: Registry<BuildRule>,
+    states: Vec<StateType>,
+}
+
+static INSTALLED: OnceLock<Kinds> = OnceLock::new();
+
+impl Kinds {
+    /// The kinds that come with warpsim.
+    pub fn built_in() -> Self {
+        Self {
+            topologies: Registry::new("The shape of the network.", None),
+            rules: Registry::new("The rule.", Some("minimal")),
+            states: Vec::new(),
+        }
+        .topology("dragonfly", dragonfly::ABOUT, dragonfly::Dragonfly::new)
+        .topology("fat-tree", fat_tree::ABOUT, fat_tree::FatTree::new)
+        .topology("torus", grid::ABOUT_TORUS, grid::Grid::torus)
+        .topology("mesh", grid::ABOUT_MESH, grid::Grid::mesh)
+        .topology("hyperx", hyperx::ABOUT, hyperx::HyperX::new)
+        .topology("graph", graph::ABOUT, graph::Graph::new)
+        .routing("minimal", minimal::ABOUT, minimal::Minimal::new)
+        .routing("spray", spray::ABOUT, spray::Spray::new)
+        .routing("adaptive", adaptive::ABOUT, adaptive::Adaptive::new)
+        .routing("two-choices", two_choices::ABOUT, two_choices::TwoChoices::new)
+        .routing("valiant", valiant::ABOUT, valiant::Valiant::new)
+        .routing("ugal", ugal::ABOUT, ugal::Ugal::new)
+    }
+
+    /// Adds a value of `topology.kind`.
+    pub fn topology<K: KeySet + 'static, T: Topology + 'static>(
+        mut self,
+        name: &'static str,
+        about: &'static str,
+        new: fn(K, &mut topology::Blueprint) -> Result<T, Invalid>,
+    ) -> Self {
+        let build: Arc<BuildTopology> =
+            Arc::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
+        self.topologies.add::<K>(name, about, build);
+        self
+    }
+
+    /// Adds a value of `routing.kind`.
+    pub fn routing<K: KeySet + 'static, R: Rule + 'static>(
+        mut self,
+        name: &'static str,
+        about: &'static str,
+        new: fn(K, &routing::Blueprint) -> Result<R, Invalid>,
+    ) -> Self {
+        let build: Arc<BuildRule> =
+            Arc::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
+        self.rules.add::<K>(name, about, build);
+        self.states.push(StateType::of::<R::State>());
+        self
+    }
+
+    /// Makes these the kinds of every [`Network`](crate::Network) in this program. Call it first thing in `main`,
+    /// since hosts and workers start there too. A program that does not has the built-in kinds.
+    ///
+    /// # Panics
+    ///
+    /// If kinds have been installed or used already.
+    pub fn install(self) {
+        assert!(INSTALLED.set(self.declare_states()).is_ok(), "kinds are installed once, before any is used");
+    }
+
+    pub(crate) fn installed() -> &'static Self {
+        INSTALLED.get_or_init(|| Self::built_in().declare_states())
+    }
+
+    fn declare_states(mut self) -> Self {
+        state::declare(std::mem::take(&mut self.states));
+        self
+    }
+
+    /// Checks the form of the scenario's tables that have a `kind`.
+    pub(crate) fn check(&self, given: &Scenario) -> Result<(), Malformed> {
+        self.topologies.check(&given.topology).map_err(|error| error.within("topology"))?;
+        self.rules.check(&given.routing).map_err(|error| error.within("routing"))?;
+        Ok(())
+    }
+
+    /// Adds the kinds and their keys to the schemas of the scenario's tables.
+    pub(crate) fn describe(&self, tables: &mut Value) {
+        self.topologies.describe(&mut tables["topology"]);
+        self.rules.describe(&mut tables["routing"]);
+    }
+}

@@ -1,0 +1,219 @@
+//! The kinds that one table of a scenario can choose from, each with keys of its own.
+//!
+//! A table such as `[topology]` is read in two steps. `serde` first takes it as it is written. The registry
+//! then finds its `kind`, and gives that kind the keys that are its own.
+
+use std::sync::Arc;
+
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value, json};
+use toml::Table;
+use warpsim_model::{Invalid, Malformed, schema_of};
+
+use crate::keys::Keys;
+
+/// A table with a `kind`, as it is written.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(transparent)]
+pub struct KindTable(Table);
+
+/// [`Registry::describe`] fills this in.
+impl JsonSchema for KindTable {
+    fn schema_name() -> std::borrow::Cow<'static, str> {
+        "KindTable".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({ "type": "object" })
+    }
+}
+
+/// The scenario keys of a kind: any struct with named fields that derives `Deserialize` and `JsonSchema`.
+///
+/// Each field's doc comment describes its key, in the form that [`warpsim_model::schema_of`] gives. The registry
+/// adds which kinds the key is for, and refuses keys that no kind has.
+pub trait KeySet: Sized {
+    /// The JSON Schema of each key, by name.
+    fn properties() -> Map<String, Value>;
+
+    /// Reads those keys of the table that are its own.
+    fn parse(table: &Table) -> Result<Self, Malformed>;
+
+    /// Checks the form of the keys that are given, however many are missing.
+    fn check(table: &Table) -> Result<(), Malformed> {
+        Self::parse(table).err().filter(|error| missing_key(error).is_none()).map_or(Ok(()), Err)
+    }
+}
+
+impl<T: DeserializeOwned + JsonSchema> KeySet for T {
+    fn properties() -> Map<String, Value> {
+        schema_of::<T>().get("properties").and_then(Value::as_object).cloned().unwrap_or_default()
+    }
+
+    fn parse(table: &Table) -> Result<Self, Malformed> {
+        serde_path_to_error::deserialize(table.clone())
+            .map_err(|error| Malformed::new(error.path(), error.inner().message()))
+    }
+}
+
+/// The keys of a kind that has none.
+#[derive(Deserialize, JsonSchema)]
+pub struct NoKeys {}
+
+/// Two sets of keys side by side, for kinds that have some keys in common. Unlike `#[serde(flatten)]`, it keeps
+/// the place of an error. Neither struct may deny unknown fields.
+pub struct Both<A, B>(pub A, pub B);
+
+impl<A: KeySet, B: KeySet> KeySet for Both<A, B> {
+    fn properties() -> Map<String, Value> {
+        A::properties().into_iter().chain(B::properties()).collect()
+    }
+
+    fn parse(table: &Table) -> Result<Self, Malformed> {
+        Ok(Self(A::parse(table)?, B::parse(table)?))
+    }
+
+    fn check(table: &Table) -> Result<(), Malformed> {
+        A::check(table).and_then(|()| B::check(table))
+    }
+}
+
+/// The key of the table itself that an error says is missing.
+fn missing_key(error: &Malformed) -> Option<&str> {
+    error.message.strip_prefix("missing field `")?.strip_suffix('`').filter(|_| error.path.is_empty())
+}
+
+/// The keys of a table that belong to its kind, ready to be parsed.
+pub struct Given<'a> {
+    table: Table,
+    keys: Keys<'a>,
+}
+
+impl Given<'_> {
+    pub fn parse<K: KeySet>(&self) -> Result<K, Invalid> {
+        K::parse(&self.table).map_err(|error| match missing_key(&error) {
+            Some(key) => self.keys.missing(key),
+            None => invalid(self.keys, error),
+        })
+    }
+}
+
+/// The command line has [checked](Registry::check) the form already, and has better words for its faults.
+fn invalid(keys: Keys, Malformed { path, message }: Malformed) -> Invalid {
+    keys.invalid(&path.join("."), message, "correct it")
+}
+
+/// One value of `kind`. `Build` is the function that makes it.
+pub struct Kind<Build: ?Sized> {
+    pub name: &'static str,
+    about: &'static str,
+    properties: Map<String, Value>,
+    check: fn(&Table) -> Result<(), Malformed>,
+    pub build: Arc<Build>,
+}
+
+pub struct Registry<Build: ?Sized> {
+    /// What the schema says of the key `kind`.
+    about: &'static str,
+    /// The kind of a table that names none.
+    default: Option<&'static str>,
+    kinds: Vec<Kind<Build>>,
+}
+
+impl<Build: ?Sized> Registry<Build> {
+    pub fn new(about: &'static str, default: Option<&'static str>) -> Self {
+        Self { about, default, kinds: Vec::new() }
+    }
+
+    pub fn add<K: KeySet>(&mut self, name: &'static str, about: &'static str, build: Arc<Build>) {
+        assert!(self.kinds.iter().all(|kind| kind.name != name), "two kinds are called `{name}`");
+        self.kinds.push(Kind { name, about, properties: K::properties(), check: K::check, build });
+    }
+
+    /// The kind that a table names, and the keys that are for it.
+    pub fn select<'a>(
+        &self,
+        table: &KindTable,
+        keys: Keys<'a>,
+    ) -> Result<(&Kind<Build>, Given<'a>), Invalid> {
+        let kind = self.check(table).map_err(|error| invalid(keys, error))?;
+        let mut table = table.0.clone();
+        table.retain(|key, _| kind.properties.contains_key(key));
+        Ok((kind, Given { table, keys }))
+    }
+
+    /// Checks that the table's kind exists, and that each key has the form that this kind gives it. A key that is
+    /// for other kinds must suit one of those.
+    pub fn check(&self, KindTable(table): &KindTable) -> Result<&Kind<Build>, Malformed> {
+        let others = || table.iter().filter(|(key, _)| *key != "kind");
+        if let Some((key, _)) = others().find(|(key, _)| self.owners(key).next().is_none()) {
+            let known = ["kind"].into_iter().chain(self.key_names());
+            return Err(unknown(key, "field", key, known));
+        }
+        let chosen = self.chosen(table)?;
+        for (key, value) in others() {
+            let alone = Table::from_iter([(key.clone(), value.clone())]);
+            let is_judge =
+                |kind: &&Kind<Build>| kind.name == chosen.name || !chosen.properties.contains_key(key);
+            let verdicts = self.owners(key).filter(is_judge).map(|kind| (kind.check)(&alone));
+            verdicts.min_by_key(Result::is_err).unwrap_or(Ok(()))?;
+        }
+        Ok(chosen)
+    }
+
+    fn chosen(&self, table: &Table) -> Result<&Kind<Build>, Malformed> {
+        let name = match table.get("kind") {
+            Some(value) => value.as_str().ok_or(Malformed {
+                path: vec!["kind".to_owned()],
+                message: format!("invalid type: {}, expected a string", value.type_str()),
+            }),
+            None => {
+                self.default.ok_or(Malformed { path: Vec::new(), message: "missing field `kind`".into() })
+            }
+        }?;
+        let found = self.kinds.iter().find(|kind| kind.name == name);
+        found.ok_or_else(|| unknown("kind", "variant", name, self.kinds.iter().map(|kind| kind.name)))
+    }
+
+    fn owners(&self, key: &str) -> impl Iterator<Item = &Kind<Build>> {
+        self.kinds.iter().filter(move |kind| kind.properties.contains_key(key))
+    }
+
+    /// The keys of all kinds, each once.
+    fn key_names(&self) -> Vec<&str> {
+        let mut names = Vec::new();
+        for name in self.kinds.iter().flat_map(|kind| kind.properties.keys()) {
+            if !names.contains(&name.as_str()) {
+                names.push(name.as_str());
+            }
+        }
+        names
+    }
+
+    /// Adds `kind`, and the keys of every kind, to the schema of the table.
+    pub fn describe(&self, schema: &mut Value) {
+        let choice =
+            |kind: &Kind<Build>| json!({ "description": kind.about, "type": "string", "const": kind.name });
+        let mut kind =
+            json!({ "description": self.about, "oneOf": Vec::from_iter(self.kinds.iter().map(choice)) });
+        match self.default {
+            Some(default) => kind["default"] = default.into(),
+            None => schema["required"] = json!(["kind"]),
+        }
+        let keys = self.key_names().into_iter().map(|name| {
+            let owners = Vec::from_iter(self.owners(name).map(|kind| (kind.name, &kind.properties[name])));
+            (name.to_owned(), crate::shared_key::describe(&owners, owners.len() == self.kinds.len()))
+        });
+        schema["properties"] = Value::Object([("kind".to_owned(), kind)].into_iter().chain(keys).collect());
+        schema["additionalProperties"] = false.into();
+    }
+}
+
+/// In the words that `serde` has for an unknown field or variant.
+fn unknown<'a>(key: &str, what: &str, name: &str, known: impl Iterator<Item = &'a str>) -> Malformed {
+    let message =
+        format!("unknown {what} `{name}`, expected one of `{}`", Vec::from_iter(known).join("`, `"));
+    Malformed { path: vec![key.to_owned()], message }
+}

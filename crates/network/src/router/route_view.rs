@@ -1,0 +1,39 @@
+//! What routing sees of a credit router.
+
+use warpsim_model::{Random, Time};
+
+use crate::ids::PortId;
+use crate::port::{Port, catch_up};
+use crate::routing::Switch;
+use crate::{Context, Network};
+
+pub struct RouteView<'a, 'cx> {
+    pub ports: &'a mut [Port],
+    pub network: &'a Network,
+    pub cx: &'a mut Context<'cx>,
+}
+
+impl Switch for RouteView<'_, '_> {
+    fn now(&self) -> Time {
+        self.cx.now()
+    }
+
+    fn random(&mut self) -> &mut Random {
+        self.cx.random()
+    }
+
+    #[inline(always)]
+    fn is_live(&self, port: PortId) -> bool {
+        !self.ports[port.index()].dead
+    }
+
+    #[inline(always)]
+    fn load(&mut self, port: PortId) -> u64 {
+        self.ports[port.index()].load(self.network)
+    }
+
+    #[inline(always)]
+    fn catch_up(&mut self) {
+        catch_up(self.ports, self.cx);
+    }
+}

@@ -1,0 +1,118 @@
+//! What a routing rule can see of its router.
+
+use warpsim_model::{Random, Time};
+
+use super::lots;
+use crate::ids::{EndpointId, PortId, RouterId};
+use crate::port_set::PortSet;
+use crate::topology::{Topology, Trip};
+
+/// A router as routing sees it. Every reading of a port goes through here.
+pub trait Switch {
+    fn now(&self) -> Time;
+
+    /// The router's own random numbers.
+    fn random(&mut self) -> &mut Random;
+
+    /// Whether the hello protocol still trusts the port's link.
+    fn is_live(&self, port: PortId) -> bool;
+
+    /// How congested a port is, in bytes. It can seem higher than it is until [`Self::catch_up`].
+    fn load(&mut self, port: PortId) -> u64;
+
+    /// Counts the credits that the engine has deferred.
+    fn catch_up(&mut self);
+
+    /// The same as [`Self::load`], or `u64::MAX` for a dead port.
+    #[inline(always)]
+    fn cost(&mut self, port: PortId) -> u64 {
+        if self.is_live(port) { self.load(port) } else { u64::MAX }
+    }
+
+    /// Keeps the live ports with the least load. It is here so that many ports take one dynamic call.
+    fn keep_least_loaded(&mut self, ports: &mut PortSet) {
+        ports.keep_cheapest(|port| self.cost(port));
+    }
+}
+
+/// What a router knows when it routes a packet.
+pub struct RouteContext<'a> {
+    pub(super) topology: &'a dyn Topology,
+    pub(super) switch: &'a mut dyn Switch,
+    pub(super) at: RouterId,
+    pub(super) flow: (EndpointId, EndpointId),
+}
+
+impl<'a> RouteContext<'a> {
+    /// The network's wiring.
+    #[inline]
+    pub fn topology(&self) -> &'a dyn Topology {
+        self.topology
+    }
+
+    /// The packet's source and destination.
+    #[inline]
+    pub fn flow(&self) -> (EndpointId, EndpointId) {
+        self.flow
+    }
+
+    /// The virtual time.
+    #[inline]
+    pub fn now(&self) -> Time {
+        self.switch.now()
+    }
+
+    /// The router's own random numbers.
+    #[inline]
+    pub fn random(&mut self) -> &mut Random {
+        self.switch.random()
+    }
+
+    /// Whether the hello protocol still trusts a port's link.
+    #[inline]
+    pub fn is_live(&self, port: PortId) -> bool {
+        self.switch.is_live(port)
+    }
+
+    /// How congested a port is: the bytes queued for it here or in the next router, leaving out those that would be
+    /// on the way even if nothing held them up.
+    #[inline]
+    pub fn load(&mut self, port: PortId) -> u64 {
+        self.switch.load(port)
+    }
+
+    /// The ports that begin a shortest path, live or not.
+    #[inline]
+    pub fn next_hops(&self, trip: Trip) -> PortSet {
+        self.topology.next_hops(trip)
+    }
+
+    /// One of the live `ports`, if any. It is random, but the same for the same `salt`.
+    #[inline]
+    pub fn pick(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
+        let winner = self.draw(ports, salt)?;
+        if self.is_live(winner) { Some(winner) } else { self.pick_among_live(ports, salt) }
+    }
+
+    #[cold]
+    fn pick_among_live(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
+        self.draw(&ports.iter().filter(|&port| self.is_live(port)).collect(), salt)
+    }
+
+    /// The least loaded of the live `ports`, if any. Ties go as in [`Self::pick`].
+    #[inline]
+    pub fn least_loaded(&mut self, mut ports: PortSet, salt: u64) -> Option<PortId> {
+        // No port can beat an idle one that wins every tie, so most choices read just one.
+        let winner = self.draw(&ports, salt)?;
+        if self.switch.cost(winner) == 0 {
+            return Some(winner);
+        }
+        self.switch.keep_least_loaded(&mut ports);
+        if ports.contains(winner) { Some(winner) } else { self.draw(&ports, salt) }
+    }
+
+    #[inline]
+    fn draw(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
+        lots::draw(ports, salt ^ u64::from(self.at.0) << 16)
+    }
+}

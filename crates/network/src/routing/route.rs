@@ -1,0 +1,167 @@
+//! One hop of a packet's route: what is the same under every rule.
+
+use warpsim_model::{Inputs, Invalid, mix};
+
+use super::channels::Channels;
+use super::context::{RouteContext, Switch};
+use super::detour::Detours;
+use super::rule::{AnyRule, Traits};
+use crate::ids::{PortId, RouterId};
+use crate::packet::{Leg, Packet};
+use crate::scenario::Scenario;
+use crate::state::AnyState;
+use crate::topology::{Previous, Topology, Trip, class_after_valleys};
+
+pub struct Routing {
+    /// The rule's `kind`.
+    pub name: &'static str,
+    rule: Box<dyn AnyRule>,
+    traits: Traits,
+    pub channels: Channels,
+    pub detours: Detours,
+    /// The classes of virtual channel that one leg of a route needs.
+    classes_per_leg: u8,
+    /// The load of its first link from which a packet may go by a waypoint.
+    pub waypoints_from: u64,
+    salt: u64,
+}
+
+impl Routing {
+    pub fn new(
+        given: &Scenario,
+        name: &'static str,
+        rule: Box<dyn AnyRule>,
+        topology: &dyn Topology,
+        inputs: &mut dyn Inputs,
+    ) -> Result<Self, Invalid> {
+        let (traits, shape) = (rule.traits(), topology.shape());
+        let uses_waypoints = traits.waypoints_from.is_some();
+        if uses_waypoints && topology.distance(RouterId(0), RouterId(0)).is_none() {
+            let problem = format!("\"{name}\" goes by waypoints, which a {} does not support", shape.name);
+            let fix =
+                "use a rule that keeps to shortest paths, such as \"minimal\", \"spray\" or \"adaptive\"";
+            return Err(Invalid::new("routing.kind", problem, fix));
+        }
+        let needed = if uses_waypoints { 2 * shape.classes } else { shape.classes };
+        let classes = u8::try_from(needed).map_err(|_| {
+            let problem = format!("on a {} it needs {needed} virtual channels", shape.name);
+            Invalid::new("routing.kind", problem, "use \"minimal\"")
+        })?;
+        Ok(Self {
+            name,
+            channels: Channels::new(given, name, classes, inputs)?,
+            detours: Detours::default(),
+            classes_per_leg: shape.classes as u8,
+            waypoints_from: traits.waypoints_from.unwrap_or(u64::MAX),
+            salt: mix(given.seed),
+            traits,
+            rule,
+        })
+    }
+
+    /// What a router remembers for the rule at time zero.
+    pub fn start(&self) -> AnyState {
+        self.rule.start()
+    }
+
+    /// Whether every packet goes by an intermediate router, however light the load.
+    pub fn is_always_indirect(&self) -> bool {
+        self.waypoints_from == 0
+    }
+
+    /// The port by which a packet goes on from the router `at` towards another, if there is any path to it. The
+    /// packet's leg and class become those of that link.
+    #[inline(always)]
+    pub fn route(
+        &self,
+        topology: &dyn Topology,
+        mut switch: impl Switch,
+        state: &mut AnyState,
+        (at, goal): (RouterId, RouterId),
+        packet: &mut Packet,
+        from_router: bool,
+    ) -> Option<PortId> {
+        let previous = Previous { input: packet.input, class: packet.class };
+        let sole_hop = if packet.leg == Leg::Direct { topology.sole_hop(at, goal, previous) } else { None };
+        let is_clear = |switch: &mut _, port| {
+            Switch::is_live(switch, port) & (from_router | (Switch::load(switch, port) < self.waypoints_from))
+        };
+        if let Some((output, class)) = sole_hop.filter(|&(output, _)| is_clear(&mut switch, output)) {
+            packet.class = class;
+            return Some(output);
+        }
+        if self.traits.reads_load {
+            switch.catch_up();
+            if let Some((output, class)) = sole_hop.filter(|&(output, _)| is_clear(&mut switch, output)) {
+                packet.class = class;
+                return Some(output);
+            }
+        }
+        // With copies for the slow way, the quick way can keep the packet and the switch in registers.
+        let (mut copy, mut switch) = (*packet, switch);
+        let cx =
+            &mut RouteContext { topology, switch: &mut switch, at, flow: (copy.source, copy.destination) };
+        let output = self.ask_rule(state, &mut copy, from_router.then_some(previous), goal, cx);
+        packet.begin(copy.leg, copy.waypoint());
+        packet.class = copy.class;
+        output
+    }
+
+    #[inline(never)]
+    fn ask_rule(
+        &self,
+        state: &mut AnyState,
+        packet: &mut Packet,
+        mut previous: Option<Previous>,
+        goal: RouterId,
+        cx: &mut RouteContext,
+    ) -> Option<PortId> {
+        let mut trip = Trip { at: cx.at, to: goal, salt: self.salt(packet) };
+        if previous.is_none()
+            && self.traits.waypoints_from.is_some()
+            && let Some(waypoint) = self.rule.waypoint(state, trip, cx)
+        {
+            packet.begin(Leg::Outbound, waypoint);
+        }
+        match packet.leg {
+            Leg::Outbound if packet.waypoint() == trip.at => {
+                packet.begin(Leg::Inbound, RouterId(0));
+                previous = None;
+            }
+            Leg::Outbound => trip.to = packet.waypoint(),
+            Leg::Detour => return self.detour(packet, trip, cx),
+            Leg::Direct | Leg::Inbound => {}
+        }
+        let Some(output) = self.rule.choose(state, trip, cx) else {
+            return self.detour(packet, Trip { to: goal, ..trip }, cx);
+        };
+        let base = if packet.leg == Leg::Inbound { self.classes_per_leg } else { 0 };
+        let previous = previous.map(|hop| Previous { class: hop.class - base, ..hop });
+        packet.class = base + cx.topology.class(trip, previous, output);
+        Some(output)
+    }
+
+    /// What breaks ties: the same for a whole flow, or drawn anew for each transmission.
+    #[inline]
+    fn salt(&self, packet: &Packet) -> u64 {
+        let flow = mix(self.salt ^ packet.flow());
+        if self.traits.keeps_flows_together { flow } else { mix(flow ^ packet.transmission.0) }
+    }
+
+    #[cold]
+    fn detour(&self, packet: &mut Packet, trip: Trip, cx: &RouteContext) -> Option<PortId> {
+        let map = self.detours.at(cx.now(), cx.topology);
+        let under_way = packet.leg == Leg::Detour;
+        // A detour starts afresh if links have died or come back since it began.
+        let output = under_way.then(|| map.next_hop(packet.waypoint(), trip)).flatten().or_else(|| {
+            packet.begin(Leg::Detour, trip.at);
+            map.next_hop(trip.at, trip)
+        })?;
+        let previous = Previous { input: packet.input, class: packet.class };
+        packet.class = match under_way {
+            true => class_after_valleys(cx.topology, trip.at, previous, output),
+            false => self.channels.classes,
+        };
+        Some(output)
+    }
+}

@@ -1,0 +1,100 @@
+//! The trait that a routing rule implements.
+
+use warpsim_model::Bytes;
+
+use super::context::RouteContext;
+use crate::ids::{PortId, RouterId};
+use crate::state::{AnyState, State};
+use crate::topology::{Paths, Trip};
+
+/// Which router a packet makes for, and which of the shortest ways there it takes. Virtual channels,
+/// and detours round dead links, are seen to for every rule.
+pub trait Rule: Send + Sync {
+    /// What each router remembers for it, or `()`.
+    type State: State + Default;
+
+    /// The shortest paths that it chooses among. Any order may need more virtual channels.
+    fn paths(&self) -> Paths {
+        Paths::DimensionOrder
+    }
+
+    /// Whether [`Trip::salt`] is the same for a whole flow, and not drawn anew for each transmission.
+    fn keeps_flows_together(&self) -> bool {
+        false
+    }
+
+    /// For speed only: whether it ever looks at a port's load. Credits must then be counted before it chooses.
+    fn reads_load(&self) -> bool {
+        true
+    }
+
+    /// One of the live ports that [begin a shortest path](RouteContext::next_hops), if there are any. Where the
+    /// topology has [only one way on](crate::topology::Topology::sole_hop), the rule may not be asked.
+    fn choose(&self, _state: &mut Self::State, trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
+        cx.pick(&cx.next_hops(trip), trip.salt)
+    }
+
+    /// For a rule that uses waypoints: the least load on the direct link at which it may.
+    fn waypoints_from(&self) -> Option<u64> {
+        None
+    }
+
+    /// For such a rule, at a packet's first router: the intermediate router that it is to visit, if any.
+    fn waypoint(&self, _state: &mut Self::State, _trip: Trip, _cx: &mut RouteContext) -> Option<RouterId> {
+        None
+    }
+}
+
+/// What a rule is built from, besides its own keys.
+#[non_exhaustive]
+pub struct Blueprint {
+    /// The size on the wire of a full packet.
+    pub largest_packet: Bytes,
+    /// `router.buffer`.
+    pub buffer: Bytes,
+}
+
+/// What a rule says once and for all.
+pub struct Traits {
+    pub paths: Paths,
+    pub keeps_flows_together: bool,
+    pub reads_load: bool,
+    pub waypoints_from: Option<u64>,
+}
+
+/// A [`Rule`] with any type of state.
+pub trait AnyRule: Send + Sync {
+    fn traits(&self) -> Traits;
+    fn start(&self) -> AnyState;
+    fn choose(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<PortId>;
+    fn waypoint(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<RouterId>;
+}
+
+impl<R: Rule> AnyRule for R {
+    fn traits(&self) -> Traits {
+        Traits {
+            paths: self.paths(),
+            keeps_flows_together: self.keeps_flows_together(),
+            reads_load: self.reads_load(),
+            waypoints_from: self.waypoints_from(),
+        }
+    }
+
+    fn start(&self) -> AnyState {
+        AnyState::new(R::State::default())
+    }
+
+    fn choose(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
+        with_state(state, |state| Rule::choose(self, state, trip, cx))
+    }
+
+    fn waypoint(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
+        with_state(state, |state| Rule::waypoint(self, state, trip, cx))
+    }
+}
+
+/// A rule that remembers nothing does not touch the router's memory for it.
+#[inline(always)]
+fn with_state<S: State + Default, T>(state: &mut AnyState, work: impl FnOnce(&mut S) -> T) -> T {
+    if size_of::<S>() == 0 { work(&mut S::default()) } else { work(state.get_mut()) }
+}

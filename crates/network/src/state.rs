@@ -1,0 +1,103 @@
+//! What a routing rule remembers at a router, or a traffic pattern at an endpoint.
+//!
+//! Each kind has a type of its own for that, and an LP must hold any of them. A small state lies in the LP itself.
+//! A saved one begins with the position of its type in a list, which is the same in every process of a program.
+
+use std::any::{Any, TypeId};
+use std::fmt::{self, Debug};
+use std::sync::OnceLock;
+
+use serde::de::{self, DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+use smallbox::{SmallBox, smallbox};
+use warpsim_model::Portable;
+
+/// A kind's state: plain Rust, with any collections that keep their order. The engine saves it, restores it and
+/// moves it between machines. Its `Debug` form is what a designer reads in a diagnostic.
+pub trait State: Debug + Serialize + DeserializeOwned + Portable + 'static {}
+
+impl<T: Debug + Serialize + DeserializeOwned + Portable + 'static> State for T {}
+
+/// The part of [`State`] that can be used without knowing the type.
+trait Erased: Any + Debug + Portable {
+    fn encode(&self, bytes: &mut Encoded) -> postcard::Result<()>;
+}
+
+/// Most states are saved without an allocation.
+type Encoded = smallvec::SmallVec<[u8; 64]>;
+
+impl<T: State> Erased for T {
+    fn encode(&self, bytes: &mut Encoded) -> postcard::Result<()> {
+        *bytes = postcard::to_extend(self, std::mem::take(bytes))?;
+        Ok(())
+    }
+}
+
+/// A [`State`] of any [declared](declare) type.
+pub struct AnyState(SmallBox<dyn Erased, [u64; 3]>);
+
+#[allow(unsafe_code, reason = "`SmallBox` is another crate's")]
+// SAFETY: like a `Box`, it owns its contents, which are portable, and points to their table of methods.
+unsafe impl Portable for AnyState {}
+
+impl AnyState {
+    pub fn new(state: impl State) -> Self {
+        Self(smallbox!(state))
+    }
+
+    /// It panics if the state has another type, which takes a checkpoint of another scenario.
+    #[inline]
+    pub fn get_mut<T: State>(&mut self) -> &mut T {
+        (&mut *self.0 as &mut dyn Any).downcast_mut().expect("a kind is given only the state that it made")
+    }
+}
+
+/// How to restore the states of one type.
+pub struct StateType {
+    id: TypeId,
+    decode: fn(&[u8]) -> postcard::Result<AnyState>,
+}
+
+impl StateType {
+    pub fn of<T: State>() -> Self {
+        Self { id: TypeId::of::<T>(), decode: |bytes| postcard::from_bytes::<T>(bytes).map(AnyState::new) }
+    }
+}
+
+static TYPES: OnceLock<Vec<StateType>> = OnceLock::new();
+
+/// Says which types of state this program has. It is done once, when its kinds are installed.
+pub fn declare(types: Vec<StateType>) {
+    TYPES.get_or_init(|| types);
+}
+
+fn types() -> &'static [StateType] {
+    TYPES.get().map_or(&[], Vec::as_slice)
+}
+
+impl Serialize for AnyState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (id, mut bytes) = ((&*self.0 as &dyn Any).type_id(), Encoded::new());
+        let position = types().iter().position(|known| known.id == id);
+        bytes.push(position.and_then(|at| at.try_into().ok()).ok_or_else(|| ser::Error::custom(UNKNOWN))?);
+        self.0.encode(&mut bytes).map_err(ser::Error::custom)?;
+        serializer.serialize_bytes(&bytes)
+    }
+}
+
+const UNKNOWN: &str = "the state is not that of any of this program's kinds";
+
+impl<'de> Deserialize<'de> for AnyState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: std::borrow::Cow<[u8]> = serde_bytes::deserialize(deserializer)?;
+        let (&position, state) = bytes.split_first().ok_or_else(|| de::Error::custom(UNKNOWN))?;
+        let known = types().get(usize::from(position)).ok_or_else(|| de::Error::custom(UNKNOWN))?;
+        (known.decode)(state).map_err(de::Error::custom)
+    }
+}
+
+impl Debug for AnyState {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
