@@ -4,7 +4,6 @@
 
 use warpsim_model::{Bytes, Time};
 
-use crate::ids::EndpointId;
 use crate::traffic::Volume;
 use crate::{Network, round_trip, workload};
 
@@ -94,9 +93,9 @@ impl<'a> Footprint<'a> {
 
     /// By Little's law: the rate of packets, times how long each is on its way.
     fn packets_in_flight(&self) -> f64 {
-        let far = EndpointId(self.network.topology.shape().endpoints / 2);
-        let round_trip =
-            round_trip::idle(EndpointId(0), far, self.network).map_or(Time::ZERO, |trip| trip.time);
+        let numbering = &self.network.placement.numbering;
+        let [first, far] = [0, numbering.count() / 2].map(|position| numbering.nth(position));
+        let round_trip = round_trip::idle(first, far, self.network).map_or(Time::ZERO, |trip| trip.time);
         let lifetime = round_trip.0 as f64 / if self.network.transport.reliable { 1.0 } else { 2.0 };
         let share_in_flight =
             |volume: &Volume| (lifetime / volume.end.saturating_sub(volume.start).0 as f64).min(1.0);

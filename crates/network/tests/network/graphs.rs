@@ -1,6 +1,6 @@
 //! Wirings that are read from files.
 
-use warpsim_model::{Model, Time};
+use warpsim_model::{FromScenario, Model, Time};
 
 use crate::study::*;
 
@@ -26,6 +26,12 @@ fn an_edge_list_may_place_endpoints_which_keep_their_numbers() {
     let study = graph("r0,r1\nr1,r2\ne0,r2,3ns\nr0,e1\nr2,e2\n");
     assert_eq!(study.run().rows("endpoints", ["endpoint", "router"]), [[0, 2], [1, 0], [2, 2]]);
     assert_eq!(latency_ns(&study, 0, 2), 13.0 + 30.0 + 100.0);
+}
+
+#[test]
+fn memory_is_estimated_whichever_numbers_the_endpoints_have() {
+    let footprint = |file| graph(file).uniform(10, 0.5).build().unwrap().footprint();
+    assert_eq!(footprint("0,1\n0,e5\n1,e9000000\n"), footprint("0,1\n0,e0\n1,e1\n"));
 }
 
 /// Even endpoints hang on router 0 and odd ones on router 1, as in a rail-optimised cluster.
