@@ -150,12 +150,12 @@ impl Routing {
 
     #[cold]
     fn detour(&self, packet: &mut Packet, trip: Trip, cx: &RouteContext) -> Option<PortId> {
-        let map = self.detours.at(cx.now(), cx.topology);
+        let hop_from = |origin| self.detours.next_hop(cx.topology, cx.now(), origin, trip);
         let under_way = packet.leg == Leg::Detour;
         // A detour starts afresh if links have died or come back since it began.
-        let output = under_way.then(|| map.next_hop(packet.waypoint(), trip)).flatten().or_else(|| {
+        let output = under_way.then(|| hop_from(packet.waypoint())).flatten().or_else(|| {
             packet.begin(Leg::Detour, trip.at);
-            map.next_hop(trip.at, trip)
+            hop_from(trip.at)
         })?;
         let previous = Previous { input: packet.input, class: packet.class };
         packet.class = match under_way {

@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
-use super::{Map, Table};
+use super::map::{Map, Table};
 use crate::ids::RouterId;
 use crate::topology::wires;
 

@@ -5,34 +5,31 @@
 //! No LP refers to the cache, so each process has its own, and an LP that moves gets the same routes from any.
 
 mod ball;
+mod map;
 mod search;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use foldhash::fast::FixedState;
 use warpsim_model::Time;
 
+use self::map::{DeadPorts, Map, Table};
 use self::search::Search;
 use crate::ids::{PortId, RouterId};
-use crate::topology::{Topology, Trip, Wire};
+use crate::topology::{Topology, Trip};
 
 /// How many distances are cached before all are forgotten. That is about 64 MiB of them.
 const CACHED_DISTANCES: usize = 4 << 20;
 /// What an empty search takes, counted in distances.
 const SEARCH_OVERHEAD: usize = 32;
 
-/// A map that is only looked up, so that its order has no effect.
-type Table<K, V> = HashMap<K, V, FixedState>;
-
 #[derive(Default)]
 pub struct Detours {
-    /// When each port is held to be dead. Both ends of a link always agree.
-    dead: Table<(RouterId, PortId), Vec<Range<Time>>>,
-    /// The times at which any of them dies or comes back, ascending.
+    dead: DeadPorts,
+    /// The times at which any port dies or comes back, ascending.
     changes: Vec<Time>,
     cache: Mutex<Cache>,
 }
@@ -52,8 +49,20 @@ impl Detours {
         Self { dead: dead.into_iter().collect(), changes, cache: Mutex::default() }
     }
 
-    pub fn at<'a>(&'a self, now: Time, topology: &'a dyn Topology) -> Map<'a> {
-        Map { detours: self, topology, now }
+    /// The next hop of a trip's path from `origin`, if there is a path at this time and the packet is on it.
+    pub fn next_hop(
+        &self,
+        topology: &dyn Topology,
+        now: Time,
+        origin: RouterId,
+        trip: Trip,
+    ) -> Option<PortId> {
+        let key = (self.changes.partition_point(|&change| change <= now), origin);
+        // A search is out of the cache while it runs, so that a panic can't leave it there half done.
+        let mut search = self.cache().take(key).unwrap_or_else(|| Search::new(origin));
+        let path = search.path(&Map { dead: &self.dead, topology, now }, trip.to, (trip.salt >> 32) as u32);
+        self.cache().put(key, search);
+        path?.iter().find(|step| step.router == trip.at).and_then(|step| step.onward)
     }
 
     fn cache(&self) -> MutexGuard<'_, Cache> {
@@ -72,29 +81,5 @@ impl Cache {
         }
         self.distances += SEARCH_OVERHEAD + search.distances();
         self.searches.insert(key, search);
-    }
-}
-
-/// The network's live links at one time.
-pub struct Map<'a> {
-    detours: &'a Detours,
-    topology: &'a dyn Topology,
-    now: Time,
-}
-
-impl Map<'_> {
-    /// The next hop of a trip's path from `origin`, if there is a path and the packet is on it.
-    pub fn next_hop(&self, origin: RouterId, trip: Trip) -> Option<PortId> {
-        let key = (self.detours.changes.partition_point(|&change| change <= self.now), origin);
-        // A search is out of the cache while it runs, so that a panic can't leave it there half done.
-        let mut search = self.detours.cache().take(key).unwrap_or_else(|| Search::new(origin));
-        let path = search.path(self, trip.to, (trip.salt >> 32) as u32);
-        self.detours.cache().put(key, search);
-        path?.iter().find(|step| step.router == trip.at).and_then(|step| step.onward)
-    }
-
-    fn is_live(&self, wire: Wire) -> bool {
-        let spans = self.detours.dead.get(&(wire.router, wire.port));
-        spans.is_none_or(|spans| !spans.iter().any(|span| span.contains(&self.now)))
     }
 }

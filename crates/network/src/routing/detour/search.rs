@@ -11,7 +11,7 @@
 //! The bounds only skip walks that would fail, so the path does not depend on what has been learned so far.
 
 use super::ball::Ball;
-use super::{Map, Table};
+use super::map::{Map, Table};
 use crate::ids::{PortId, RouterId};
 
 pub struct Search {

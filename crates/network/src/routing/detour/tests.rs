@@ -128,7 +128,7 @@ fn routes_are_those_of_a_search_of_the_whole_network() {
             // A packet that has moved to another process meets an empty cache there.
             for detours in [&cached, &Detours::new(dead.clone())] {
                 for &at in path.keys().chain(&[origin, any_router(topology, &mut random)]) {
-                    let hop = detours.at(now, topology).next_hop(origin, Trip { at, to, salt });
+                    let hop = detours.next_hop(topology, now, origin, Trip { at, to, salt });
                     assert_eq!(hop, path.get(&at).copied(), "{name}: from {origin:?} by {at:?} to {to:?}");
                 }
             }
@@ -186,7 +186,7 @@ fn a_detour_looks_at_a_small_part_of_a_large_network() {
             }
             cut(&mut dead, topology, origin, wires(topology, origin).next().unwrap().0, always);
             let trip = Trip { at: origin, to, salt: random.below(u64::MAX) };
-            assert_eq!(Detours::new(dead).at(Time::ZERO, &metered).next_hop(origin, trip).is_none(), is_down);
+            assert_eq!(Detours::new(dead).next_hop(&metered, Time::ZERO, origin, trip).is_none(), is_down);
         }
         let (each, all) = (metered.1.into_inner() / trips, 2 * topology.shape().links);
         assert!(each < all / 30, "{name}: a detour looked at {each} ports of {all}");

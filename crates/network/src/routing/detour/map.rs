@@ -1,0 +1,29 @@
+//! The network's live links at one time.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use foldhash::fast::FixedState;
+use warpsim_model::Time;
+
+use crate::ids::{PortId, RouterId};
+use crate::topology::{Topology, Wire};
+
+/// A map that is only looked up, so that its order has no effect.
+pub type Table<K, V> = HashMap<K, V, FixedState>;
+
+/// When each port is held to be dead. Both ends of a link always agree.
+pub type DeadPorts = Table<(RouterId, PortId), Vec<Range<Time>>>;
+
+pub struct Map<'a> {
+    pub dead: &'a DeadPorts,
+    pub topology: &'a dyn Topology,
+    pub now: Time,
+}
+
+impl Map<'_> {
+    pub fn is_live(&self, wire: Wire) -> bool {
+        let spans = self.dead.get(&(wire.router, wire.port));
+        spans.is_none_or(|spans| !spans.iter().any(|span| span.contains(&self.now)))
+    }
+}
