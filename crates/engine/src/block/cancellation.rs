@@ -36,8 +36,9 @@ impl<E: Event> LazyCancellation<E> {
 
     /// The memory that it holds, and that the sends hold in someone's queue.
     pub fn footprint(&self) -> usize {
-        self.sends.len() * (size_of::<Key>() + 2 * size_of::<Envelope<E>>())
-            + self.causes.len() * size_of::<(LpId, Key, Key)>()
+        let trees = self.sends.len() * size_of::<(Key, Envelope<E>)>() + self.causes.len() * size_of::<(LpId, Key, Key)>();
+        // A B-tree's nodes may be only half full.
+        2 * trees + self.sends.len() * size_of::<Envelope<E>>()
     }
 
     /// Takes what an undone event sent.

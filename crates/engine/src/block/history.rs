@@ -13,6 +13,8 @@
 //! While a block speculates, it keeps its last few pages even if all their steps are committed. So an LP that has
 //! only an event or two in a round can share a snapshot from an earlier round.
 
+use std::collections::VecDeque;
+
 use warpsim_model::{Effects, Envelope, Key, Model};
 
 use super::Lp;
@@ -33,9 +35,12 @@ type Undone<'a, E> = (Envelope<E>, Status, [&'a [Envelope<E>]; 2]);
 
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
-    /// The slots of the pages that are in use, oldest first, and of the others.
+    /// The slots of the pages that are in use, oldest first.
     used: Vec<u32>,
-    free: Vec<u32>,
+    /// Those of the others. The ones that have kept their room are last, and are taken first.
+    free: VecDeque<u32>,
+    /// The room that free pages have kept, in bytes.
+    spare: usize,
     /// The slot of the page that is being written, if it has room.
     current: Option<u32>,
     pages_begun: u64,
@@ -56,7 +61,8 @@ impl<M: Model> History<M> {
         Self {
             pages: Vec::new(),
             used: Vec::new(),
-            free: Vec::new(),
+            free: VecDeque::new(),
+spare: 0,
             current: None,
             pages_begun: 0,
             open_steps: 0,
@@ -83,7 +89,7 @@ impl<M: Model> History<M> {
         steps.filter(|step| step.status.is_open()).map(|step| &step.envelope)
     }
 
-    /// The bytes that it holds, and that its sends hold in someone's queue.
+    /// The bytes that its pages in use hold, and that their sends hold in someone's queue.
     pub fn footprint(&self) -> usize {
         self.footprint + self.current.map_or(0, |slot| self.pages[slot as usize].footprint())
     }
@@ -192,12 +198,15 @@ impl<M: Model> History<M> {
     }
 
     fn begin_page(&mut self) -> u32 {
-        let slot = self.free.pop().unwrap_or_else(|| {
+        let slot = self.free.pop_back().unwrap_or_else(|| {
             assert!(self.pages.len() < Mark::NOWHERE.slot(), "the history has run out of marks");
             self.pages.push(Page::new());
             self.pages.len() as u32 - 1
         });
-        self.pages[slot as usize].number = self.pages_begun;
+        let page = &mut self.pages[slot as usize];
+        self.spare -= page.footprint();
+        page.steps.reserve_exact(LINES as usize);
+        page.number = self.pages_begun;
         self.pages_begun += 1;
         self.used.push(slot);
         *self.current.insert(slot)
@@ -261,12 +270,14 @@ impl<M: Model> History<M> {
         self.pages_begun >= self.swept_at + SWEEP_EVERY
     }
 
-    /// Frees the pages that no rollback can need, but for the last few, which hold about so many bytes. No LP may be stale.
-    pub fn sweep(&mut self, kept_bytes: usize) {
+    /// Frees the pages that no rollback can need, but for the last few, which hold about `kept_bytes`. Free pages keep
+    /// `spare_bytes` of room at most. No LP may be stale.
+    pub fn sweep(&mut self, kept_bytes: usize, spare_bytes: usize) {
         if kept_bytes == 0 && self.current.is_some_and(|slot| self.pages[slot as usize].open == 0) {
             self.close_page();
         }
-        let kept = (kept_bytes * self.used.len() / self.footprint().max(1)) as u64;
+        let filled: usize = self.used.iter().map(|&slot| self.pages[slot as usize].filled()).sum();
+let kept = (kept_bytes * self.used.len() / filled.max(1)) as u64;
         self.first_kept = self.first_kept.max(self.pages_begun.saturating_sub(kept));
         (self.swept_at, self.first_open, self.settled) = (self.pages_begun, self.pages_begun, 0);
         let mut needed = self.first_kept;
@@ -281,7 +292,15 @@ impl<M: Model> History<M> {
                 self.footprint -= page.footprint();
                 page.wipe();
                 // One more edition would bring old marks back to life.
-                self.free.extend((page.edition < u32::MAX).then_some(slot));
+                if page.edition == u32::MAX {
+                    page.release();
+                } else if self.spare + page.footprint() <= spare_bytes {
+                    self.spare += page.footprint();
+                    self.free.push_back(slot);
+                } else {
+                    page.release();
+                    self.free.push_front(slot);
+                }
             }
             is_needed
         });

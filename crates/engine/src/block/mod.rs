@@ -91,6 +91,8 @@ pub(crate) struct Quota {
     memory: u64,
     /// What it keeps of committed history, for the sake of the snapshots.
     kept: usize,
+    /// What it keeps of empty pages, to spare the allocator.
+    spare: usize,
     /// In one turn.
     work: usize,
     /// Whether it holds back after saving a large state.
@@ -104,6 +106,7 @@ impl Quota {
         Self {
             memory: options.memory.0 / blocks as u64,
             kept: (options.memory.0 / 4).min(KEPT_BYTES) as usize / blocks,
+            spare: options.memory.0 as usize / 8 / blocks,
             work: options.tuning.speculation.div_ceil(blocks),
             limits_saving: options.optimism == Optimism::Auto,
         }

@@ -113,7 +113,7 @@ impl Status {
 impl<M: Model> Page<M> {
     pub fn new() -> Self {
         Self {
-            steps: Vec::with_capacity(LINES as usize),
+            steps: Vec::new(),
             sends: Default::default(),
             observations: Vec::new(),
             saved: Vec::new(),
@@ -185,13 +185,27 @@ impl<M: Model> Page<M> {
         self.earliest = earliest;
     }
 
-    /// The memory that it holds, and that its sends hold in someone's queue.
-    #[inline]
-    pub fn footprint(&self) -> usize {
+    /// The bytes of its lists that are filled.
+    pub fn filled(&self) -> usize {
         size_of_val(&self.steps[..])
-            + 2 * (self.sends[0].len() + self.sends[1].len()) * size_of::<Envelope<M::Event>>()
+            + self.sends.iter().map(|list| size_of_val(&list[..])).sum::<usize>()
             + size_of_val(&self.observations[..])
             + self.saved.len()
+    }
+
+    /// The memory that it holds, filled or not, and that its sends hold in someone's queue.
+    #[inline]
+    pub fn footprint(&self) -> usize {
+        fn room<T>(list: &Vec<T>) -> usize {
+            list.capacity() * size_of::<T>()
+        }
+        let sends = |list: &Vec<_>| room(list) + size_of_val(&list[..]);
+        room(&self.steps) + sends(&self.sends[0]) + sends(&self.sends[1]) + room(&self.observations) + room(&self.saved)
+    }
+
+    /// Gives back all the room of a page that has been [wiped](Self::wipe).
+    pub fn release(&mut self) {
+        *self = Self { edition: self.edition, ..Self::new() };
     }
 
     /// Forgets its steps, and keeps about as much room as they took.
