@@ -20,6 +20,9 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use super::arena::Arena;
 use super::granules::{Granules, shared_slice};
 
+/// What `dlmalloc` aligns every allocation to.
+const MALLOC_ALIGNMENT: usize = 2 * size_of::<usize>();
+
 /// The heap that this process has made or inherited. It is never unmapped, and vanishes with the last process
 /// that has it.
 static HEAP: OnceLock<SharedHeap> = OnceLock::new();
@@ -96,7 +99,7 @@ fn owner_of(pointer: *mut u8) -> Option<&'static Arena> {
 fn alignment_for(layout: Layout) -> usize {
     const CACHE_LINE: usize = 64;
     let fills_lines = layout.size() >= 4 * CACHE_LINE && layout.size().is_multiple_of(CACHE_LINE);
-    if fills_lines { layout.align().max(CACHE_LINE) } else { layout.align() }
+    if fills_lines && layout.align() <= MALLOC_ALIGNMENT { CACHE_LINE } else { layout.align() }
 }
 
 /// The shared heap in a process that has entered it, and the system's allocator everywhere else.
@@ -131,7 +134,8 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         // SAFETY: the caller's promises are passed on.
         unsafe {
             match owner_of(pointer) {
-                Some(arena) => arena.lock().free(pointer, layout.size(), layout.align()),
+                // It may have more alignment than `layout` says, so this is the call that needs no layout.
+                Some(arena) => arena.lock().c_free(pointer),
                 None => {
                     PRIVATE_FREES.set(PRIVATE_FREES.get() + 1);
                     System.dealloc(pointer, layout)
@@ -145,6 +149,8 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         // SAFETY: the caller's promises are passed on.
         unsafe {
             match owner_of(pointer) {
+                Some(arena) if layout.align() <= MALLOC_ALIGNMENT => arena.lock().c_realloc(pointer, size),
+                // With more alignment than that, it was allocated with exactly this much.
                 Some(arena) => arena.lock().realloc(pointer, layout.size(), layout.align(), size),
                 None => System.realloc(pointer, layout, size),
             }
