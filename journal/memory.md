@@ -48,6 +48,26 @@ The sender could say when it gives a packet up. But that packet may only be late
 destination, which counts the drops: when they equal the transmissions that a packet may have, it will never come. These are maintenance events, so only their count and the digest change.
 They are not sent with the default of 8 retries or more. The window then lets so few messages fail that it is not worth changing every such run's digest.
 
+## A storm of rollbacks
+
+**The problem.** With `--optimism unbounded --memory 16MiB`, a worker of `corvane-19k` with only its chains of requests took 222 MiB, against 23 with no optimism. The test of the limit paused a worker of a run that
+never came near it, so it could not fail. The target is twice the limit above a run with no optimism.
+
+There were two causes. Pages of the history counted the length of their lists and kept the capacity, and free pages counted nothing, so in time every page had the room of a router's snapshots.
+Now a page counts its capacity, unconfirmed sends count their trees as half full, and free pages keep an eighth of the quota at most.
+
+That was enough where each worker has a core. But a thief allocated a stolen block's history from its own arena, and an arena never shrinks, so on a busy machine each grew towards the whole host's quota.
+A thief now allocates from the owner's arena while the block speculates. Turns that run only safe events keep their own, and so do not contend for a lock.
+
+| a worker's peak in MiB, on `corvane-1k` with a limit of 6 | before | counting capacity | … and the owner's arena |
+| --- | --- | --- | --- |
+| 2 workers | 42 | not run | 10 |
+| 6 workers on 2 cores | 116 | 24 | 10 |
+
+The last column also counts each send once more, for the mail. Those two runs are now tests. The run of `corvane-19k` takes 40 MiB.
+
+**What falls short.** An arena grows by huge pages of 2 MiB, and a calendar whose events are spread thinly has a page for each bucket. So under a limit of 1 MiB a worker took 2 to 4 MiB more than with no optimism.
+
 ## Creep
 
 Every queue meets a burst sooner or later, and kept that capacity. Now a queue that is a quarter full moves to a smaller allocation. Apart from peak capacity, each

@@ -80,6 +80,7 @@ impl Template {
         fork::die_with(self.config.host_pid)?;
         heap.enter(me);
         region.breadcrumb(me).install();
+        let enter_arena = |arena| heap.enter(arena);
         let mut worker_loop = WorkerLoop {
             host,
             config: &self.config,
@@ -95,6 +96,7 @@ impl Template {
             timeline,
             memory: MemoryGauge::new(heap, me, workers, inherited),
         };
+        worker_loop.worker.set_arenas(&enter_arena);
         let ledger = catch_hook_panics(|| worker_loop.run())
             .or_else(|panic| worker_loop.fail(&WorkerMessage::HookPanicked(panic.to_string())))??;
         worker_loop.send_result(ledger)?;

@@ -191,7 +191,7 @@ pub(crate) struct Work {
     #[arg(long, value_name = "WALL", default_value = "1s", value_parser = wall_time)]
     pub pause_limit: Duration,
 
-    /// The most that one worker may hold for speculation
+    /// The most that one worker may hold for speculation. With the allocator's slack, it may take up to twice that
     #[arg(long, value_name = "SIZE", default_value_t = Options::default().memory)]
     pub memory: Bytes,
 

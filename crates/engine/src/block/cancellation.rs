@@ -36,7 +36,8 @@ impl<E: Event> LazyCancellation<E> {
 
     /// The memory that it holds, and that the sends hold in someone's queue.
     pub fn footprint(&self) -> usize {
-        let trees = self.sends.len() * size_of::<(Key, Envelope<E>)>() + self.causes.len() * size_of::<(LpId, Key, Key)>();
+        let trees = self.sends.len() * size_of::<(Key, Envelope<E>)>()
+            + self.causes.len() * size_of::<(LpId, Key, Key)>();
         // A B-tree's nodes may be only half full.
         2 * trees + self.sends.len() * size_of::<Envelope<E>>()
     }

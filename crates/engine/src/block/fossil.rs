@@ -42,7 +42,7 @@ impl<M: Model> Turn<'_, M> {
             self.coast_forward(id);
         }
         let quota = self.block.quota;
-self.block.history.sweep(if keeps_snapshots { quota.kept } else { 0 }, quota.spare);
+        self.block.history.sweep(if keeps_snapshots { quota.kept } else { 0 }, quota.spare);
         let worker = &mut *self.worker;
         if worker.discarded.rows().cell_count() > 0 || self.plan.gvt_rounds.is_multiple_of(1024) {
             worker.discarded = Output::default();

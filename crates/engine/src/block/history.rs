@@ -62,7 +62,7 @@ impl<M: Model> History<M> {
             pages: Vec::new(),
             used: Vec::new(),
             free: VecDeque::new(),
-spare: 0,
+            spare: 0,
             current: None,
             pages_begun: 0,
             open_steps: 0,
@@ -277,7 +277,7 @@ spare: 0,
             self.close_page();
         }
         let filled: usize = self.used.iter().map(|&slot| self.pages[slot as usize].filled()).sum();
-let kept = (kept_bytes * self.used.len() / filled.max(1)) as u64;
+        let kept = (kept_bytes * self.used.len() / filled.max(1)) as u64;
         self.first_kept = self.first_kept.max(self.pages_begun.saturating_sub(kept));
         (self.swept_at, self.first_open, self.settled) = (self.pages_begun, self.pages_begun, 0);
         let mut needed = self.first_kept;

@@ -193,14 +193,18 @@ impl<M: Model> Page<M> {
             + self.saved.len()
     }
 
-    /// The memory that it holds, filled or not, and that its sends hold in someone's queue.
+    /// The memory that it holds, filled or not, and that its sends hold in the mail and in someone's queue.
     #[inline]
     pub fn footprint(&self) -> usize {
         fn room<T>(list: &Vec<T>) -> usize {
             list.capacity() * size_of::<T>()
         }
-        let sends = |list: &Vec<_>| room(list) + size_of_val(&list[..]);
-        room(&self.steps) + sends(&self.sends[0]) + sends(&self.sends[1]) + room(&self.observations) + room(&self.saved)
+        let sends = |list: &Vec<_>| room(list) + 2 * size_of_val(&list[..]);
+        room(&self.steps)
+            + sends(&self.sends[0])
+            + sends(&self.sends[1])
+            + room(&self.observations)
+            + room(&self.saved)
     }
 
     /// Gives back all the room of a page that has been [wiped](Self::wipe).

@@ -48,6 +48,9 @@ pub struct Worker<'p, M: Model> {
     model: &'p M,
     pool: &'p Pool<M>,
     participant: Participant<'p, Coordinator, Task<M>, RoundOutput<M>>,
+    me: usize,
+    /// See [`Self::set_arenas`].
+    enter_arena: &'p dyn Fn(usize),
     phase: Phase,
     workspace: Workspace<M>,
     codec: Box<Codec>,
@@ -143,6 +146,8 @@ impl<'p, M: Model> Worker<'p, M> {
             model,
             pool,
             participant: pool.scheduler.join(me),
+            me,
+            enter_arena: &|_| {},
             phase: Phase::Claiming,
             workspace: Workspace::new(model, pool),
             codec: Box::default(),
@@ -195,6 +200,7 @@ impl<'p, M: Model> Worker<'p, M> {
         mut work: Work,
         transport: &mut impl Transport,
     ) -> Result<(Work, Option<Work>), BadInput> {
+        let owner = self.participant.owner();
         let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
         let (model, pool, plan, worker) = (self.model, self.pool, &control.plan, &mut self.workspace);
         if output.mail.is_empty() {
@@ -226,6 +232,9 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         let mut turn = Turn { model, pool, plan, block, worker, output };
         if work == Work::Messaging {
+            if owner != self.me && turn.is_optimistic() {
+                (self.enter_arena)(owner);
+            }
             turn.begin();
         }
         if work == Work::Messaging && plan.decision.is_some() {
@@ -268,6 +277,9 @@ impl<'p, M: Model> Worker<'p, M> {
             if next.is_none() {
                 turn.end();
                 turn.block.report(turn.worker.work - self.turn_began, turn.output);
+                if owner != self.me {
+                    (self.enter_arena)(self.me);
+                }
             }
             match next {
                 Some(next) if turn.worker.work < self.pause_at => work = next,
@@ -377,6 +389,12 @@ impl<'p, M: Model> Worker<'p, M> {
     /// Lends the worker a clock, with which to steer the window and to measure its [saving time](Self::take_saving_time).
     pub fn set_clock(&mut self, clock: fn() -> Instant) {
         self.workspace.saving_time.clock = Some(clock);
+    }
+
+    /// Tells the worker how to allocate from another worker's arena, by that one's number. It does so while it
+    /// speculates in a stolen block, so that each arena holds the history of its own blocks alone, within their quota.
+    pub fn set_arenas(&mut self, enter: &'p dyn Fn(usize)) {
+        self.enter_arena = enter;
     }
 
     /// Takes out the time that it has spent saving LPs' states for rollbacks, but `at_most` so much. It is

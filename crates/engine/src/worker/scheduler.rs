@@ -339,6 +339,11 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         self.exhausted > 0 && !self.is_solo
     }
 
+    /// The worker from whose queue it has just claimed a task.
+    pub fn owner(&self) -> usize {
+        (self.me + self.exhausted) % self.scheduler.workers.len()
+    }
+
     /// Whether it has yet to look into others' queues in the round that it last saw.
     pub fn has_queues_to_try(&self) -> bool {
         self.exhausted < self.scheduler.workers.len() && !self.round.is_full()

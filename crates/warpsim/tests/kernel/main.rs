@@ -8,5 +8,6 @@ mod messages;
 mod processes;
 mod program;
 mod stealing;
+mod storms;
 mod suspension;
 mod tables;

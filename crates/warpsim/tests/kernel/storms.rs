@@ -1,0 +1,33 @@
+//! `--memory` bounds a storm of rollbacks: a worker takes at most twice the limit above what it takes with no optimism.
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::program::Program;
+
+const LIMIT_MIB: u64 = 6;
+
+/// Runs chains of requests, which leave each LP free to run far ahead and be wrong.
+fn assert_storm_is_bounded(workers: u32, requests: u32) {
+    let network = Program::warpsim("../../scenarios/corvane-1k.toml".as_ref());
+    let flags = format!("--set traffic.0.messages=1 --set traffic.1.requests={requests} --workers {workers}");
+    let calm = network.run(&format!("{flags} --optimism none"));
+    let storm = network.run(&format!("{flags} --optimism unbounded --memory {LIMIT_MIB}MiB"));
+    assert_eq!(storm.result(), calm.result());
+    let [calm_peak, peak] = [&calm, &storm].map(|run| run.count("peak_worker_rss_bytes"));
+    assert!(peak <= calm_peak + 2 * (LIMIT_MIB << 20), "{peak} bytes, and {calm_peak} with no optimism");
+    assert!(storm.count("memory_stalls") > 0, "the storm never reached the limit");
+}
+
+#[test]
+fn a_storm_keeps_to_the_limit() {
+    assert_storm_is_bounded(2, 40);
+}
+
+/// On two cores, whichever workers are running steal the others' blocks.
+#[test]
+fn a_thief_does_not_take_on_the_history_of_the_blocks_that_it_steals() {
+    let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
+    sched_setaffinity(None, &two).unwrap();
+    assert_storm_is_bounded(6, 20);
+}
