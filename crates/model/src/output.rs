@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Portable, Rows, Statistics, TableSize};
+use crate::{Portable, Rows, Statistics, TableSize, Time};
 
 /// The statistics and rows of some part of a run.
 #[derive(Default, Serialize, Deserialize)]
@@ -14,6 +14,9 @@ pub struct Output<S> {
     rows: Rows,
     /// What each table has been given, whether or not it has been taken out.
     sizes: Vec<TableSize>,
+    /// See [`Self::stopped_at`].
+    #[serde(skip)]
+    stopped_at: Option<Time>,
 }
 
 impl<S: Statistics> Output<S> {
@@ -26,7 +29,12 @@ impl<S: Statistics> Output<S> {
 
     /// For engines: the output of a whole run, with statistics that can be read.
     pub fn totalled(self) -> Output<S::Total> {
-        Output { statistics: self.statistics.total(), rows: self.rows, sizes: self.sizes }
+        Output {
+            statistics: self.statistics.total(),
+            rows: self.rows,
+            sizes: self.sizes,
+            stopped_at: self.stopped_at,
+        }
     }
 }
 
@@ -35,6 +43,18 @@ impl<S> Output<S> {
     pub fn record(&mut self, table: TableId, row: &[Cell]) {
         self.rows.push(table, row);
         self.size_mut(table).merge(TableSize::of_row(row));
+    }
+
+    /// In [`finish`](crate::Model::finish) and [`conclude`](crate::Model::conclude): if the result is a partial one,
+    /// the time before which all events have happened. What is under way then has not failed.
+    pub fn stopped_at(&self) -> Option<Time> {
+        self.stopped_at
+    }
+
+    /// For engines only: marks the output as that of the events before `time`, in a run that could go on.
+    #[doc(hidden)]
+    pub fn stop_at(&mut self, time: Time) {
+        self.stopped_at = Some(time);
     }
 
     /// For engines only: the rows that have not been taken out.

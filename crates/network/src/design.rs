@@ -21,7 +21,7 @@ use crate::{Network, Scenario, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 12;
+    const VERSION: u32 = 13;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -63,6 +63,7 @@ impl FromScenario for Network {
         network.traffic = entries
             .map(|(number, entry)| traffic::build(number, entry, &network, inputs))
             .collect::<Result<_, _>>()?;
+        network.recording.fit_to(&network.traffic);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);

@@ -22,6 +22,8 @@ pub struct Faults {
     /// When each end of each link is down.
     outages: BTreeMap<(LpId, PortId), Vec<Range<Time>>>,
     events: BTreeSet<(LpId, Time, Fault)>,
+    /// When each of the scenario's `[[faults]]` is due.
+    pub due: Vec<Time>,
 }
 
 impl Faults {
@@ -35,6 +37,7 @@ impl Faults {
         for (number, fault) in (0..).zip(&given.faults) {
             let path = format!("faults.{number}");
             planner.add(fault, Keys(&path), Random::new(given.seed, STREAMS + number))?;
+            planner.faults.due.push(fault.at);
             let lacks = match fault.kind {
                 FaultKind::DuplicateAck if given.transport.kind == TransportKind::None => {
                     "a reliable transport"

@@ -39,6 +39,7 @@ mod shared_key;
 mod small_map;
 mod state;
 mod text_file;
+mod text_or_table;
 pub mod topology;
 mod traffic;
 mod workload;

@@ -53,11 +53,14 @@ impl Meter {
         self.0 = self.0.wrapping_add(count_at(window.end())).wrapping_sub(count_at(window.from));
     }
 
-    /// Once the run has ended: the bytes that `port` sent within the window.
-    pub fn measured_bytes(self, port: &Port, network: &Network) -> u64 {
+    /// The bytes that `port` sent within the window and before `until`: the window's end, or the time at which
+    /// the run was stopped.
+    pub fn measured_bytes(self, port: &Port, until: Time, network: &Network) -> u64 {
         let window = network.recording.window;
         let is_open = window.from < port.free_at && port.free_at <= window.end();
-        self.0.wrapping_add(if is_open { port.bytes_sent } else { 0 })
+        let booked = self.0.wrapping_add(if is_open { port.bytes_sent } else { 0 });
+        let ahead = port.free_at.min(window.end()).saturating_sub(until);
+        booked.saturating_sub(network.links[port.link].bytes_in(ahead))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Which LP each router and endpoint is. A router is followed by its endpoints, and routers come in
 //! the order that their topology finds best for cutting.
 
+use serde::{Deserialize, Serialize};
 use warpsim_model::{LpId, Segment, Time};
 
 use crate::ids::{EndpointId, PortId, RouterId};
@@ -13,7 +14,7 @@ const ROUTER_WEIGHT: u32 = 8;
 const ENDPOINT_WEIGHT: u32 = 11;
 
 /// What an LP stands for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
     Router(RouterId),
     Endpoint(EndpointId),

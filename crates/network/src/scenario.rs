@@ -4,15 +4,12 @@
 //! The doc comments are what editors show and what `docs/scenario-reference.md` says, in the form that
 //! [`warpsim_model::schema_of`] describes. After a change, run `scripts/schema`.
 
-use std::fmt;
-
 use schemars::JsonSchema;
-use serde::de::value::MapAccessDeserializer;
-use serde::de::{self, IntoDeserializer};
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::registry::KindTable;
+use crate::text_or_table::text_or_table;
 use crate::traffic::TrafficKind;
 
 /// An interconnect and its workload, simulated packet by packet.
@@ -42,7 +39,7 @@ pub struct Scenario {
     #[serde(default)]
     pub(crate) traffic: Vec<Traffic>,
     /// Failures and design bugs in the simulated network. One that is due after the last real event never
-    /// happens.
+    /// happens, and gets a warning.
     #[serde(default)]
     pub(crate) faults: Vec<Fault>,
     /// What is measured and written.
@@ -148,16 +145,23 @@ pub struct Traffic {
     /// The endpoints that take part; all of them, if this is left out.
     #[serde(default)]
     pub endpoints: Selection,
-    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: how many messages each endpoint sends, as a
-    /// Poisson stream.
+    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: how many messages each endpoint sends. Give
+    /// this or `duration`. Default: none.
     pub messages: Option<u64>,
+    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: for how long each endpoint creates messages, in
+    /// place of `messages`. Default: none.
+    pub duration: Option<Time>,
+    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: when the messages are created. Default:
+    /// `"poisson"`.
+    #[serde(default)]
+    pub arrivals: Arrivals,
     /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`, `allreduce`, `alltoall`: the payload of a
     /// message. `{ cdf = "FILE" }` draws each one's from a file with lines of bytes and cumulative share, and
     /// `{ cdf = "FILE", unit = "1460B" }` from one that counts packets. In an
     /// allreduce it is the whole vector, and must be fixed.
     pub size: Option<Size>,
     /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: the share of its link, above 0 and up to 1,
-    /// that an endpoint's wire bits fill.
+    /// that an endpoint's wire bits fill. Poisson arrivals need it. Default: none.
     pub load: Option<f64>,
     /// For `shift`: how many places further on the destination is. It may be negative, but must not
     /// lead back to the sender.
@@ -202,6 +206,16 @@ pub struct Traffic {
     pub eager_limit: Option<Bytes>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arrivals {
+    /// At random times, as often as `load` asks.
+    #[default]
+    Poisson,
+    /// All at `start`. It needs `messages`, and no `load`.
+    Together,
+}
+
 /// The size of messages: a quantity such as `"64KiB"`, or `{ cdf = "FILE" }` to draw each one's from a
 /// measured distribution.
 #[derive(Clone, Debug, JsonSchema)]
@@ -221,26 +235,10 @@ pub struct Distribution {
     pub unit: Option<Bytes>,
 }
 
-/// An untagged enum would swallow the complaints about units and keys.
 impl<'de> Deserialize<'de> for Size {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct Either;
-        impl<'de> de::Visitor<'de> for Either {
-            type Value = Size;
-
-            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-                f.write_str("a size in quotes, such as \"64KiB\", or { cdf = \"FILE\" }")
-            }
-
-            fn visit_str<E: de::Error>(self, text: &str) -> Result<Size, E> {
-                Bytes::deserialize(text.into_deserializer()).map(Size::Fixed)
-            }
-
-            fn visit_map<A: de::MapAccess<'de>>(self, table: A) -> Result<Size, A::Error> {
-                Distribution::deserialize(MapAccessDeserializer::new(table)).map(Size::Measured)
-            }
-        }
-        deserializer.deserialize_any(Either)
+        let expected = "a size in quotes, such as \"64KiB\", or { cdf = \"FILE\" }";
+        text_or_table(deserializer, expected, Self::Fixed, Self::Measured)
     }
 }
 
@@ -306,7 +304,9 @@ pub enum FaultKind {
 #[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Output {
-    /// Latencies count the messages created in this window, and `accepted_load` what is delivered in it.
+    /// Latencies count the messages created in this window, and `accepted_load` what is delivered in it. With
+    /// `"steady"`, each run finds its own, after the warm-up and before the drain. A `from` that is left out is 0, and a
+    /// `to` the last delivery. Default: the whole run.
     pub measure: Measure,
     /// The step of the time series. Default: `"10us"`.
     pub sample_every: Option<Time>,
@@ -314,9 +314,38 @@ pub struct Output {
     pub records: Vec<Record>,
 }
 
+/// The measuring window: `"steady"`, or `{ from, to }`.
+#[derive(Clone, Copy, Debug, JsonSchema)]
+#[schemars(untagged)]
+pub enum Measure {
+    Named(NamedWindow),
+    Between(Between),
+}
+
+impl Default for Measure {
+    fn default() -> Self {
+        Self::Between(Between::default())
+    }
+}
+
+impl<'de> Deserialize<'de> for Measure {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = "\"steady\", or { from = \"20us\", to = \"100us\" }";
+        text_or_table(deserializer, expected, Self::Named, Self::Between)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum NamedWindow {
+    /// After the streams have warmed up, and before they drain.
+    Steady,
+}
+
+/// A window between two times.
 #[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
-pub struct Measure {
+pub struct Between {
     /// Its start. Default: `"0ns"`.
     pub from: Time,
     /// Its end. Default: the last delivery.

@@ -169,7 +169,10 @@ fn each_planted_bug_gives_the_sequential_diagnostic_unless_it_is_due_too_late() 
     {
         let due = |at: u64| all_agree(DRAGONFLY, UNIFORM, &format!("{{ kind = {bug}, at = '{at}ps' }}"), "");
         assert_eq!(due(1_000_000).status, Some(3), "{bug}");
-        assert_eq!(due(end + 1).result(), plain.result(), "{bug}");
+        let mut late = due(end + 1).json("result.json");
+        let warning = late["network"]["warnings"].as_array_mut().unwrap().pop().unwrap();
+        assert_eq!(warning["code"], "fault_after_end", "{bug}");
+        assert_eq!(late, plain.json("result.json"), "{bug}");
     }
 }
 

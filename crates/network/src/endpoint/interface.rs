@@ -13,7 +13,7 @@ use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::port::{Far, Port, catch_up, refund};
-use crate::report::{Observation, WindowStall};
+use crate::report::{Observation, SenderStalls, WindowStall};
 use crate::{Context, Network};
 
 /// An endpoint has one port, with one channel.
@@ -40,6 +40,8 @@ pub struct Interface {
     pub messages_sent: u64,
     pub next_sequence: u32,
     pub retransmitted: u32,
+    /// Few endpoints have any.
+    pub window_stalls: Option<Box<SenderStalls>>,
 }
 
 /// A new message, as a traffic pattern hands it over.
@@ -81,6 +83,7 @@ impl Interface {
             next_sequence: 0,
             messages_sent: 0,
             retransmitted: 0,
+            window_stalls: None,
         }
     }
 
@@ -157,8 +160,11 @@ impl Interface {
     fn resume(&mut self, ack: &Packet, network: &Network, cx: &mut Context) {
         let (was_idle, idle_since) = (self.status == Status::Idle, self.data_gone_at);
         self.send_data(network, cx);
-        if was_idle && idle_since < cx.now() && self.data_gone_at > idle_since {
-            cx.observe(Observation::WindowStall(WindowStall::new(ack, idle_since, cx.now())));
+        let has_resumed = was_idle && idle_since < cx.now() && self.data_gone_at > idle_since;
+        if has_resumed && network.recording.window.contains(cx.now()) {
+            let stall = WindowStall::new(ack, idle_since, cx.now());
+            self.window_stalls.get_or_insert_default().add(stall);
+            cx.observe(Observation::WindowStall(stall));
         }
     }
 

@@ -1,34 +1,45 @@
 //! What a run measures, and how that becomes `result.json`, the tables and the terminal's summary.
 
+mod bottleneck;
 mod deadlock;
+mod late_faults;
+mod quarters;
 mod retransmissions;
+mod saturation;
 mod series;
 mod steadiness;
 mod summary;
 mod tables;
 mod totals;
 mod utilisation;
+mod warnings;
 mod window;
 mod window_stalls;
 
 use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
+use self::quarters::Quarters;
 pub use self::summary::{conclude, roughly};
 pub use self::tables::{finish_endpoint, finish_router, tables};
 pub use self::totals::{Tally, Totals, tally};
 use self::window::Window;
-pub use self::window_stalls::WindowStall;
+pub use self::window_stalls::{SenderStalls, WindowStall};
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId};
 use crate::keys::Keys;
 use crate::packet::Leg;
-use crate::scenario::{self, Record};
+use crate::scenario::{self, Measure, NamedWindow, Record};
+use crate::traffic::Pattern;
 
 const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 
 /// What the scenario wants measured.
 pub struct Recording {
     pub window: Window,
+    /// Whether the window is left to the run.
+    seeks_steady_state: bool,
+    /// For each traffic entry.
+    quarters: Vec<Quarters>,
     pub sample_every: Time,
     pub messages: bool,
     pub events: bool,
@@ -37,11 +48,23 @@ pub struct Recording {
 impl Recording {
     pub fn new(given: &scenario::Output) -> Result<Self, Invalid> {
         let keys = Keys("output");
-        let window = Window::new(given.measure)?;
+        let (window, seeks_steady_state) = match given.measure {
+            Measure::Between(times) => (Window::new(times)?, false),
+            Measure::Named(NamedWindow::Steady) => (Window::WHOLE_RUN, true),
+        };
         let sample_every = keys.period("sample_every", given.sample_every.or(Some(DEFAULT_SAMPLE)))?;
         let [messages, events] =
             [Record::Messages, Record::Events].map(|record| given.records.contains(&record));
-        Ok(Self { window, sample_every, messages, events })
+        Ok(Self { window, seeks_steady_state, quarters: Vec::new(), sample_every, messages, events })
+    }
+
+    /// Works out what depends on the traffic, once that is built.
+    pub fn fit_to(&mut self, traffic: &[Box<dyn Pattern>]) {
+        if self.seeks_steady_state {
+            self.window = Window::steady(traffic);
+        }
+        self.quarters =
+            traffic.iter().map(|pattern| Quarters::new(pattern.offered_load(), self.window)).collect();
     }
 }
 
@@ -64,6 +87,13 @@ pub enum Observation {
         message: Message,
         tag: u32,
     },
+    /// All of the response to a request has arrived.
+    Answered {
+        entry: EntryId,
+        asked: Time,
+        answered: Time,
+    },
+    /// Only those that end in the measuring window.
     WindowStall(WindowStall),
     /// Only when every event is recorded.
     Event {

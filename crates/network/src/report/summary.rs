@@ -1,15 +1,17 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{FromScenario, Histogram, Output, Summary, Time, Warning};
+use warpsim_model::{FromScenario, Histogram, Output, Summary, Time};
 
 use super::series::Sample;
 use super::totals::Messages;
 use super::utilisation::record_pending;
-use super::{Totals, retransmissions, steadiness, tables, window_stalls};
+use super::warnings::{self, Ending};
+use super::window::Window;
+use super::{Totals, tables};
 use crate::Network;
 use crate::ids::EntryId;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, utilisation};
+use crate::link::utilisation;
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
@@ -17,14 +19,17 @@ pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Su
     tables::record_series(network, output);
     tables::record_latency(output);
     tables::record_outages(end, network, output);
-    let findings = Findings::new(&mut output.statistics, network);
+    let stopped_at = output.stopped_at();
+    let findings = Findings::new(&mut output.statistics, end, stopped_at, network);
     let json = [("network".to_owned(), findings.json(network))].into_iter().collect();
-    Summary { json, text: findings.lines().join("\n") }
+    Summary { json, text: findings.lines(network).join("\n") }
 }
 
 /// The whole run's totals, and what follows from them.
 struct Findings<'a> {
     totals: &'a Totals,
+    ending: Ending,
+    window: Window,
     packets: Sample,
     messages: Messages,
     accepted_load: f64,
@@ -36,21 +41,34 @@ struct Findings<'a> {
 }
 
 impl<'a> Findings<'a> {
-    fn new(totals: &'a mut Totals, network: &Network) -> Self {
+    fn new(totals: &'a mut Totals, end: Time, stopped_at: Option<Time>, network: &Network) -> Self {
         for entry in (0..).map(EntryId).take(network.traffic.len()) {
             totals.entries.entry(entry).or_default();
         }
         let (mut packets, mut messages) = (Sample::default(), Messages::default());
         totals.series.iter().for_each(|(_, sample)| packets.add(&sample));
         totals.entries.values().for_each(|entry| messages.add(entry));
-        let window = network.recording.window.length(totals.last_delivery);
+        let window = network.recording.window.so_far(stopped_at);
+        let cycle = Vec::from_iter(totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)));
+        let ending = match stopped_at {
+            Some(_) => Ending::Partial,
+            None if cycle.is_empty() => Ending::Drained(end),
+            None => Ending::Deadlocked(end),
+        };
+        let patterns = network.traffic.iter().map(|pattern| match ending {
+            Ending::Partial => None,
+            _ => pattern.conclude(&totals.patterns),
+        });
         Self {
             // A packet counts whole where its last bit arrives, so a short window can hold more than fits in it.
-            accepted_load: utilisation(totals.accepted, totals.capacity, window).min(1.0),
+            accepted_load: utilisation(totals.accepted, totals.capacity, window.length(totals.last_delivery))
+                .min(1.0),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
-            cycle: totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)).collect(),
-            patterns: network.traffic.iter().map(|pattern| pattern.conclude(&totals.patterns)).collect(),
+            patterns: patterns.collect(),
+            cycle,
             totals,
+            ending,
+            window,
             packets,
             messages,
         }
@@ -58,7 +76,9 @@ impl<'a> Findings<'a> {
 
     /// How the run ended. Of several failures it names the one that causes the others.
     fn outcome(&self) -> &'static str {
-        if !self.cycle.is_empty() {
+        if matches!(self.ending, Ending::Partial) {
+            "partial"
+        } else if !self.cycle.is_empty() {
             "deadlocked"
         } else if self.totals.waiting_endpoints > 0
             || self.patterns.iter().flatten().any(|pattern| pattern.is_stuck)
@@ -71,43 +91,41 @@ impl<'a> Findings<'a> {
         }
     }
 
-    /// Those that are known without running, and those that the run has shown.
-    fn warnings(&self, network: &Network) -> Vec<Warning> {
-        let Totals { accepted, capacity, window_stalls, .. } = self.totals;
-        let mean_bandwidth = *capacity as f64 / f64::from(network.topology.shape().endpoints);
-        let sending = *accepted as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / mean_bandwidth;
-        let mut warnings = network.warnings();
-        warnings.extend(window_stalls::warning(window_stalls, sending, network));
-        warnings.extend(retransmissions::warning(&self.packets, self.totals.duplicates, network));
-        // No choice of window or load mends a deadlock, and the outcome has said all that matters.
-        if self.cycle.is_empty() {
-            warnings.extend(steadiness::warnings(self.totals, network));
+    fn counts(&self, &Messages { sent, delivered, lost, .. }: &Messages) -> Value {
+        match self.ending {
+            Ending::Partial => {
+                json!({ "sent": sent, "delivered": delivered, "failed": lost, "pending": sent - delivered - lost })
+            }
+            _ => json!({ "sent": sent, "delivered": delivered, "failed": sent - delivered }),
         }
-        warnings
     }
 
     fn json(&self, network: &Network) -> Value {
-        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, patterns } = self;
-        let entry = |(entry, pattern): (&Messages, &Option<Conclusion>)| {
+        let Self { totals, ending, window, packets, messages, accepted_load, mean_hops, cycle, patterns } =
+            self;
+        let entry = |((id, entry), pattern): ((&EntryId, &Messages), &Option<Conclusion>)| {
             let mut json = json!({
-                "messages": counts(entry),
+                "messages": self.counts(entry),
                 "completion_time_ps": entry.last_delivery.0,
                 "message_latency_ps": distribution(&entry.latency),
             });
+            if network.traffic[id.index()].has_responses() {
+                json["response_time_ps"] = distribution(&entry.response_time);
+            }
             for (key, value) in pattern.iter().flat_map(|pattern| &pattern.summary.json) {
                 json[key] = value.clone();
             }
             json
         };
-        let (shape, window) = (network.topology.shape(), network.recording.window);
+        let shape = network.topology.shape();
         json!({
             "outcome": self.outcome(),
-            "warnings": self.warnings(network),
+            "warnings": warnings::all(totals, packets, window.length(totals.last_delivery), *ending, network),
             "inventory": network.inventory(),
             "endpoints": shape.endpoints,
             "routers": shape.routers,
             "completion_time_ps": totals.last_delivery.0,
-            "messages": counts(messages),
+            "messages": self.counts(messages),
             "packets": {
                 "sent": packets.sent,
                 "delivered": packets.delivered,
@@ -127,12 +145,12 @@ impl<'a> Findings<'a> {
             "accepted_load": accepted_load,
             "packet_latency_ps": distribution(&totals.packet_latency),
             "message_latency_ps": distribution(&messages.latency),
-            "traffic": totals.entries.values().zip(patterns).map(entry).collect::<Vec<_>>(),
+            "traffic": totals.entries.iter().zip(patterns).map(entry).collect::<Vec<_>>(),
         })
     }
 
-    fn lines(&self) -> Vec<String> {
-        let Self { totals, packets, messages, accepted_load, mean_hops, cycle, patterns } = self;
+    fn lines(&self, network: &Network) -> Vec<String> {
+        let Self { totals, window, packets, messages, accepted_load, mean_hops, cycle, patterns, .. } = self;
         let Sample { sent, delivered, dropped, retransmitted, .. } = packets;
         let last = roughly(totals.last_delivery.0 as f64);
         let mut lines = vec![
@@ -145,8 +163,26 @@ impl<'a> Findings<'a> {
             ),
             format!("accepted load    {accepted_load:.3}, over {mean_hops:.2} routers a packet"),
             format!("packet latency   {}", spread(&totals.packet_latency)),
-            format!("message latency  {}", spread(&messages.latency)),
         ];
+        // What a client waits for is its response, so where all traffic is RPCs the latency of a message would mislead.
+        let rpcs = Vec::from_iter(
+            totals.entries.iter().filter(|(id, _)| network.traffic[id.index()].has_responses()),
+        );
+        if rpcs.is_empty() || rpcs.len() < totals.entries.len() {
+            lines.push(format!("message latency  {}", spread(&messages.latency)));
+        }
+        for (id, entry) in rpcs {
+            let whose = if totals.entries.len() > 1 { format!(" ({id:?})") } else { String::new() };
+            lines.push(format!("response time    {}{whose}", spread(&entry.response_time)));
+        }
+        if network.recording.seeks_steady_state {
+            lines.push(match window.to() {
+                Some(to) => format!("measured         from {} to {to}", window.from),
+                None => {
+                    "measured         the whole run, since it has no stream with a steady load".to_owned()
+                }
+            });
+        }
         lines.extend(patterns.iter().flatten().map(|pattern| pattern.summary.text.clone()));
         if !cycle.is_empty() {
             lines.push(
@@ -157,10 +193,6 @@ impl<'a> Findings<'a> {
         }
         lines
     }
-}
-
-fn counts(messages: &Messages) -> Value {
-    json!({ "sent": messages.sent, "delivered": messages.delivered, "failed": messages.sent - messages.delivered })
 }
 
 fn distribution(latency: &Histogram) -> Value {

@@ -2,15 +2,18 @@
 
 use warpsim_model::{Cell, Column, LpId, Output, Table, TableId, Time};
 
+use super::bottleneck::LinkName;
 use super::series::Sample;
 use super::utilisation::PendingRow;
 use super::{Message, Observation, Tally, Totals};
 use crate::Network;
 use crate::endpoint::Endpoint;
 use crate::event::Event;
+use crate::ids::PortId;
 use crate::link::{Tier, utilisation};
+use crate::meter::Meter;
 use crate::placement::Node;
-use crate::port::Far;
+use crate::port::{Far, Port};
 use crate::router::Router;
 
 const LINKS: TableId = TableId(0);
@@ -94,6 +97,20 @@ fn node(lp: LpId, network: &Network) -> [Cell; 2] {
     }
 }
 
+/// Notes how busy a sender's port was, and returns the bytes that it sent in the measuring window.
+fn measure(
+    (from, number): (Node, PortId),
+    (port, meter): (&Port, &Meter),
+    network: &Network,
+    output: &mut Output<Tally>,
+) -> u64 {
+    let window = network.recording.window.so_far(output.stopped_at());
+    let bytes = meter.measured_bytes(port, window.end(), network);
+    let name = LinkName { from, port: number, to: network.placement.node(port.peer) };
+    output.statistics.bottleneck.add(name, port, bytes, window, network);
+    bytes
+}
+
 pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
     for (number, (port, meter)) in (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {
@@ -102,7 +119,12 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
         let before =
             [router.id.0.into(), Cell(number), Cell(port.tier(network) as u64), to, port.bytes_sent.into()];
         let after = [port.stalls.into(), port.peak_queue.into()];
-        PendingRow::new(LINKS, &before, (port, meter), &after, network).submit(network, output);
+        let bytes = measure((Node::Router(router.id), PortId(number as u16)), (port, meter), network, output);
+        PendingRow::new(LINKS, &before, (port, bytes), &after, network).submit(network, output);
+    }
+    // While a run goes on, packets in buffers are on their way.
+    if output.stopped_at().is_some() {
+        return;
     }
     output.statistics.stuck += router.buffered().iter().filter(|stuck| !stuck.packet.is_ack()).count() as u64;
     output.statistics.waits.add(router, network);
@@ -124,7 +146,15 @@ pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Outp
     ];
     let after =
         [port.stalls.into(), mean_latency.into(), mean_latency.map(|_| endpoint.worst_latency.0).into()];
-    PendingRow::new(ENDPOINTS, &before, (port, &interface.meter), &after, network).submit(network, output);
+    let bytes = measure((Node::Endpoint(interface.id), PortId(0)), (port, &interface.meter), network, output);
+    PendingRow::new(ENDPOINTS, &before, (port, bytes), &after, network).submit(network, output);
+    if let Some(stalls) = &interface.window_stalls {
+        output.statistics.window_stalls.add_sender(stalls, network);
+    }
+    // While a run goes on, nobody can tell which messages will fail.
+    if output.stopped_at().is_some() {
+        return;
+    }
     output.statistics.waiting_endpoints += u64::from(endpoint.is_waiting(network));
     endpoint.finish_traffic(network, &mut output.statistics.patterns);
     endpoint.failed(network).for_each(|message| record_message(&message, network, output));
@@ -147,7 +177,9 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
 fn record_sample(start: Time, sample: Sample, network: &Network, output: &mut Output<Totals>) {
     let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max } = sample;
     let wire_bytes = payload + delivered * u64::from(network.transport.header);
-    let load = utilisation(wire_bytes, output.statistics.capacity, network.recording.sample_every);
+    let passed = output.stopped_at().filter(|&stop| stop > start).map_or(Time::MAX, |stop| stop - start);
+    let load =
+        utilisation(wire_bytes, output.statistics.capacity, network.recording.sample_every.min(passed));
     output.record(
         SERIES,
         &[

@@ -2,12 +2,13 @@
 
 use warpsim_model::{Distribution, Keyed, Max, Output, Series, Set, Sum, Time, statistics};
 
+use super::bottleneck::BottleneckTally;
 use super::deadlock::WaitTally;
+use super::quarters::QuarterTally;
 use super::series::SampleTally;
-use super::steadiness::QuarterTally;
 use super::utilisation::PendingRow;
-use super::window_stalls::{StallClass, StallTally};
-use super::{Delivery, Observation, steadiness, tables};
+use super::window_stalls::StallTally;
+use super::{Delivery, Observation, tables};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::packet::Leg;
@@ -39,7 +40,8 @@ statistics! {
         /// The bandwidth of all endpoints' links, in bits a second.
         pub(super) capacity: Sum<u128>,
         pub(super) pending_rows: Set<PendingRow>,
-        pub(super) window_stalls: Keyed<StallClass, StallTally>,
+        pub(super) window_stalls: StallTally,
+        pub(super) bottleneck: BottleneckTally,
     }
 }
 
@@ -48,20 +50,25 @@ statistics! {
     pub struct MessageTally => Messages {
         pub sent: Sum,
         pub delivered: Sum,
+        /// Those that are known to have failed before the run is over.
+        pub lost: Sum,
         pub last_delivery: Max<Time>,
         pub latency: Distribution,
         /// The payload of those that `latency` counts.
         pub measured_bytes: Sum,
+        /// For RPCs: of the requests that were created in the measuring window.
+        pub response_time: Distribution,
         /// For a stream: its messages in each quarter of the window.
         pub quarters: [QuarterTally; 4],
     }
 }
 
 impl Messages {
-    /// Adds the messages of another entry. Each entry has its own quarters, so those are left out.
+    /// Adds the messages of another entry. Each entry has its own quarters and response times, so those are left out.
     pub fn add(&mut self, other: &Self) {
         self.sent += other.sent;
         self.delivered += other.delivered;
+        self.lost += other.lost;
         self.last_delivery = self.last_delivery.max(other.last_delivery);
         self.latency.merge(&other.latency);
         self.measured_bytes += other.measured_bytes;
@@ -110,27 +117,31 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             let messages = totals.entries.at(message.entry);
             messages.delivered += 1;
             messages.last_delivery.record(message.delivered);
-            if let Some(quarter) = steadiness::quarter_of(message.delivered, message.entry, network) {
-                messages.quarters[quarter].delivered += 1;
+            let (quarters, latency) =
+                (&recording.quarters[message.entry.index()], message.delivered - message.created);
+            if let Some(quarter) = quarters.containing(message.delivered) {
+                messages.quarters[quarter].add_delivered(latency);
             }
             if recording.window.contains(message.created) {
-                let latency = message.delivered - message.created;
                 messages.latency.record(latency.0);
                 messages.measured_bytes += message.size.0;
-                if let Some(quarter) = steadiness::quarter_of(message.created, message.entry, network) {
-                    messages.quarters[quarter].add(latency);
+                if let Some(quarter) = quarters.containing(message.created) {
+                    messages.quarters[quarter].add_created(latency);
                 }
             }
             tables::record_message(&message, network, output);
         }
         Observation::Failed { message, tag } => {
+            totals.entries.at(message.entry).lost += 1;
             network.traffic[message.entry.index()].note_failed(tag, &mut totals.patterns);
             tables::record_message(&message, network, output);
         }
-        Observation::WindowStall(stall) if recording.window.contains(stall.ended) => {
-            totals.window_stalls.at(stall.class()).add(stall);
+        Observation::Answered { entry, asked, answered } => {
+            if recording.window.contains(asked) {
+                totals.entries.at(entry).response_time.record((answered - asked).0);
+            }
         }
-        Observation::WindowStall(_) => {}
+        Observation::WindowStall(stall) => totals.window_stalls.add(stall),
         Observation::Event { .. } => tables::record_event(observation, network, output),
     }
 }

@@ -9,7 +9,6 @@ use warpsim_model::{Cell, Output, TableId, Time};
 use super::{Tally, Totals};
 use crate::Network;
 use crate::link::utilisation;
-use crate::meter::Meter;
 use crate::port::Port;
 
 /// A row that lacks only the length of the window.
@@ -28,7 +27,7 @@ impl PendingRow {
     pub fn new(
         table: TableId,
         before: &[Cell],
-        (port, meter): (&Port, &Meter),
+        (port, measured_bytes): (&Port, u64),
         after: &[Cell],
         network: &Network,
     ) -> Self {
@@ -36,14 +35,14 @@ impl PendingRow {
             table: table.0,
             cells: [before, &[Cell::NULL], after].concat(),
             column: before.len(),
-            measured_bytes: meter.measured_bytes(port, network),
+            measured_bytes,
             bits_a_second: network.links[port.link].bandwidth.0,
         }
     }
 
     /// Records it now if the window's end is known, and else keeps it for [`record_pending`].
     pub fn submit(self, network: &Network, output: &mut Output<Tally>) {
-        let window = network.recording.window;
+        let window = network.recording.window.so_far(output.stopped_at());
         match window.to() {
             Some(to) => self.record(window.length(to), output),
             None => output.statistics.pending_rows.insert(self),

@@ -1,9 +1,15 @@
 //! The measuring window, which all latencies, rates and utilisations cover.
 
+use std::ops::Range;
+
 use warpsim_model::{Invalid, Time};
 
 use crate::keys::Keys;
-use crate::scenario::Measure;
+use crate::scenario::Between;
+use crate::traffic::Pattern;
+
+/// A stream that sends less than this share of what the largest does has no say in where the steady state is.
+const MINOR_SHARE: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Window {
@@ -13,12 +19,29 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(Measure { from, to }: Measure) -> Result<Self, Invalid> {
+    pub const WHOLE_RUN: Self = Self { from: Time::ZERO, end: Time::MAX };
+
+    pub fn new(Between { from, to }: Between) -> Result<Self, Invalid> {
         if to.is_some_and(|to| to <= from) {
             let fix = format!("make it later than {from}");
             return Err(Keys("output").invalid("measure.to", "the window is empty", fix));
         }
         Ok(Self { from, end: to.unwrap_or(Time::MAX) })
+    }
+
+    /// The later half of the time for which the streams offer their full load. The earlier half is left to the
+    /// warm-up, and the result has a warning if that was too little. Without such a time it is the whole run.
+    pub fn steady(traffic: &[Box<dyn Pattern>]) -> Self {
+        let Some(Range { start, end }) = full_load(traffic) else { return Self::WHOLE_RUN };
+        // The edges are round numbers, since people read and copy them.
+        let half = (end - start).0 / 2;
+        let step = 10u64.pow(half.max(1).ilog10().saturating_sub(2));
+        Self { from: Time((start.0 + half) / step * step), end: Time(end.0 / step * step) }
+    }
+
+    /// The part of it that has passed, if the run was `stopped` before its end.
+    pub fn so_far(self, stopped: Option<Time>) -> Self {
+        Self { end: stopped.map_or(self.end, |stopped| stopped.clamp(self.from, self.end)), ..self }
     }
 
     /// The time from which nothing is counted.
@@ -40,4 +63,19 @@ impl Window {
     pub fn length(self, last_delivery: Time) -> Time {
         self.to().unwrap_or(last_delivery).saturating_sub(self.from)
     }
+}
+
+/// The time for which the largest stream offers its full load, and so do the other major ones that overlap it.
+fn full_load(traffic: &[Box<dyn Pattern>]) -> Option<Range<Time>> {
+    let streams = traffic
+        .iter()
+        .filter_map(|pattern| Some((pattern.volume().wire_time, &pattern.offered_load()?.period)));
+    let mut streams = Vec::from_iter(streams.filter(|(_, period)| !period.is_empty()));
+    streams.sort_by(|one, other| other.0.total_cmp(&one.0));
+    let largest = streams.first()?.0;
+    let major = streams.into_iter().filter(|&(volume, _)| volume >= MINOR_SHARE * largest);
+    major.map(|(_, period)| period.clone()).reduce(|common, period| {
+        let overlap = common.start.max(period.start)..common.end.min(period.end);
+        if overlap.is_empty() { common } else { overlap }
+    })
 }

@@ -3,14 +3,16 @@
 //! A sender's link stands idle whenever its window is full. That alone proves nothing: in an incast every window
 //! is full, because packets queue, and a larger one would only lengthen the queue. So idle time is blamed on the
 //! window only if the round trip that ended it was about as quick as it would be in an empty network.
-
-use std::collections::BTreeMap;
+//!
+//! It is blamed if all senders together lost a little time, or any one lost much: in a collective, the few senders
+//! with long paths set the pace for the rest.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Max, Portable, Sum, Time, Warning, statistics};
+use warpsim_model::{Bytes, Keyed, Max, Portable, Sum, Time, Warning, statistics};
 
-use super::roughly;
+use super::{Totals, roughly};
 use crate::ids::EndpointId;
+use crate::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::packet::Packet;
 use crate::{Network, round_trip};
 
@@ -18,13 +20,14 @@ use crate::{Network, round_trip};
 const UNCONGESTED: f64 = 1.2;
 /// The warning is given if senders lost this share of their time to the window.
 const LEAST_SHARE_LOST: f64 = 0.03;
+/// Or if one sender lost this share of the measuring window.
+const LEAST_SHARE_LOST_BY_ONE: f64 = 0.1;
 /// Round trips are rounded to so many leading bits, which is within 2%.
 const ROUND_TRIP_BITS: u32 = 6;
 
 /// A time for which an endpoint had data and a free link, but no room in its window.
 #[derive(Clone, Copy, Debug, Portable)]
 pub struct WindowStall {
-    pub(super) ended: Time,
     duration: Time,
     /// Of the packet whose acknowledgement ended it.
     round_trip: Time,
@@ -36,7 +39,6 @@ impl WindowStall {
     /// One that `ack` has ended `now`.
     pub fn new(ack: &Packet, idle_since: Time, now: Time) -> Self {
         Self {
-            ended: now,
             duration: now - idle_since,
             round_trip: now - ack.transmission,
             hops: ack.hops,
@@ -44,7 +46,7 @@ impl WindowStall {
         }
     }
 
-    pub(super) fn class(&self) -> StallClass {
+    fn class(&self) -> StallClass {
         let dropped_bits = (self.round_trip.0.max(1).ilog2() + 1).saturating_sub(ROUND_TRIP_BITS);
         let middle = (self.round_trip.0 >> dropped_bits << dropped_bits) + (1 << dropped_bits) / 2;
         StallClass { hops: self.hops, round_trip: Time(middle) }
@@ -58,47 +60,107 @@ pub struct StallClass {
     round_trip: Time,
 }
 
+impl StallClass {
+    /// Whether a flow's round trip of this class was about as quick as in an empty network.
+    fn is_uncongested(self, [from, to]: [EndpointId; 2], network: &Network) -> bool {
+        round_trip::idle(from, to, network).is_some_and(|idle| {
+            // Routing by way of an intermediate router makes even an uncongested path longer than the shortest.
+            let stretch = (f64::from(self.hops) / f64::from(idle.hops)).max(1.0);
+            self.round_trip.0 as f64 <= UNCONGESTED * stretch * idle.time.0 as f64
+        })
+    }
+}
+
+/// The stalls of one sender, which it adds up itself so that the run's totals need no entry for each.
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+pub struct SenderStalls {
+    duration: Time,
+    /// The sum of their round trips, each times its duration.
+    weighted_round_trips: u128,
+    /// The hops and the ends of the longest path among them.
+    longest: (u16, [EndpointId; 2]),
+}
+
+impl SenderStalls {
+    pub fn add(&mut self, stall: WindowStall) {
+        self.duration += stall.duration;
+        self.weighted_round_trips += u128::from(stall.round_trip.0) * u128::from(stall.duration.0);
+        self.longest = self.longest.max((stall.hops, stall.flow));
+    }
+}
+
 statistics! {
     /// The stalls of one class.
-    pub struct StallTally => Stalls {
+    struct ClassTally => ClassTotals {
         picoseconds: Sum<u128>,
         /// The source and destination of one of them, whose path stands for all.
         flow: Max<[EndpointId; 2]>,
     }
 }
 
-impl StallTally {
-    pub fn add(&mut self, stall: WindowStall) {
-        self.picoseconds += u128::from(stall.duration.0);
-        self.flow.record(stall.flow);
+statistics! {
+    /// All the stalls that ended in the measuring window.
+    pub struct StallTally => Stalls {
+        classes: Keyed<StallClass, ClassTally>,
+        /// Of the senders whose paths were uncongested, the one that waited longest, and how long.
+        worst_sender: Max<(Time, EndpointId)>,
     }
 }
 
-/// `sending` is the picoseconds for which all endpoints together sent the data of the measuring window.
-pub fn warning(stalls: &BTreeMap<StallClass, Stalls>, sending: f64, network: &Network) -> Option<Warning> {
-    let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
-    for (class, &Stalls { picoseconds, flow: [from, to] }) in stalls {
-        let Some(idle) = round_trip::idle(from, to, network) else { continue };
-        // Routing by way of an intermediate router makes even an uncongested path longer than the shortest.
-        let stretch = (f64::from(class.hops) / f64::from(idle.hops)).max(1.0);
-        if class.round_trip.0 as f64 <= UNCONGESTED * stretch * idle.time.0 as f64 {
-            lost += picoseconds as f64;
-            longest = longest.max(class.round_trip);
-            needed =
-                needed.max(network.links[network.topology.endpoint_link(from)].bytes_in(class.round_trip));
+impl StallTally {
+    pub fn add(&mut self, stall: WindowStall) {
+        let class = self.classes.at(stall.class());
+        class.picoseconds += u128::from(stall.duration.0);
+        class.flow.record(stall.flow);
+    }
+
+    /// Once the run has ended: adds what one sender has seen.
+    pub fn add_sender(&mut self, stalls: &SenderStalls, network: &Network) {
+        let &SenderStalls { duration, weighted_round_trips, longest: (hops, flow) } = stalls;
+        let round_trip = Time((weighted_round_trips / u128::from(duration.0)) as u64);
+        if (StallClass { hops, round_trip }).is_uncongested(flow, network) {
+            self.worst_sender.record((duration, flow[0]));
         }
     }
-    let stalled: u128 = stalls.values().map(|stalls| stalls.picoseconds).sum();
-    let share = lost / (stalled as f64 + sending).max(1.0);
-    (share >= LEAST_SHARE_LOST).then(|| Warning {
-        code: "window_limited",
-        text: format!(
-            "The transport's window of {} held senders back: they spent {:.0}% of their sending time waiting for \
-             acknowledgements on uncongested paths. To cover a round trip of {}, set `transport.window` to {} or more.",
-            Bytes(network.transport.window),
-            100.0 * share,
-            roughly(longest.0 as f64),
-            Bytes(needed.max(network.transport.window + 1).next_power_of_two()),
-        ),
-    })
+}
+
+impl Stalls {
+    /// For a measuring `window` of this length.
+    pub fn warning(&self, totals: &Totals, window: Time, network: &Network) -> Option<Warning> {
+        let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
+        for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
+            if class.is_uncongested(flow, network) {
+                let link = &network.links[network.topology.endpoint_link(flow[0])];
+                lost += picoseconds as f64;
+                longest = longest.max(class.round_trip);
+                needed = needed.max(link.bytes_in(class.round_trip));
+            }
+        }
+        let stalled: u128 = self.classes.values().map(|class| class.picoseconds).sum();
+        let mean_bandwidth = totals.capacity as f64 / f64::from(network.topology.shape().endpoints);
+        let sending = totals.accepted as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / mean_bandwidth;
+        let share = lost / (stalled as f64 + sending).max(1.0);
+        let (waited, sender) = self.worst_sender;
+        let share_of_one = ((waited.0 as f64).min(lost) / window.0.max(1) as f64).min(1.0);
+        let who = if share >= LEAST_SHARE_LOST {
+            format!("senders back: they spent {:.0}% of their sending time", 100.0 * share)
+        } else if share_of_one >= LEAST_SHARE_LOST_BY_ONE {
+            format!(
+                "back a few senders, and all who wait for them: {sender:?} spent {:.0}% of the time",
+                100.0 * share_of_one
+            )
+        } else {
+            return None;
+        };
+        Some(Warning {
+            code: "window_limited",
+            text: format!(
+                "The transport's window of {} held {who} waiting for acknowledgements on uncongested paths. To cover a \
+                 round trip of {}, set `transport.window` to {} or more.",
+                Bytes(network.transport.window),
+                roughly(longest.0 as f64),
+                Bytes(needed.max(network.transport.window + 1).next_power_of_two()),
+            ),
+        })
+    }
 }

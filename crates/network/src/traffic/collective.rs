@@ -2,7 +2,7 @@
 //! its messages, and waits for those that are sent to it in that step.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Bytes, Impossible, Inputs, Invalid, Time, ensure};
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Portable, Random, Time, ensure};
 
 use super::members::Members;
 use super::sizes::Sizes;
@@ -127,15 +127,20 @@ impl Collective {
         }))
     }
 
-    fn send_step(&self, &mut Rank { rank, step, .. }: &mut Rank, host: &mut Host) -> Result<(), Impossible> {
+    /// To whom a rank sends the `nth` message of a step, counting from 1.
+    fn partner(&self, rank: u32, step: u32, nth: u32) -> EndpointId {
         let place = rank % self.group_size;
-        (1..=self.fan_out()).try_for_each(|ahead| {
-            let partner = match self.schedule {
-                Schedule::HalvingDoubling => place ^ self.group_size >> self.halvings(step),
-                Schedule::Ring | Schedule::AllToAll => (place + ahead) % self.group_size,
-            };
+        let partner = match self.schedule {
+            Schedule::HalvingDoubling => place ^ self.group_size >> self.halvings(step),
+            Schedule::Ring | Schedule::AllToAll => (place + nth) % self.group_size,
+        };
+        self.members.at(rank - place + partner)
+    }
+
+    fn send_step(&self, &mut Rank { rank, step, .. }: &mut Rank, host: &mut Host) -> Result<(), Impossible> {
+        (1..=self.fan_out()).try_for_each(|nth| {
             let size = self.part_in(step, self.sizes.draw(host.cx.random()));
-            host.send(self.members.at(rank - place + partner), size, step)
+            host.send(self.partner(rank, step, nth), size, step)
         })
     }
 
@@ -189,6 +194,12 @@ impl Pattern for Collective {
         );
         *received += 1;
         self.advance(rank, host)
+    }
+
+    /// It is drawn from the first step. Where steps differ, that is one of the two with the most packets.
+    fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
+        let [rank, other] = [self.members.count, self.fan_out()].map(|count| random.below(count.into()) as u32);
+        Some((self.members.at(rank), self.partner(rank, 0, 1 + other)))
     }
 
     fn is_waiting(&self, role: &Role) -> bool {

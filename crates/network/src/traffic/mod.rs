@@ -84,8 +84,13 @@ pub trait Pattern: Send + Sync {
     }
 
     /// If it sends at its own pace, whatever the network does: when, and from how many endpoints.
-    fn offered_load(&self) -> Option<OfferedLoad> {
+    fn offered_load(&self) -> Option<&OfferedLoad> {
         None
+    }
+
+    /// Whether its messages are requests and responses, so that it has a response time.
+    fn has_responses(&self) -> bool {
+        false
     }
 
     /// About how much memory it takes itself, where that is more than a few formulas.
@@ -115,6 +120,14 @@ pub struct OfferedLoad {
     /// The time for which all of it is offered.
     pub period: Range<Time>,
     pub sources: u32,
+    /// The mean picoseconds between two messages of one source.
+    pub gap: f64,
+    /// The mean picoseconds that a message takes on an endpoint's link.
+    pub wire_time: f64,
+    /// The mean square of a message's size, over the square of its mean: 1 if all are alike.
+    pub burstiness: f64,
+    /// The entry's key that makes it last longer.
+    pub length_key: &'static str,
 }
 
 /// What a pattern makes of its own totals.

@@ -1,13 +1,14 @@
 //! Closed-loop traffic: each client asks a server, waits for the response, thinks, and asks again.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Impossible, Inputs, Invalid, Time, ensure};
+use warpsim_model::{Impossible, Inputs, Invalid, Portable, Random, Time, ensure};
 
 use super::members::Members;
 use super::sizes::Sizes;
 use super::zipf::Zipf;
 use super::{Entry, Host, Pattern, Role, Volume, miscast};
 use crate::ids::EndpointId;
+use crate::report::Observation;
 
 /// The tags of messages.
 const REQUEST: u32 = 0;
@@ -33,6 +34,8 @@ pub struct Rpc {
 pub struct Party {
     requests_left: u32,
     awaits: Option<EndpointId>,
+    /// When it created its latest request.
+    asked_at: Time,
     serving_until: Time,
 }
 
@@ -86,7 +89,7 @@ impl Pattern for Rpc {
         } else {
             self.servers.rank_of(host.me())?;
         }
-        Some(Role::Rpc(Party { requests_left, awaits: None, serving_until: Time::ZERO }))
+        Some(Role::Rpc(Party { requests_left, awaits: None, asked_at: Time::ZERO, serving_until: Time::ZERO }))
     }
 
     fn on_timer(&self, role: &mut Role, tag: u32, host: &mut Host) -> Result<(), Impossible> {
@@ -98,6 +101,7 @@ impl Pattern for Rpc {
         let server = self.servers.at(self.popularity.draw(None, host.cx.random()));
         party.requests_left -= 1;
         party.awaits = Some(server);
+        party.asked_at = host.cx.now();
         let size = self.request_size.draw(host.cx.random());
         host.send(server, size, REQUEST)
     }
@@ -118,10 +122,20 @@ impl Pattern for Rpc {
         }
         ensure!(party.awaits == Some(source), "a response came from {source:?} without a request");
         party.awaits = None;
+        host.cx.observe(Observation::Answered { entry: host.entry, asked: party.asked_at, answered: now });
         if party.requests_left > 0 {
             host.set_timer(self.think_time, THOUGHT);
         }
         Ok(())
+    }
+
+    fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
+        let client = self.clients.at(random.below(self.clients.count.into()) as u32);
+        Some((client, self.servers.at(self.popularity.draw(None, random))))
+    }
+
+    fn has_responses(&self) -> bool {
+        true
     }
 
     fn is_waiting(&self, role: &Role) -> bool {

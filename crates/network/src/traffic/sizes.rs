@@ -75,6 +75,19 @@ impl Sizes {
         }
     }
 
+    /// The mean square of a size, over the square of the mean.
+    pub(super) fn burstiness(&self) -> f64 {
+        let Self::Measured(Distribution { bands, .. }) = self else { return 1.0 };
+        let (mut mean, mut square, mut below) = (0.0, 0.0, 0.0);
+        for band in bands {
+            let share = band.cumulative - std::mem::replace(&mut below, band.cumulative);
+            let (least, most) = (band.least as f64, band.most as f64);
+            mean += share * (least + most) / 2.0;
+            square += share * (least * least + least * most + most * most) / 3.0;
+        }
+        square / (mean * mean)
+    }
+
     /// It is exact, headers and all, so that a stream's `load` holds.
     pub(super) fn cost(&self, entry: &Entry) -> Cost {
         let bands = match self {

@@ -1,4 +1,6 @@
-//! Open-loop traffic: each endpoint sends a Poisson stream of messages, whatever the network does.
+//! Open-loop traffic: each endpoint creates messages at random times, or all at once, whatever the network does.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Impossible, Inputs, Invalid, Random, Time};
@@ -12,21 +14,71 @@ use crate::Network;
 use crate::endpoint::Submission;
 use crate::ids::EndpointId;
 use crate::link::LinkKind;
+use crate::scenario::Arrivals;
 
 /// With fewer messages from each endpoint, a stream is a burst, and never settles at its load.
 const FEWEST_FOR_A_LOAD: u32 = 10;
 
 pub struct Stream {
     members: Members,
-    start: Time,
-    /// When a tenth of the endpoints can be expected to have created all their messages.
-    drain_start: Time,
+    /// No message is created outside it.
+    period: Range<Time>,
+    /// The most that an endpoint creates.
     messages: u32,
     sizes: Sizes,
-    /// The mean gap between messages, times the bandwidth of the endpoint's link.
-    bit_picoseconds: f64,
+    /// The mean gap between messages, times the bandwidth of the endpoint's link. There is none if they are all
+    /// created together.
+    bit_picoseconds: Option<f64>,
     destinations: Destinations,
+    offered_load: Option<OfferedLoad>,
     volume: Volume,
+}
+
+/// What ends a stream.
+#[derive(Clone, Copy)]
+enum Length {
+    Messages(u32),
+    Duration(Time),
+}
+
+impl Length {
+    fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
+        let &Entry { given, keys, .. } = entry;
+        let mut ignore = |key: &str, is_given: bool, reason: &str| {
+            if is_given {
+                inputs.ignore(&format!("{}.{key}", keys.0), reason);
+            }
+        };
+        if given.arrivals == Arrivals::Together {
+            let reason = "all messages are created together";
+            ignore("load", given.load.is_some(), reason);
+            ignore("duration", given.duration.is_some(), reason);
+        } else if given.duration.is_some() {
+            ignore("messages", given.messages.is_some(), "`duration` takes its place");
+            return keys.delay("duration", given.duration).map(Self::Duration);
+        } else if given.messages.is_none() {
+            let fix = format!("add it to {}, or a `duration` in its place", keys.0);
+            return Err(keys.invalid("messages", "`messages` is missing", fix));
+        }
+        keys.repeats("messages", given.messages).map(Self::Messages)
+    }
+
+    fn key(self) -> &'static str {
+        match self {
+            Self::Messages(_) => "messages",
+            Self::Duration(_) => "duration",
+        }
+    }
+
+    /// For how long all of the load is offered, with a mean `gap` of so many picoseconds. A count of messages
+    /// keeps it up until a tenth of the endpoints can be expected to have created all of theirs.
+    fn at_full_load(self, gap: f64) -> Time {
+        match self {
+            Self::Messages(..FEWEST_FOR_A_LOAD) => Time::ZERO,
+            Self::Messages(messages) => Time((first_decile_of_gaps(messages) * gap) as u64).min(LONGEST),
+            Self::Duration(duration) => duration,
+        }
+    }
 }
 
 /// One endpoint's progress.
@@ -55,10 +107,13 @@ impl Stream {
     pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
         let &Entry { given, keys, start, network, mut random, .. } = entry;
         let members = entry.members.clone();
-        let messages = keys.repeats("messages", given.messages)?;
+        let length = Length::new(entry, inputs)?;
         let sizes = Sizes::new("size", &given.size, entry, inputs)?;
         let cost = sizes.cost(entry);
-        let load = keys.within("load", given.load, 1e-9..=1.0)?;
+        let load = match given.arrivals {
+            Arrivals::Poisson => Some(keys.within("load", given.load, 1e-9..=1.0)?),
+            Arrivals::Together => None,
+        };
         let shuffle = Shuffle::new(members.count, &mut random);
         let destinations = match given.kind {
             TrafficKind::Incast => {
@@ -78,19 +133,30 @@ impl Stream {
             TrafficKind::Zipf => Destinations::Zipf(Zipf::new(members.count, entry)?, shuffle),
             _ => Destinations::Uniform,
         };
-        let (gap, each) = (cost.wire_time / load, f64::from(messages));
+        let gap = cost.wire_time / load.unwrap_or(1.0);
+        let (messages, period, each) = match length {
+            Length::Messages(messages) => (messages, start..Time::MAX, f64::from(messages)),
+            Length::Duration(duration) => (u32::MAX, start..start + duration, duration.0 as f64 / gap),
+        };
         let all = each * f64::from(members.count);
-        let end = entry.end("messages", each * cost.packets, each * gap)?;
+        let end = entry.end(length.key(), each * cost.packets, each * gap)?;
         let wire_time = all * cost.wire_time;
         let end = end.max(start + Time((wire_time / destinations.count(&members)) as u64).min(LONGEST));
         let volume =
             Volume { messages: all, packets: all * cost.packets, at_once: 0.0, wire_time, start, end };
-        let bit_picoseconds = gap * network.links.given.bandwidth.0 as f64;
+        let bit_picoseconds = load.map(|_| gap * network.links.given.bandwidth.0 as f64);
         let bandwidth = network.links[network.topology.endpoint_link(members.at(0))].bandwidth;
-        let drain = first_decile_of_gaps(messages) * bit_picoseconds / bandwidth.0 as f64;
-        let drain_start =
-            if messages < FEWEST_FOR_A_LOAD { start } else { start + Time(drain as u64).min(LONGEST) };
-        Ok(Self { members, start, drain_start, messages, sizes, bit_picoseconds, destinations, volume })
+        let offered_load = bit_picoseconds.map(|bit_picoseconds| bit_picoseconds / bandwidth.0 as f64).map(|gap| {
+            OfferedLoad {
+                period: start..start + length.at_full_load(gap),
+                sources: members.count,
+                gap,
+                burstiness: sizes.burstiness(),
+                wire_time: cost.wire_time,
+                length_key: length.key(),
+            }
+        });
+        Ok(Self { members, period, messages, sizes, bit_picoseconds, destinations, offered_load, volume })
     }
 
     fn destination(&self, rank: u32, random: &mut Random) -> EndpointId {
@@ -109,14 +175,18 @@ impl Stream {
 
     /// The time between two messages of an endpoint that has this link.
     fn gap(&self, link: LinkKind, network: &Network, random: &mut Random) -> Time {
-        let mean = self.bit_picoseconds / network.links[link].bandwidth.0 as f64;
+        let Some(bit_picoseconds) = self.bit_picoseconds else { return Time::ZERO };
+        let mean = bit_picoseconds / network.links[link].bandwidth.0 as f64;
         random.exponential(Time((mean + 0.5) as u64))
     }
 
     /// The timer's tag is the endpoint's rank.
     fn await_next(&self, after: Time, rank: u32, host: &mut Host) {
         let gap = self.gap(host.interface.port.link, host.network, host.cx.random());
-        host.set_timer(after.saturating_add(gap), rank);
+        let delay = after.saturating_add(gap);
+        if host.cx.now().saturating_add(delay) < self.period.end {
+            host.set_timer(delay, rank);
+        }
     }
 }
 
@@ -148,7 +218,7 @@ impl Pattern for Stream {
         {
             return None;
         }
-        self.await_next(self.start, rank, host);
+        self.await_next(self.period.start, rank, host);
         Some(Role::Stream(Source { messages_left: self.messages }))
     }
 
@@ -180,8 +250,8 @@ impl Pattern for Stream {
         false
     }
 
-    fn offered_load(&self) -> Option<OfferedLoad> {
-        Some(OfferedLoad { period: self.start..self.drain_start, sources: self.members.count })
+    fn offered_load(&self) -> Option<&OfferedLoad> {
+        self.offered_load.as_ref()
     }
 
     fn sizes(&self) -> Vec<&Sizes> {

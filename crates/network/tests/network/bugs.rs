@@ -49,13 +49,16 @@ fn a_credit_too_many_overfills_a_buffer_that_is_not_draining() {
 }
 
 #[test]
-fn a_fault_that_is_due_after_the_last_real_event_changes_nothing() {
+fn a_fault_that_is_due_after_the_last_real_event_changes_nothing_but_the_warnings() {
     let plain = study().run();
     let faults = BUGS
         .map(|(bug, _)| bug)
         .into_iter()
         .chain(["kind = 'link-down', random = 9", "kind = 'router-down', router = 0"]);
     for fault in faults {
-        assert_eq!(study().fault(&format!("{fault}, at = '{}ps'", plain.totals.end.0 + 1)).run(), plain);
+        let mut late = study().fault(&format!("{fault}, at = '{}ps'", plain.totals.end.0 + 1)).run();
+        let warning = late.json["warnings"].as_array_mut().unwrap().pop().unwrap();
+        assert_eq!(warning["code"], "fault_after_end");
+        assert_eq!(late, plain);
     }
 }

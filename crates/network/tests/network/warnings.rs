@@ -83,8 +83,121 @@ fn a_window_that_includes_warm_up_or_drain_is_not_steady() {
 fn the_window_that_a_warning_proposes_is_steady() {
     let study = Study::new(DRAGONFLY).uniform(400, 0.4);
     let better = study.with(first_text(&study).split('`').nth(1).unwrap());
-    assert_eq!(codes(&better), NONE);
-    assert_near(better.run().real("accepted_load"), 0.4, 0.02);
+    for load in [0.05, 0.2, 0.4] {
+        let study = better.uniform(400, load);
+        assert_eq!(codes(&study), NONE, "{load}");
+        assert_near(study.run().real("accepted_load"), load, 0.02);
+    }
+}
+
+#[test]
+fn a_few_messages_after_random_gaps_are_told_to_start_together() {
+    let study = switch(8).traffic("kind = 'permutation', messages = 1, size = '1MiB', load = 1.0");
+    assert!(first_text(&study).contains("`traffic.0.arrivals = \"together\"`"), "{}", first_text(&study));
+}
+
+#[test]
+fn a_single_overloaded_link_is_named_although_nearly_all_is_carried() {
+    // Of 200 endpoints, the most popular is offered 1.16 of its link at a load of 0.22.
+    let zipf = |load: f64| {
+        let entry =
+            format!("kind = 'zipf', exponent = 0.4, size = '1200B', duration = '300us', load = {load}");
+        switch(200).with(UNRELIABLE).with(STEADY).with("router.buffer = '1MiB'").traffic(&entry)
+    };
+    let outcome = zipf(0.22).run();
+    let [_, hottest] = *outcome.rows("endpoints", ["bytes_received", "endpoint"]).last().unwrap();
+    assert_near(outcome.real("accepted_load"), 0.22, 0.01);
+    assert_eq!(codes(&zipf(0.22)), ["saturated"]);
+    assert!(first_text(&zipf(0.22)).contains(&format!("from router 0 to endpoint {hottest} ")));
+    assert_eq!(codes(&zipf(0.17)), NONE);
+}
+
+#[test]
+fn a_server_that_its_clients_keep_busy_is_not_saturation() {
+    let stream = "{ kind = 'uniform', size = '1200B', duration = '100us', load = 0.4 }";
+    let rpcs = "{ kind = 'rpc', servers = { count = 1 }, exponent = 0, requests = 4, request_size = '64B', response_size = '4800B' }";
+    let study = switch(200).with(&format!("traffic = [{stream}, {rpcs}]"));
+    assert_eq!(codes(&measured(&study, "10us", "90us")), NONE);
+}
+
+#[test]
+fn queues_that_settle_slowly_under_a_heavy_load_are_not_saturation() {
+    let study = switch(200).with(UNRELIABLE).uniform(400, 0.97);
+    assert_eq!(codes(&measured(&study, "10us", "30us")), ["not_steady"]);
+}
+
+#[test]
+fn latency_that_a_fault_raises_is_not_warm_up() {
+    let study = mesh("[4, 4]")
+        .with("hello = { every = '100us', dead_after = 3 }\ntransport.retransmit_after = '40us'");
+    let failing = study
+        .uniform(300, 0.1)
+        .fault("kind = 'link-down', routers = [5, 6], at = '80us', repair_at = '220us'");
+    assert_eq!(codes(&measured(&failing.with("transport.window = '1MiB'"), "20us", "220us")), NONE);
+}
+
+#[test]
+fn a_fault_that_is_due_after_the_traffic_is_named() {
+    let fault = |at: &str| transfers(1).fault(&format!("kind = 'link-down', routers = [0, 1], at = '{at}'"));
+    // At the first of these times, a retransmission timer still keeps the run going.
+    for at in ["500us", "50ms"] {
+        assert_eq!(codes(&fault(at)), ["fault_after_end"]);
+        assert!(first_text(&fault(at)).contains("`faults.0.at`"));
+    }
+    assert_eq!(codes(&fault("20us").with(UNRELIABLE)), NONE);
+}
+
+#[test]
+fn buffers_below_the_round_trip_are_named_with_the_size_that_suffices() {
+    let starved = transfers(1).with("router.buffer = '8KiB'");
+    assert_eq!(codes(&starved), ["buffer_limited"]);
+    assert!(
+        first_text(&starved).contains("from router 0 to router 1")
+            && first_text(&starved).contains("16KiB or more")
+    );
+    let (enough, ample) = (starved.with("router.buffer = '16KiB'"), starved.with("router.buffer = '1MiB'"));
+    assert_eq!(codes(&enough), NONE);
+    assert_eq!(enough.run().count("completion_time_ps"), ample.run().count("completion_time_ps"));
+}
+
+#[test]
+fn a_long_cable_to_an_endpoint_needs_buffers_too() {
+    let study = switch(2).with("links.latency.endpoint = '1us'\nrouter.buffer = '8KiB'");
+    assert_eq!(
+        codes(&study.flow(0, 1, "messages = 1, size = '1MB', arrivals = 'together'")),
+        ["buffer_limited"]
+    );
+}
+
+#[test]
+fn saturation_for_want_of_buffers_is_not_blamed_on_the_load() {
+    let stream = long_path().with(STEADY).with("router.buffer = '8KiB'").flow(
+        0,
+        15,
+        "messages = 2000, size = '1200B', load = 0.8",
+    );
+    assert_eq!(codes(&stream), ["buffer_limited", "saturated"]);
+    assert!(!stream.run().json["warnings"].to_string().contains("traffic.0.load"));
+}
+
+#[test]
+fn small_buffers_are_not_blamed_where_something_else_is_slower() {
+    let lines: String = (7..15).map(|sender| format!("0,{sender},15,1000000\n")).collect();
+    assert_eq!(codes(&transfers(1).file(&lines).with("router.buffer = '8KiB'")), NONE);
+    let light = long_path().with(STEADY).with("router.buffer = '8KiB'").uniform(300, 0.02);
+    assert_eq!(codes(&light), NONE);
+}
+
+#[test]
+fn a_window_that_holds_back_the_few_who_pace_a_ring_is_named() {
+    let ring =
+        long_path().with("topology.endpoints_per_router = 32").traffic("kind = 'allreduce', size = '4MB'");
+    let throttled = ring.with("transport.window = '12000B'");
+    assert_eq!(codes(&throttled), ["window_limited"]);
+    assert!(
+        first_text(&throttled).contains("a few senders") && first_text(&throttled).contains("32KiB or more")
+    );
+    assert_eq!(codes(&ring.with("transport.window = '32KiB'")), NONE);
 }
 
 #[test]

@@ -4,7 +4,12 @@ use serde_json::Value;
 
 /// The key at `path`, whose parts are names and positions.
 pub(super) fn at<'a>(schema: &'a Value, path: &[String]) -> &'a Value {
-    path.iter().fold(schema, |outer, part| outer.get("items").unwrap_or(&outer["properties"][part]))
+    path.iter().fold(schema, |outer, part| outer.get("items").unwrap_or(&as_table(outer)["properties"][part]))
+}
+
+/// Of a key that may be a table or something else, the table. Otherwise the key itself.
+fn as_table(key: &Value) -> &Value {
+    key["anyOf"].as_array().into_iter().flatten().find(|form| is_table(form)).unwrap_or(key)
 }
 
 /// One item of a list, or else the key itself.
@@ -36,7 +41,7 @@ pub(super) fn choices(key: &Value) -> Vec<&str> {
 pub(super) fn paths_named(schema: &Value, name: &str) -> Vec<String> {
     let position = if schema.get("items").is_some() { "0." } else { "" };
     let mut found = Vec::new();
-    for (key, inner) in properties(item(schema)) {
+    for (key, inner) in properties(as_table(item(schema))) {
         found.extend((key == name).then(|| format!("{position}{key}")));
         found.extend(paths_named(inner, name).iter().map(|rest| format!("{position}{key}.{rest}")));
     }

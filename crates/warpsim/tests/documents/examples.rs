@@ -40,6 +40,9 @@ fn on_the_dragonfly_ugal_carries_what_minimal_routing_cannot() {
 fn in_the_ai_cluster_hashed_flows_take_over_twice_as_long() {
     let [adaptive, ecmp] = run_commands_in("examples/ai-cluster.toml");
     assert_eq!([&adaptive, &ecmp].map(|run| figure(run, "messages/failed")), [0.0; 2]);
+    for run in [&adaptive, &ecmp] {
+        assert_eq!(run.json("result.json")["network"]["warnings"], serde_json::json!([]));
+    }
     assert!(figure(&ecmp, "completion_time_ps") > 2.0 * figure(&adaptive, "completion_time_ps"));
     let busiest = rows(&adaptive, "links").iter().map(|link| number(link, "utilisation")).fold(0.0, f64::max);
     assert!((0.6..0.8).contains(&busiest), "{busiest}");
@@ -77,4 +80,34 @@ fn the_protocol_bug_is_caught_by_a_neighbour() {
     assert!(words.iter().all(|word| bug.stderr.contains(word)), "{}", bug.stderr);
     let sequential = Program::warpsim(&locate("examples/protocol-bug.toml")).run("--sequential");
     assert_eq!(bug.file("diagnostic.json"), sequential.file("diagnostic.json"));
+}
+
+#[test]
+fn over_a_sweep_of_loads_the_examples_warn_only_of_the_overloads() {
+    for (example, more, carried, overloads) in [
+        ("dragonfly", "", &[0.05, 0.2, 0.4][..], &[0.6][..]),
+        ("failing-link", "", &[0.05, 0.2, 0.4, 0.5, 0.6, 0.7], &[0.9, 1.0]),
+        ("torus", "", &[0.05, 0.2, 0.4, 0.5], &[0.7, 1.0]),
+        ("protocol-bug", "--set faults=[]", &[0.05, 0.2, 0.4, 0.5, 0.6, 0.7], &[0.9, 1.0]),
+    ] {
+        let program = Program::warpsim(&locate(format!("examples/{example}.toml")));
+        for load in carried.iter().chain(overloads) {
+            let run = program
+                .run(&format!("--workers 2 --set output.measure=steady --set traffic.0.load={load} {more}"));
+            let warnings = run.json("result.json")["network"]["warnings"].take();
+            let codes = Vec::from_iter(warnings.as_array().unwrap().iter().map(|warning| &warning["code"]));
+            let shortfall = 1.0 - figure(&run, "accepted_load") / load;
+            if carried.contains(load) {
+                assert!(
+                    codes.is_empty() && shortfall.abs() < 0.03,
+                    "{example} at {load}: {shortfall} {warnings}"
+                );
+            } else {
+                assert!(
+                    codes == ["saturated"] && shortfall > 0.05,
+                    "{example} at {load}: {shortfall} {warnings}"
+                );
+            }
+        }
+    }
 }

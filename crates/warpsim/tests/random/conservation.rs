@@ -76,6 +76,7 @@ fn messages(scenario: &Scenario, network: &Value) {
     for (entry, &planned) in entries.iter().zip(&scenario.messages) {
         let sent = count(entry, "messages/sent");
         law!(sent, ==, count(entry, "messages/delivered") + count(entry, "messages/failed"));
+        let Some(planned) = planned else { continue };
         law!(sent, <=, planned);
         if network["outcome"] == "completed" {
             law!(sent, ==, planned);
@@ -160,7 +161,8 @@ fn accepted_load(scenario: &Scenario, run: &Run, network: &Value) {
         let sum: f64 = rows.filter(|(start, _)| counts(*start as u64)).map(|(_, load)| load).sum();
         (sum * every as f64 / (to - from) as f64).min(1.0)
     };
-    let has_no_end = scenario.keys["output"]["measure"]["to"].is_null();
+    let measure = &scenario.keys["output"]["measure"];
+    let has_no_end = if measure == "steady" { from == 0 } else { measure["to"].is_null() };
     let of_whole_intervals = load_of(&|start| from <= start && (has_no_end || start + every <= to));
     let of_touched_intervals = load_of(&|start| from < start + every && start <= to);
     let accepted = network["accepted_load"].as_f64().unwrap();

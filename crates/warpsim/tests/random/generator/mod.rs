@@ -26,8 +26,8 @@ pub struct Scenario {
     pub files: BTreeMap<String, String>,
     pub routers: u64,
     pub endpoints: u64,
-    /// For each traffic entry, the messages that it sends if it runs to its end.
-    pub messages: Vec<u64>,
+    /// For each traffic entry, the messages that it sends if it runs to its end, unless that is left to chance.
+    pub messages: Vec<Option<u64>>,
     /// Whether links corrupt packets, or fail.
     pub may_drop: bool,
     /// Whether there may be fewer virtual channels than the routing needs.
@@ -58,6 +58,7 @@ pub fn generate(seed: u64) -> Scenario {
     keys["traffic"] = traffic::generate(&mut dice("traffic"), &mut scenario);
     keys["faults"] = faults::generate(&mut dice("faults"), &topology, &keys, &mut scenario);
     keys["output"] = output(&mut dice("output"));
+    traffic::vary_streams(&mut dice("streams"), &mut keys, &mut scenario);
     keys["topology"] = topology.keys;
     remove_nulls(&mut keys);
     Scenario { keys, ..scenario }

@@ -33,8 +33,28 @@ fn entry(dice: &mut Dice, scenario: &mut Scenario) -> Value {
         false => (Value::Null, Vec::from_iter(0..scenario.endpoints)),
     };
     let (keys, messages) = dice.pick(KINDS)(dice, &members, scenario);
-    scenario.messages.push(messages);
+    scenario.messages.push(Some(messages));
     merge(keys, json!({ "endpoints": endpoints, "start": dice.maybe(0.4, |dice| dice.time(0..=10_000)) }))
+}
+
+/// Now and then makes a stream start all its messages together or last for a time, or measures the steady state.
+pub fn vary_streams(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
+    let entries = keys["traffic"].as_array_mut().unwrap().iter_mut().zip(&mut scenario.messages);
+    for (stream, messages) in entries.filter(|(entry, _)| !entry["load"].is_null()) {
+        match dice.index(12) {
+            0 => (stream["arrivals"], stream["load"]) = (json!("together"), Value::Null),
+            1 => stream["arrivals"] = json!("poisson"),
+            // Tiny messages would be too many.
+            2 if stream["size"].as_str().is_some_and(|size| size.len() > "999B".len()) => {
+                (stream["duration"], stream["messages"]) = (json!(dice.time(0..=4000)), Value::Null);
+                *messages = None;
+            }
+            _ => {}
+        }
+    }
+    if dice.chance(0.1) {
+        keys["output"]["measure"] = json!("steady");
+    }
 }
 
 /// Two or more of the endpoints, as keys and as a list.

@@ -1,0 +1,152 @@
+//! Finding the link that held a run back, for want of bandwidth or of credits: the warning `buffer_limited`, and
+//! the link that `saturated` names.
+//!
+//! All of it follows from the counts that ports hold when the run ends.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bytes, Max, Time, Warning, statistics};
+
+use super::roughly;
+use super::window::Window;
+use crate::Network;
+use crate::ids::PortId;
+use crate::link::{BIT_PICOSECONDS_PER_BYTE, Link};
+use crate::placement::Node;
+use crate::port::{Far, Port};
+
+/// A link is full if it sends for this share of the measuring window.
+const FULL: f64 = 0.99;
+/// Buffers are blamed only if their credits keep a link busy for less than this share of the time.
+const ENOUGH_CREDIT: f64 = 0.95;
+/// And only if this share of that link's packets, or more, waited for a credit.
+const LEAST_SHARE_STALLED: f64 = 0.25;
+
+/// One direction of a link, by the sender's port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LinkName {
+    pub from: Node,
+    pub port: PortId,
+    pub to: Node,
+}
+
+impl fmt::Display for LinkName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let name = |node| match node {
+            Node::Router(router) => format!("{router:?}"),
+            Node::Endpoint(endpoint) => format!("{endpoint:?}"),
+        };
+        write!(f, "the link from {} to {}", name(self.from), name(self.to))?;
+        if let Node::Router(_) = self.from { write!(f, " ({:?})", self.port) } else { Ok(()) }
+    }
+}
+
+/// Links are ordered by how busy they were. Of those that were full, the one that carried most comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct BusyLink {
+    /// For how long it sent in the measuring window, up to what makes it full.
+    in_window: Time,
+    in_all: Time,
+    name: LinkName,
+}
+
+/// A link whose packets often waited for credits, of which there are too few for its round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct StarvedLink {
+    /// How long all its bytes take at the rate that those credits allow.
+    needs: Time,
+    /// The bytes that it could send in a credit's round trip, and that round trip.
+    pipe: u32,
+    round_trip: Time,
+    name: LinkName,
+}
+
+statistics! {
+    /// The links that are most likely to have set the pace.
+    pub struct BottleneckTally => Bottleneck {
+        busiest: Max<Option<BusyLink>>,
+        /// The longest that any link sent for, in the whole run.
+        most_sending: Max<Time>,
+        most_starved: Max<Option<StarvedLink>>,
+    }
+}
+
+impl BottleneckTally {
+    /// Adds a port that has sent `measured_bytes` in the `window`.
+    pub fn add(
+        &mut self,
+        name: LinkName,
+        port: &Port,
+        measured_bytes: u64,
+        window: Window,
+        network: &Network,
+    ) {
+        let link = &network.links[port.link];
+        let (in_window, in_all) = (sending_time(measured_bytes, link), sending_time(port.bytes_sent, link));
+        let full = window.to().map_or(Time::MAX, |to| full_time(window.length(to)));
+        self.busiest.record(Some(BusyLink { in_window: in_window.min(full), in_all, name }));
+        self.most_sending.record(in_all);
+
+        let rate = credit_rate(link.pipe, network);
+        // A router counts each packet that waits. An endpoint counts only the first of those that the credits of one
+        // round trip let go.
+        let per_stall = match name.from {
+            Node::Router(_) => network.transport.largest_packet(),
+            Node::Endpoint(_) => network.router.buffer,
+        };
+        let stalled = f64::from(port.stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
+        if port.far == Far::Router
+            && rate < ENOUGH_CREDIT
+            && stalled >= LEAST_SHARE_STALLED
+            && in_window < full
+        {
+            let (needs, round_trip) =
+                (Time((in_all.0 as f64 / rate) as u64), sending_time(link.pipe.into(), link));
+            self.most_starved.record(Some(StarvedLink { needs, pipe: link.pipe, round_trip, name }));
+        }
+    }
+}
+
+impl Bottleneck {
+    /// The link that was full throughout a `window` of this length, if any.
+    pub fn full_link(&self, window: Time) -> Option<LinkName> {
+        self.busiest
+            .filter(|link| window > Time::ZERO && link.in_window >= full_time(window))
+            .map(|link| link.name)
+    }
+
+    /// Packets wait for credits behind any congestion, and larger buffers would not cure that. So buffers are blamed
+    /// only if some link needs longer for its credits than any link needs for its bytes.
+    pub fn warning(&self, network: &Network) -> Option<Warning> {
+        let link = self.most_starved.filter(|link| link.needs > self.most_sending)?;
+        let longest = network.links.kinds().iter().map(|link| link.pipe).max()?;
+        let enough = u64::from(longest).next_multiple_of(network.transport.largest_packet().into());
+        Some(Warning {
+            code: "buffer_limited",
+            text: format!(
+                "Buffers of {} held throughput back. On {} a credit takes {} to come back, so one virtual channel can \
+                 use only {:.0}% of its bandwidth. To cover the round trip of every link, set `router.buffer` to {} or more.",
+                Bytes(network.router.buffer.into()),
+                link.name,
+                roughly(link.round_trip.0 as f64),
+                100.0 * credit_rate(link.pipe, network),
+                Bytes(enough.next_multiple_of(1024)),
+            ),
+        })
+    }
+}
+
+/// The share of a link's rate that one buffer's credits allow full packets, if a round trip holds `pipe` bytes.
+fn credit_rate(pipe: u32, network: &Network) -> f64 {
+    let (buffer, packet) = (network.router.buffer, network.transport.largest_packet());
+    f64::from(buffer / packet * packet) / f64::from(pipe)
+}
+
+fn sending_time(bytes: u64, link: &Link) -> Time {
+    Time((bytes as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / link.bandwidth.0 as f64) as u64)
+}
+
+fn full_time(window: Time) -> Time {
+    Time((FULL * window.0 as f64) as u64)
+}

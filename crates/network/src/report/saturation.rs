@@ -1,0 +1,129 @@
+//! Finding out whether a stream offers more than the network carries: the warning `saturated`.
+//!
+//! If much of the network is overloaded, more of the stream's messages are created than delivered in each
+//! [quarter](super::quarters). If only one link is, too few messages wait to show in that count. But that link is never
+//! idle, and the slowest messages get slower from quarter to quarter.
+//!
+//! Queues grow even under a load that a link can just carry, as a random walk does: with the square root of the time
+//! since they were empty. Only growth well beyond that counts. Less is left to [`not_steady`](super::steadiness).
+
+use super::bottleneck::LinkName;
+use super::quarters::{FEWEST_MESSAGES, Quarter};
+use super::totals::Messages;
+use super::{Totals, roughly};
+use crate::Network;
+use crate::ids::EntryId;
+use crate::traffic::OfferedLoad;
+
+/// Queues count as growing if this share more is offered than carried. Latency then grows by the same share of
+/// the time that passes.
+pub const LEAST_GROWTH: f64 = 0.01;
+/// Each source's messages pass a few queues, which together may gain so many times what one random walk does.
+const WALKS_OF_A_SOURCE: f64 = 2.0;
+/// The unluckiest of a network's queues may gain so many standard deviations of a random walk.
+const DEVIATIONS_OF_A_LINK: f64 = 3.0;
+
+/// A stream whose queues grew throughout the measuring window.
+pub struct Saturation {
+    entry: EntryId,
+    sign: Sign,
+    /// The most heavily loaded of the links that were never idle.
+    full_link: Option<LinkName>,
+}
+
+enum Sign {
+    /// Only this share of its messages was carried.
+    Shortfall(f64),
+    /// The latency of its slowest messages in the first and the last quarter, in picoseconds.
+    SlowerTail([f64; 2]),
+}
+
+impl Saturation {
+    /// The first stream that is saturated, if any is.
+    pub fn find(totals: &Totals, network: &Network) -> Option<Self> {
+        totals.entries.iter().find_map(|(&entry, messages)| Self::of(entry, messages, totals, network))
+    }
+
+    pub fn of(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> Option<Self> {
+        let load = network.traffic[entry.index()].offered_load()?;
+        let edges = network.recording.quarters[entry.index()].edges;
+        // Any network fills up at first, so growth is counted from the end of the first quarter.
+        let ages = [edges[1], edges[4]].map(|edge| (edge - load.period.start).0 as f64);
+        let full_link = totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery));
+        // A job that waits for the network fills any link that it can, and its queues are bounded.
+        let has_job = totals.entries.iter().any(|(other, its)| {
+            let pattern = &network.traffic[other.index()];
+            pattern.offered_load().is_none()
+                && pattern.volume().start < edges[1]
+                && its.last_delivery > edges[3]
+        });
+        let sign = shortfall(&messages.quarters, ages, load).or_else(|| {
+            slower_tail(&messages.quarters, ages, load).filter(|_| full_link.is_some() && !has_job)
+        })?;
+        Some(Self { entry, sign, full_link })
+    }
+
+    /// `cause` is a sentence on what held the network back, if it was not the load.
+    pub fn text(&self, cause: Option<&str>) -> String {
+        let Self { entry, sign, full_link } = self;
+        let sign = match sign {
+            Sign::Shortfall(carried) => {
+                format!("only {:.0}% of the load of {entry:?} was carried", 100.0 * carried)
+            }
+            Sign::SlowerTail([first, last]) => format!(
+                "the slowest messages of {entry:?} took {} in its first quarter and {} in its last",
+                roughly(*first),
+                roughly(*last)
+            ),
+        };
+        let link = full_link
+            .map_or(String::new(), |link| format!(" The worst overload is on {link}, which was never idle."));
+        let advice =
+            cause.map_or(format!("Lower `traffic.{}.load` to measure them.", entry.0), str::to_owned);
+        format!(
+            "Queues grew throughout the measuring window: {sign}.{link} Latencies therefore depend on the run's length. {advice}"
+        )
+    }
+}
+
+/// More of a stream's messages were created than delivered, in both halves of the window.
+pub struct Growth {
+    /// The share that was delivered after the first quarter.
+    pub carried: f64,
+    /// The messages that were not, for each source.
+    backlog: f64,
+}
+
+impl Growth {
+    pub fn of(quarters: &[Quarter; 4], load: &OfferedLoad) -> Option<Self> {
+        let growth: f64 = quarters[1..].iter().map(Quarter::growth).sum();
+        let created: u64 = quarters[1..].iter().map(|quarter| quarter.created).sum();
+        let this = Self { carried: 1.0 - growth / created as f64, backlog: growth / f64::from(load.sources) };
+        // Less than a message for each source is the network filling up.
+        (quarters.chunks(2).all(grows) && this.backlog >= 1.0).then_some(this)
+    }
+}
+
+/// Whether queues grew over these quarters, taken together.
+fn grows(quarters: &[Quarter]) -> bool {
+    let created: u64 = quarters.iter().map(|quarter| quarter.created).sum();
+    created >= FEWEST_MESSAGES
+        && quarters.iter().map(Quarter::growth).sum::<f64>() >= LEAST_GROWTH * created as f64
+}
+
+/// `ages` are the picoseconds for which the stream had run when the first quarter ended, and when the last did.
+fn shortfall(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {
+    let Growth { carried, backlog } = Growth::of(quarters, load).filter(|_| quarters.chunks(1).all(grows))?;
+    let [before, after] = ages.map(|age| (age / load.gap).sqrt());
+    (backlog >= WALKS_OF_A_SOURCE * (after - before)).then_some(Sign::Shortfall(carried))
+}
+
+fn slower_tail(quarters: &[Quarter; 4], ages: [f64; 2], load: &OfferedLoad) -> Option<Sign> {
+    let slowest = quarters.each_ref().map(|quarter| quarter.slowest.0 as f64);
+    let span = ages[1] - ages[0];
+    let chance = DEVIATIONS_OF_A_LINK * (span * load.wire_time * load.burstiness).sqrt();
+    let rise = chance.max(LEAST_GROWTH * span);
+    // A single step up is a burst or a fault. An overload adds its part in every quarter.
+    let is_gradual = slowest[0] > 0.0 && slowest.windows(2).all(|pair| pair[1] - pair[0] >= rise / 6.0);
+    (is_gradual && slowest[3] - slowest[0] >= rise).then_some(Sign::SlowerTail([slowest[0], slowest[3]]))
+}

@@ -1,0 +1,64 @@
+//! All the warnings of a result, and how one explains another.
+
+use warpsim_model::{FromScenario, Time, Warning};
+
+use super::saturation::Saturation;
+use super::series::Sample;
+use super::{Totals, late_faults, retransmissions, steadiness};
+use crate::Network;
+
+/// Losses are named as a cause of saturation if this share of the packets, or more, was dropped.
+const HEAVY_LOSS: f64 = 0.01;
+
+/// How a run came to its end.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    /// It was stopped, and could go on.
+    Partial,
+    /// Packets wait for each other, and its last real event was at this time.
+    Deadlocked(Time),
+    /// Nothing is left in the network, and its last real event was at this time.
+    Drained(Time),
+}
+
+/// Those that are known without running, and those that the run has shown in a measuring `window` of this length.
+pub fn all(
+    totals: &Totals,
+    packets: &Sample,
+    window: Time,
+    ending: Ending,
+    network: &Network,
+) -> Vec<Warning> {
+    let window_limited = totals.window_stalls.warning(totals, window, network);
+    let buffer_limited =
+        totals.bottleneck.warning(network).filter(|_| !matches!(ending, Ending::Deadlocked(_)));
+    let cause = if buffer_limited.is_some() {
+        Some("The buffers are too small for this load: raise `router.buffer`.")
+    } else if window_limited.is_some() {
+        Some("The transport's window is too small for this load: raise `transport.window`.")
+    } else if packets.dropped as f64 >= HEAVY_LOSS * packets.sent as f64 {
+        Some("Many packets were lost, so the cause may be the faults or `links.loss`, and not the load.")
+    } else {
+        None
+    };
+    let mut warnings = network.warnings();
+    warnings.extend(window_limited);
+    warnings.extend(buffer_limited);
+    warnings.extend(retransmissions::warning(packets, totals.duplicates, network));
+    match ending {
+        // The slowest messages have yet to arrive, so there is no telling a trend.
+        Ending::Partial => {}
+        // No choice of window or load mends a deadlock, and the outcome has said all that matters.
+        Ending::Deadlocked(end) => warnings.extend(late_faults::warning(end, network)),
+        Ending::Drained(end) => {
+            warnings.extend(steadiness::warning(totals, network));
+            let saturation = Saturation::find(totals, network);
+            warnings.extend(saturation.map(|found| Warning { code: "saturated", text: found.text(cause) }));
+            // Idle timers outlast the traffic. But after a loss, more may have been sent than ever arrived.
+            let is_intact = packets.dropped == 0 && packets.retransmitted == 0;
+            warnings
+                .extend(late_faults::warning(if is_intact { totals.last_delivery } else { end }, network));
+        }
+    }
+    warnings
+}

@@ -1,0 +1,96 @@
+//! Durations, messages that start together, the steady window and response times.
+
+use crate::study::*;
+
+const RECORDED: &str = "output.records = ['messages']";
+
+fn window(outcome: &Outcome) -> [u64; 2] {
+    ["from", "to"].map(|edge| outcome.count(&format!("measuring_window_ps/{edge}")))
+}
+
+#[test]
+fn a_stream_with_a_duration_creates_messages_for_just_that_long_at_any_load() {
+    for load in [0.1, 0.9] {
+        let entry =
+            format!("kind = 'uniform', size = '1200B', start = '30us', duration = '200us', load = {load}");
+        let created = switch(32).traffic(&entry).with(RECORDED).check().rows("messages", ["created_ps"]);
+        assert!((30_000_000..31_000_000).contains(&created[0][0]));
+        assert!((229_000_000..230_000_000).contains(&created[created.len() - 1][0]));
+        assert_near(created.len() as f64, 32.0 * 2000.0 * load, 0.04);
+    }
+}
+
+#[test]
+fn a_duration_takes_the_place_of_a_count_of_messages() {
+    let entry = "kind = 'uniform', size = '1200B', duration = '20us', load = 0.5";
+    assert_eq!(switch(4).traffic(&format!("{entry}, messages = 1")).run(), switch(4).traffic(entry).run());
+    let neither = switch(4).traffic("kind = 'uniform', size = '1200B', load = 0.5").build().err().unwrap();
+    assert!(neither.key == "traffic.0.messages" && neither.fix.contains("duration"), "{neither}");
+}
+
+#[test]
+fn messages_that_start_together_are_all_created_at_the_start() {
+    let entry = "kind = 'permutation', size = '12000B', messages = 30, start = '5us', arrivals = 'together'";
+    let outcome = switch(8).with(UNRELIABLE).traffic(entry).with(RECORDED).check();
+    assert_eq!(outcome.rows("messages", ["created_ps"]), [[5_000_000]; 8 * 30]);
+    assert_eq!(outcome.count("completion_time_ps"), 5_000_000 + 300 * PACKET_PS + 50_000);
+    assert_eq!(outcome.json["warnings"], serde_json::json!([]));
+}
+
+#[test]
+fn a_steady_window_gives_the_figures_of_the_times_that_it_reports() {
+    let study = Study::new(DRAGONFLY).uniform(400, 0.3);
+    let found = study.with(STEADY).run();
+    let [from, to] = window(&found);
+    assert!(0 < from && from < to && to < found.count("completion_time_ps"));
+    let given = study.with(&format!("output.measure = {{ from = '{from}ps', to = '{to}ps' }}")).run();
+    assert_eq!(found.json, given.json);
+    assert_eq!(found.rows("links", ["utilisation"]), given.rows("links", ["utilisation"]));
+}
+
+#[test]
+fn a_steady_window_is_where_all_major_streams_run() {
+    let stream = |start: u32, duration: u32| {
+        format!(
+            "{{ kind = 'uniform', size = '1200B', load = 0.1, start = '{start}us', duration = '{duration}us' }}"
+        )
+    };
+    let streams = [stream(0, 300), stream(100, 400), stream(120, 5)].join(", ");
+    let outcome = switch(4).with(STEADY).with(&format!("traffic = [{streams}]")).run();
+    assert_eq!(window(&outcome), [200_000_000, 300_000_000]);
+}
+
+#[test]
+fn a_job_has_no_steady_state_and_is_measured_whole() {
+    let job = switch(8).traffic("kind = 'allreduce', size = '1MiB'");
+    assert_eq!(job.with(STEADY).run().json, job.run().json);
+}
+
+#[test]
+fn a_response_time_includes_the_wait_for_the_server() {
+    let rpcs = |clients: u32| {
+        switch(9).with(UNRELIABLE).traffic(&format!(
+            "kind = 'rpc', endpoints = {{ first = 1, count = {clients} }}, servers = {{ count = 1 }}, exponent = 0, \
+             requests = 50, request_size = '1200B', response_size = '1200B', service_time = '10us', think_time = '1us'"
+        ))
+    };
+    let alone = rpcs(1).check();
+    for field in ["min", "mean", "max"] {
+        assert_eq!(
+            alone.count(&format!("traffic/0/response_time_ps/{field}")),
+            10_000_000 + 2 * (PACKET_PS + 50_000)
+        );
+    }
+    let crowded = rpcs(8).run();
+    assert_near(crowded.real("traffic/0/response_time_ps/p50"), 79e6, 0.01);
+    assert!(
+        crowded.text.contains("response time") && !crowded.text.contains("message latency"),
+        "{}",
+        crowded.text
+    );
+    assert_eq!(
+        rpcs(1).with("output.measure = { from = '1s' }").run().count("traffic/0/response_time_ps/max"),
+        0
+    );
+    assert!(switch(2).uniform(1, 0.1).run().json["traffic"][0].get("response_time_ps").is_none());
+}
