@@ -25,7 +25,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use serde_json::json;
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, SharedBytes, Summary, Time};
+use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, SharedBytes, Summary, Time};
 
 use self::account::Account;
 use self::draft::Draft;
@@ -214,6 +214,16 @@ impl Pattern for Trace {
 
     fn on_acknowledged(&self, role: &mut Role, sequence: u32, host: &mut Host) -> Result<(), Impossible> {
         self.handle(role, Stimulus::Acknowledged(sequence), host)
+    }
+
+    fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
+        let count = self.schedule.operations().len() as u64;
+        // In most traces a third of the operations or more are sends.
+        (0..count.min(32)).find_map(|_| {
+            let op = OpId(random.below(count) as u32);
+            let (to, _) = self.schedule.action(op).message()?;
+            Some((self.members.at(self.schedule.rank(op)), self.members.at(to)))
+        })
     }
 
     fn volume(&self) -> Volume {
