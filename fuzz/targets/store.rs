@@ -42,8 +42,8 @@ async fn run(input: &[u8]) {
     let store = Store::folder(folder.path()).unwrap();
     for id in store.inventory(drop).await.unwrap_or_default().files.into_iter().map(FileId::Checkpoint) {
         let Ok(file) = store.get(id).await else { continue };
-        _ = file.shards::<Shard>(&(0..u32::MAX));
-        if let Ok(excerpt) = file.excerpt(&(2..5)) {
+        _ = file.shards::<Shard>(&[0..1, 1..u32::MAX]);
+        if let Ok(excerpt) = file.excerpt(&[2..3, 4..5]) {
             DataFile::check(id, excerpt.bytes().clone()).expect("an excerpt is sound");
         }
     }
@@ -52,7 +52,7 @@ async fn run(input: &[u8]) {
 
 fn seeds() -> Vec<Vec<u8>> {
     let shards = recording(2).cuts.remove(2).shards.into_iter().map(|shard| (shard.lps.clone(), shard));
-    let state = DataFile::of_shards(FILE, &Vec::from_iter(shards)).bytes().to_vec();
+    let state = DataFile::of_shards(FILE, &Default::default(), &Vec::from_iter(shards)).bytes().to_vec();
     let commit = Commit { checkpoint: CHECKPOINT, totals: Default::default(), rows: Vec::new() };
     let record = [&state[..HEADER], &postcard::to_stdvec(&commit).unwrap()].concat();
     let files = [(format!("{STEM}-0-1-0-8"), true, state), (STEM.into(), true, record)];

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::{Load, Profile};
+use warpsim_engine::{Load, Owners, Profile};
 use warpsim_model::Segment;
 
 use crate::partition;
@@ -22,10 +22,8 @@ const GRAIN: usize = 2048;
 pub(crate) struct Regret {
     layout: Arc<[Segment]>,
     shape: Shape,
-    /// The load that the epoch's own partition was made for.
-    current: Option<Arc<Profile>>,
-    /// The rounds of GVT that this partition needs for a picosecond, once that has been worked out.
-    current_rounds: Option<f64>,
+    /// The epoch's own partition.
+    current: Partition,
     reviewed: Option<Duration>,
     candidate: Option<Candidate>,
     /// The wall time that candidates would have saved.
@@ -40,16 +38,16 @@ pub(crate) struct Regret {
 #[derive(Default)]
 struct Candidate {
     profile: Profile,
-    /// Where each host's LPs would end.
-    ends: Vec<u32>,
+    owners: Option<Owners>,
     /// If it cuts shorter links: how many more rounds it needs for a picosecond.
     more_rounds: f64,
 }
 
 impl Regret {
     pub fn new(layout: Arc<[Segment]>, shape: Shape, current: Option<Arc<Profile>>) -> Self {
-        let (current_rounds, reviewed, candidate, total, gain, even_reviews) = Default::default();
-        Self { layout, shape, current, current_rounds, reviewed, candidate, total, gain, even_reviews }
+        let (reviewed, candidate, total, gain, even_reviews) = Default::default();
+        let current = partition(&layout, &shape, current.as_deref());
+        Self { layout, shape, current, reviewed, candidate, total, gain, even_reviews }
     }
 
     /// The greatest load that a worker has, if each host shares its own evenly.
@@ -72,14 +70,15 @@ impl Regret {
             return (self.candidate, self.total, self.gain) = Default::default();
         };
 
-        let latest = Profile::join(loads().map(|load| &load.profile));
+        let latest =
+            Profile::of_hosts(self.current.owners(), &Vec::from_iter(loads().map(|load| &load.profile)));
         let last = self
             .candidate
             .take()
             .unwrap_or_else(|| Candidate { profile: latest.clone(), ..Candidate::default() });
         let mut fading = span.div_duration_f64(span + MEMORY);
-        if !last.ends.is_empty() {
-            let would_be = self.heaviest(latest.loads_up_to(&last.ends));
+        if let Some(owners) = &last.owners {
+            let would_be = self.heaviest(latest.by_host(owners));
             // The worse the old measurements have foretold this one, the less they are worth.
             fading = fading.max(1.0 - mean / would_be);
             let added_rounds = last.more_rounds * busiest.stride.0 as f64 * ROUND.as_secs_f64();
@@ -92,11 +91,9 @@ impl Regret {
 
     fn even_out(&mut self, profile: Profile) -> Candidate {
         let rounds = |partition: &Partition| (partition.lookahead().0.max(1) as f64).recip();
-        let current = || rounds(&partition(&self.layout, &self.shape, self.current.as_deref()));
-        let current_rounds = *self.current_rounds.get_or_insert_with(current);
         let evened = partition(&self.layout, &self.shape, Some(&profile));
-        let ends = (0..self.shape.hosts()).map(|rank| evened.host_lps(rank).end).collect();
-        Candidate { profile, ends, more_rounds: (rounds(&evened) - current_rounds).max(0.0) }
+        let more_rounds = (rounds(&evened) - rounds(&self.current)).max(0.0);
+        Candidate { profile, owners: Some(evened.owners().clone()), more_rounds }
     }
 
     /// Whether the load has changed within the epoch, so that the candidate does not suit its beginning.

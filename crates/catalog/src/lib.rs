@@ -2,10 +2,9 @@
 
 mod rows;
 
-use std::ops::Range;
-
 pub use rows::{PieceId, PieceLocation, PieceRange, locate_rows};
 use serde::{Deserialize, Serialize};
+pub use warpsim_engine::Owners;
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 
@@ -50,17 +49,11 @@ pub struct CheckpointFileId {
     pub rank: u32,
     /// How many files it has.
     pub of: u32,
-    /// The first LP inside.
+    /// The place of its first LP, if the LPs of all the files are counted in the order of their ranks. Which LPs
+    /// those are is said inside every file.
     pub first_lp: u32,
-    /// One past the last.
+    /// One past the place of its last.
     pub end_lp: u32,
-}
-
-impl CheckpointFileId {
-    /// Whether the file holds any of these LPs.
-    pub fn overlaps(&self, lps: &Range<u32>) -> bool {
-        self.first_lp.max(lps.start) < self.end_lp.min(lps.end)
-    }
 }
 
 /// What a disk or a shared store holds.

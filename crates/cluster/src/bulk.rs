@@ -19,7 +19,7 @@ pub(crate) enum Request {
     /// Sync this file to your disk.
     Put(FileId),
     /// Send me this file, or only its shards of these LPs.
-    Get(FileId, Option<Range<u32>>),
+    Get(FileId, Option<Vec<Range<u32>>>),
     /// Here is what my workers have left.
     HostResult(EpochId),
     /// Send me the files that you have published, by a [`transfer`].

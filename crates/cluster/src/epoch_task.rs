@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,7 +10,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::worker::{Checkpoint, Optimism};
-use warpsim_engine::{Diagnostic, Totals};
+use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
@@ -91,7 +90,7 @@ impl Work {
     async fn run(&mut self, rank: usize, checkpoint_wanted: &Notify) -> Result<Infallible, Failure> {
         let (inbox, inbox_to_be) = watch::channel(None);
         let (senders, mut pool_config) = (self.link_up(rank, &inbox_to_be), self.pool_config(rank));
-        let lps = pool_config.plan.lps();
+        let (lps, owners) = (pool_config.plan.lps(), pool_config.plan.owners.clone());
         if let Some(origin) = &self.plan.origin {
             pool_config.checkpoint = Some(replication::load(&self.context, origin, &lps).await?);
         }
@@ -107,7 +106,7 @@ impl Work {
         tracing::info!("the workers have started");
         inbox.send_replace(Some(workers.inbox()));
         let is_reported = self.report_start(workers.pids());
-        let log = self.start_storing(rank as u32, lps, is_reported.clone());
+        let log = self.start_storing(rank as u32, owners, is_reported.clone());
         self.workers = Some(workers);
         self.relay(events, log, is_reported, checkpoint_wanted).await
     }
@@ -187,7 +186,7 @@ impl Work {
     fn start_storing(
         &mut self,
         rank: u32,
-        lps: Range<u32>,
+        owners: Owners,
         mut is_reported: watch::Receiver<bool>,
     ) -> mpsc::UnboundedSender<Entry<Marker>> {
         let (context, plan, timeout) = (self.context.clone(), self.plan.clone(), self.link_timeout);
@@ -207,7 +206,7 @@ impl Work {
             };
             let store_rows =
                 rows::write_log(&context, &plan, PieceRange::empty(plan.epoch, rank), entries, pass_on);
-            tokio::try_join!(store_rows, store_checkpoints(&context, &plan, lps, to_store), send_result)
+            tokio::try_join!(store_rows, store_checkpoints(&context, &plan, owners, to_store), send_result)
                 .map(drop)
         });
         log
@@ -273,7 +272,7 @@ impl Drop for Work {
 async fn store_checkpoints(
     context: &Context,
     plan: &Plan,
-    lps: Range<u32>,
+    owners: Owners,
     mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange)>,
 ) -> Result<(), Failure> {
     // Every checkpoint of this epoch lists the origin's rows, so none is durable until those are.
@@ -297,11 +296,14 @@ async fn store_checkpoints(
         let (checkpoint, of, began) =
             (CheckpointId { time, epoch: plan.epoch }, plan.working().count() as u32, Instant::now());
         context.tell(Input::Storing(checkpoint));
-        let id = CheckpointFileId { checkpoint, rank: rows.rank, of, first_lp: lps.start, end_lp: lps.end };
+        let (places, owners) = (owners.places_of(rows.rank as usize), owners.clone());
+        let id =
+            CheckpointFileId { checkpoint, rank: rows.rank, of, first_lp: places.start, end_lp: places.end };
         let mut totals = Totals::default();
         shards.iter().for_each(|shard| totals.merge(shard.totals));
         let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
-        let (file, packing) = (offload(move || DataFile::of_shards(id, &shards)).await, began.elapsed());
+        let (file, packing) =
+            (offload(move || DataFile::of_shards(id, &owners, &shards)).await, began.elapsed());
         replication::replicate(context, &file, &replication::holders_for(context, plan, context.me)).await?;
         let copying = began.elapsed() - packing;
         tracing::info!(%time, bytes = file.bytes().len(), ?pause, ?packing, ?copying, "stored a checkpoint");

@@ -6,13 +6,15 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use warpsim_engine::worker::Checkpoint;
 use warpsim_recovery::{Failure, HostId, Input, Origin, Plan};
-use warpsim_store::{DataFile, Error, FileId, Store};
+use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, offload};
 
 /// How many files a host fetches at once.
 pub(crate) const FETCHES: usize = 4;
+/// From how many checkpoint files it gathers shards at once. It needs only a small part of each.
+const LOADS: usize = 16;
 /// How many lost copies it makes at once. Each spends most of its time waiting for a sync.
 const REPAIRS: usize = 8;
 
@@ -72,7 +74,7 @@ pub(crate) async fn fetch(
     context: &Context,
     id: FileId,
     holders: &[HostId],
-    lps: Option<Range<u32>>,
+    lps: Option<Vec<Range<u32>>>,
 ) -> Result<DataFile, Failure> {
     let mut file = Err(Failure::Transient("a file is on no disk".into()));
     if holders.contains(&context.me) {
@@ -95,20 +97,26 @@ pub(crate) async fn fetch(
 pub(crate) async fn load(
     context: &Context,
     origin: &Origin,
-    lps: &Range<u32>,
+    lps: &[Range<u32>],
 ) -> Result<Checkpoint, Failure> {
-    let load_file = async |(id, holders): (_, Vec<_>)| {
-        let (file, lps) =
-            (fetch(context, FileId::Checkpoint(id), &holders, Some(lps.clone())).await?, lps.clone());
-        offload(move || file.shards(&lps))
-            .await
-            .map_err(|error| Failure::Crashed(format!("a checkpoint file: {error}")))
+    let garbled = |error| Failure::Crashed(format!("a checkpoint file: {error}"));
+    let fetch_file = async |rank: usize| {
+        let (id, holders) = origin.files.get(rank).ok_or(garbled(Damaged))?;
+        fetch(context, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
     };
-    let loads =
-        Vec::from_iter(origin.files.iter().filter(|(id, _)| id.overlaps(lps)).cloned().map(load_file));
+    // Any file says which others are needed. One on this host's disk is the quickest to read.
+    let first_rank = origin.files.iter().position(|(_, holders)| holders.contains(&context.me));
+    let first_rank = first_rank.unwrap_or(context.me.index() % origin.files.len().max(1));
+    let first = fetch_file(first_rank).await?;
+    let load_file = async |rank: usize| {
+        let (file, lps) =
+            (if rank == first_rank { first.clone() } else { fetch_file(rank).await? }, lps.to_vec());
+        offload(move || file.shards(&lps)).await.map_err(garbled)
+    };
+    let loads = Vec::from_iter(first.owners().map_err(garbled)?.ranks_with(lps).into_iter().map(load_file));
     Ok(Checkpoint {
         time: origin.commit.time(),
-        shards: stream::iter(loads).buffered(FETCHES).try_concat().await?,
+        shards: stream::iter(loads).buffer_unordered(LOADS).try_concat().await?,
     })
 }
 

@@ -2,7 +2,7 @@
 
 use warpsim_model::LpId;
 
-/// The most entries in the index. It has more than a model has ranges, so that few of its stretches hold two ends.
+/// The index has up to so many entries, or twice as many as there are ranges, so that few stretches hold two ends.
 const INDEX_ENTRIES: u32 = 1024;
 
 /// Finds which of many consecutive ranges holds an LP, nearly always with one look.
@@ -26,7 +26,7 @@ impl Directory {
     pub fn new(mut ranges: Vec<(u32, u32)>) -> Self {
         ranges.dedup_by_key(|&mut (end, _)| end);
         let lps = ranges.last().map_or(0, |&(end, _)| end);
-        let shift = (lps / INDEX_ENTRIES).max(1).next_power_of_two().ilog2();
+        let shift = (lps / INDEX_ENTRIES.max(2 * ranges.len() as u32)).max(1).next_power_of_two().ilog2();
         let stretch = |first_lp| {
             let place = ranges.partition_point(|&(end, _)| end <= first_lp);
             let both = [place, (place + 1).min(ranges.len() - 1)].map(|place| ranges[place]);

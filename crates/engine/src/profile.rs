@@ -1,9 +1,12 @@
 //! Measured load: how the work lies along a run of consecutive LPs.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
+
+use crate::Owners;
 
 /// What one host has lately had to do in a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,9 +40,31 @@ impl Profile {
         Self::coarsen(stretches.iter().map(|&(lps, load)| Stretch { lps, load }), grain)
     }
 
-    /// The profiles of neighbours, as one.
-    pub fn join<'p>(parts: impl Iterator<Item = &'p Self>) -> Self {
-        Self(parts.flat_map(|part| &part.0).copied().collect())
+    /// The profile of a whole model, from those of its hosts by rank. A host's has its ranges one after another.
+    pub fn of_hosts(owners: &Owners, hosts: &[&Self]) -> Self {
+        let mut places = vec![0; hosts.len()];
+        let stretches = owners.iter().flat_map(|(lps, rank)| {
+            let first = places[rank];
+            places[rank] += lps.len() as u32;
+            hosts[rank].part(first..places[rank])
+        });
+        Self(stretches.collect())
+    }
+
+    fn part(&self, lps: Range<u32>) -> Vec<Stretch> {
+        let inside = self.ends().filter(|&end| lps.start < end && end < lps.end);
+        let ends = Vec::from_iter([lps.start].into_iter().chain(inside).chain([lps.end]));
+        let stretch =
+            |(ends, load): (&[u32], &f64)| Stretch { lps: ends[1] - ends[0], load: load.round() as u32 };
+        ends.windows(2).zip(&self.loads_up_to(&ends)[1..]).map(stretch).collect()
+    }
+
+    /// The load that each host would have.
+    pub fn by_host(&self, owners: &Owners) -> Vec<f64> {
+        let (ends, mut loads) =
+            (Vec::from_iter(owners.iter().map(|(lps, _)| lps.end)), vec![0.0; owners.hosts()]);
+        owners.iter().zip(self.loads_up_to(&ends)).for_each(|((_, rank), load)| loads[rank] += load);
+        loads
     }
 
     /// The mean of two profiles of the same LPs, at the total of `other`, which has the given `share` in it.
@@ -119,5 +144,14 @@ mod tests {
         assert!(hot.0.len() < 12);
         assert_eq!(hot.loads_up_to(&[500, 501, 1000, 2000]), [1000.0, 8002.0, 998.0, 0.0]);
         assert_eq!(even.blend(&hot, 0.25, 8).loads_up_to(&[500, 501]), [4000.0, 2008.0]);
+    }
+
+    #[test]
+    fn the_profiles_of_hosts_with_several_ranges_are_put_in_the_order_of_the_lps() {
+        let owners = Owners::new(2, [(2, 0), (3, 1), (5, 0)]);
+        let whole =
+            Profile::of_hosts(&owners, &[&Profile::of_lps(&[1, 2, 4, 5], 99), &Profile::of_lps(&[3], 1)]);
+        assert_eq!(whole.loads_up_to(&[1, 2, 3, 4, 5]), [1.0, 2.0, 3.0, 4.0, 5.0]);
+        assert_eq!(whole.by_host(&owners), [12.0, 3.0]);
     }
 }

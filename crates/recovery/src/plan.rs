@@ -130,7 +130,7 @@ impl Plan {
     }
 
     pub(crate) fn shape(&self) -> Shape {
-        Shape { workers: self.working().map(|member| member.workers as usize).collect() }
+        Shape { workers: self.working().map(|member| member.workers as usize).collect(), speeds: Vec::new() }
     }
 
     /// The table rows that this epoch's checkpoints inherit from its origin.

@@ -104,7 +104,7 @@ impl WorkerPool {
         };
         let checkpoint = Arc::new(checkpoint);
         for (worker, socket) in sockets.into_iter().enumerate() {
-            pool.start_listener(worker, socket, config.plan.worker_lps(worker), checkpoint.clone())?;
+            pool.start_listener(worker, socket, config.plan.blocks[worker].clone(), checkpoint.clone())?;
         }
         if config.plan.has_peers() {
             pool.start_starvation_monitor()?;
@@ -120,7 +120,7 @@ impl WorkerPool {
         &self,
         worker: usize,
         socket: UnixStream,
-        lps: Range<u32>,
+        lps: Vec<Range<u32>>,
         checkpoint: Arc<Option<Checkpoint>>,
     ) -> io::Result<()> {
         let aggregator = self.aggregator.clone();
@@ -208,8 +208,9 @@ impl Drop for WorkerPool {
     }
 }
 
-fn share_of(checkpoint: &Checkpoint, lps: &Range<u32>) -> Checkpoint {
-    let shards = checkpoint.shards.iter().filter(|shard| shard.overlaps(lps)).cloned().collect();
+fn share_of(checkpoint: &Checkpoint, lps: &[Range<u32>]) -> Checkpoint {
+    let shards =
+        checkpoint.shards.iter().filter(|shard| lps.iter().any(|lps| shard.overlaps(lps))).cloned().collect();
     Checkpoint { time: checkpoint.time, shards }
 }
 

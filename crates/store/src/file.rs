@@ -7,7 +7,7 @@ use std::thread;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::{CheckpointFileId, PieceId};
+use warpsim_catalog::{CheckpointFileId, Owners, PieceId};
 
 use crate::checksum::{self, Damaged};
 
@@ -42,13 +42,17 @@ impl DataFile {
         Self { id, bytes: checksum::wrap(&(id, contents)) }
     }
 
-    /// A checkpoint file of these shards, each with the LPs that it holds.
-    pub fn of_shards<S: Serialize + Sync>(id: CheckpointFileId, shards: &[(Range<u32>, S)]) -> Self {
+    /// A checkpoint file of these shards, each with the LPs that it holds. `owners` says which file has each LP.
+    pub fn of_shards<S: Serialize + Sync>(
+        id: CheckpointFileId,
+        owners: &Owners,
+        shards: &[(Range<u32>, S)],
+    ) -> Self {
         let compress = |(lps, shard): &(Range<u32>, S)| {
             let plain = postcard::to_stdvec(shard).expect("a shard is plain data");
             CompressedShard { lps: lps.clone(), bytes: lz4_flex::block::compress_prepend_size(&plain).into() }
         };
-        Self::new(FileId::Checkpoint(id), &map_in_parallel(shards, compress))
+        Self::new(FileId::Checkpoint(id), &(owners, map_in_parallel(shards, compress)))
     }
 
     /// A piece of these packed rows.
@@ -77,8 +81,13 @@ impl DataFile {
         checksum::read::<(FileId, &[u8])>(&self.bytes).map(|(_, rows)| rows)
     }
 
+    /// Which file of this one's checkpoint has each LP.
+    pub fn owners(&self) -> Result<Owners, Damaged> {
+        checksum::read::<(FileId, Owners)>(&self.bytes).map(|(_, owners)| owners)
+    }
+
     /// The shards of a checkpoint file that hold any of these LPs.
-    pub fn shards<S: DeserializeOwned + Send>(&self, lps: &Range<u32>) -> Result<Vec<S>, Damaged> {
+    pub fn shards<S: DeserializeOwned + Send>(&self, lps: &[Range<u32>]) -> Result<Vec<S>, Damaged> {
         let decompress = |shard: &CompressedShard| {
             postcard::from_bytes(&lz4_flex::block::decompress_size_prepended(&shard.bytes).ok()?).ok()
         };
@@ -89,14 +98,16 @@ impl DataFile {
     }
 
     /// A checkpoint file of only those shards, to be sent but never stored.
-    pub fn excerpt(&self, lps: &Range<u32>) -> Result<Self, Damaged> {
-        Ok(Self::new(self.id, &self.compressed_shards(lps)?))
+    pub fn excerpt(&self, lps: &[Range<u32>]) -> Result<Self, Damaged> {
+        Ok(Self::new(self.id, &(self.owners()?, self.compressed_shards(lps)?)))
     }
 
-    fn compressed_shards(&self, lps: &Range<u32>) -> Result<Vec<CompressedShard>, Damaged> {
-        let (_, mut shards): (FileId, Vec<CompressedShard>) = checksum::read(&self.bytes)?;
+    fn compressed_shards(&self, lps: &[Range<u32>]) -> Result<Vec<CompressedShard>, Damaged> {
+        let (_, _, mut shards): (FileId, Owners, Vec<CompressedShard>) = checksum::read(&self.bytes)?;
         // A shard with no LPs goes with the LP at which its empty range begins.
-        shards.retain(|shard| lps.contains(&shard.lps.start) || shard.lps.contains(&lps.start));
+        shards.retain(|shard| {
+            lps.iter().any(|lps| lps.contains(&shard.lps.start) || shard.lps.contains(&lps.start))
+        });
         Ok(shards)
     }
 }

@@ -3,7 +3,9 @@
 use std::fs;
 
 use tempfile::{TempDir, tempdir};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceRange, Retention};
+use warpsim_catalog::{
+    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, Owners, PieceRange, Retention,
+};
 use warpsim_model::Time;
 use warpsim_store::{DataFile, FileId, Store};
 
@@ -15,7 +17,11 @@ fn id(time: u64) -> CheckpointFileId {
 }
 
 fn file(time: u64) -> DataFile {
-    DataFile::of_shards(id(time), &[(0..10, "first"), (10..20, "second"), (20..30, "third")])
+    DataFile::of_shards(
+        id(time),
+        &Owners::default(),
+        &[(0..10, "first"), (10..20, "second"), (20..30, "third")],
+    )
 }
 
 fn commit(time: u64) -> Commit {
@@ -48,13 +54,13 @@ async fn a_reader_gets_only_the_shards_of_its_own_lps() {
     let (_folder, store) = new_store();
     store.put(&file(1)).await.unwrap();
     let read = store.get(file(1).id()).await.unwrap();
-    assert_eq!(read.shards::<String>(&(10..21)).unwrap(), ["second", "third"]);
+    assert_eq!(read.shards::<String>(&[0..10, 20..21]).unwrap(), ["first", "third"]);
 }
 
 #[test]
 fn a_shard_with_no_lps_goes_to_exactly_one_reader() {
-    let file = DataFile::of_shards(id(1), &[(10..10, "ledger")]);
-    assert_eq!([0..10, 10..20, 20..30].map(|lps| file.shards::<String>(&lps).unwrap().len()), [0, 1, 0]);
+    let file = DataFile::of_shards(id(1), &Owners::default(), &[(10..10, "ledger")]);
+    assert_eq!([0..10, 10..20, 20..30].map(|lps| file.shards::<String>(&[lps]).unwrap().len()), [0, 1, 0]);
 }
 
 #[tokio::test]

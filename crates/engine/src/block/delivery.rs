@@ -44,14 +44,16 @@ impl<M: Model> Turn<'_, M> {
         self.block.add_passive(passive_staying);
 
         let (routes, mail) = (&self.pool.routes, &mut self.output.mail[..]);
-        let mut earliest = Earliest { host: routes.host, sent: Time::MAX, exported: Time::MAX };
+        let mut earliest = Earliest { sent: Time::MAX, exported: Time::MAX };
         for sent in leaving.iter() {
-            mail[routes.task_of(sent.to)].push_event(sent);
-            earliest.note(sent);
+            let task = routes.task_of(sent.to);
+            mail[task].push_event(sent);
+            earliest.note(sent, routes.is_link(task));
         }
         for sent in passive_leaving.iter() {
-            mail[routes.task_of(sent.to)].push_passive(sent);
-            earliest.note(sent);
+            let task = routes.task_of(sent.to);
+            mail[task].push_passive(sent);
+            earliest.note(sent, routes.is_link(task));
         }
         [leaving, staying].into_iter().for_each(Vec::clear);
         [passive_leaving, passive_staying].into_iter().for_each(Vec::clear);
@@ -87,7 +89,7 @@ impl<M: Model> Turn<'_, M> {
 
     #[inline]
     fn note_mail_for(&mut self, to: LpId, key: Key) {
-        self.note_mail(key, if self.pool.routes.host.holds(to) { Key::MAX } else { key });
+        self.note_mail(key, if self.pool.routes.is_here(to) { Key::MAX } else { key });
     }
 
     /// GVT must not pass what is in the mail.
@@ -101,17 +103,15 @@ impl<M: Model> Turn<'_, M> {
 
 /// When the first of some events is due, and the first of those that leave the host.
 struct Earliest {
-    host: LpSpan,
     sent: Time,
     exported: Time,
 }
 
 impl Earliest {
     #[inline(always)]
-    fn note<E>(&mut self, sent: &Envelope<E>) {
+    fn note<E>(&mut self, sent: &Envelope<E>, is_exported: bool) {
         let time = sent.key.time();
         self.sent = self.sent.min(time);
-        self.exported =
-            self.exported.min(std::hint::select_unpredictable(self.host.holds(sent.to), Time::MAX, time));
+        self.exported = self.exported.min(std::hint::select_unpredictable(is_exported, time, Time::MAX));
     }
 }

@@ -100,7 +100,7 @@ impl Coordinator {
             began: None,
             long_rounds: 0,
             recent_work: 0,
-            blocks: host.blocks.iter().map(|bounds| bounds.len() as u64 - 1).sum(),
+            blocks: host.blocks.iter().map(|blocks| blocks.len() as u64).sum(),
             solo_round: options.tuning.solo_round,
             thin_turn: options.tuning.thin_turn,
         }

@@ -166,10 +166,11 @@ impl<M: Model> Inbound<'_, M> {
     fn post(&mut self, entry: Entry<M::Event>) -> Result<(), Malformed> {
         let (Envelope { key, to, .. }, routes, output) = (entry.address(), self.routes, &mut *self.output);
         let task = (to.0 < routes.all_lps).then(|| routes.task_of(to));
-        let task = task.filter(|&task| task != self.link_task && !routes.host.holds(key.sender()));
-        let mailbox = &mut output.mail[task.ok_or(Malformed::Route(key))?];
+        let task = task.filter(|&task| task != self.link_task && !routes.is_here(key.sender()));
+        let task = task.ok_or(Malformed::Route(key))?;
+        let mailbox = &mut output.mail[task];
         // What is only relayed is covered by its sender's report, which follows it on the same route.
-        let own_key = if routes.host.holds(to) { key } else { Key::MAX };
+        let own_key = if routes.is_link(task) { Key::MAX } else { key };
         if own_key < self.horizon || key.time() == Time::MAX {
             return Err(Malformed::Time(key));
         }

@@ -139,7 +139,7 @@ pub enum BadInput {
 
 impl<'p, M: Model> Worker<'p, M> {
     /// The pool's worker number `me`. If the epoch resumes from a checkpoint, `origin` has at least the
-    /// shards that overlap [its LPs](crate::partition::HostPlan::worker_lps).
+    /// shards that overlap [its blocks](crate::partition::HostPlan::blocks).
     pub fn new(model: &'p M, pool: &'p Pool<M>, me: usize, origin: Option<Checkpoint>) -> Self {
         silence_model_panics();
         Self {

@@ -1,6 +1,6 @@
 //! All that a host's workers share: its blocks of LPs, its links to other hosts, and the state of the rounds.
 
-use warpsim_model::{LpId, LpSpan, Model, Segment, Time};
+use warpsim_model::{LpId, Model, Segment, Time};
 
 use super::coordinator::Coordinator;
 use super::link::Link;
@@ -39,8 +39,9 @@ pub(super) enum Task<M: Model> {
 /// Which task takes the mail for each LP of the model.
 pub(crate) struct Routes {
     directory: Directory,
-    /// The LPs of this host, the first of them, and how many the model has.
-    pub host: LpSpan,
+    /// The tasks from this one on are links.
+    first_link: usize,
+    /// The first LP of this host, and how many the model has.
     pub first_lp: u32,
     pub all_lps: u32,
 }
@@ -50,32 +51,42 @@ impl Routes {
     pub fn task_of(&self, lp: LpId) -> usize {
         self.directory.find(lp) as usize
     }
+
+    /// Whether the mail for this task leaves the host.
+    #[inline(always)]
+    pub fn is_link(&self, task: usize) -> bool {
+        task >= self.first_link
+    }
+
+    /// Whether this host has the LP.
+    #[inline(always)]
+    pub fn is_here(&self, lp: LpId) -> bool {
+        lp.0 < self.all_lps && !self.is_link(self.task_of(lp))
+    }
 }
 
 impl<M: Model> Pool<M> {
     /// The pool of an epoch that begins at `start`. Its workers build or load the LPs in their first round.
     pub fn new(layout: &[Segment], plan: &HostPlan, grid: Grid, options: &Options, start: Time) -> Self {
-        let (mut tasks, mut own_ranges) = (Vec::new(), Vec::new());
-        for (worker, bounds) in plan.blocks.iter().enumerate() {
-            let quota = Quota::new(options, bounds.len() - 1);
-            for ends in bounds.windows(2) {
-                own_ranges.push((ends[1], tasks.len() as u32));
-                tasks.push((worker, Task::Block(Block::new(tasks.len(), ends[0]..ends[1], start, quota))));
+        let (mut tasks, mut ranges, lps) = (Vec::new(), Vec::new(), plan.lps());
+        for (worker, blocks) in plan.blocks.iter().enumerate() {
+            let quota = Quota::new(options, blocks.len());
+            for ids in blocks {
+                ranges.push((ids.end, tasks.len() as u32));
+                tasks.push((worker, Task::Block(Block::new(tasks.len(), ids.clone(), start, quota))));
             }
         }
         if tasks.is_empty() {
-            tasks.push((0, Task::Block(Block::new(0, plan.lps(), start, Quota::new(options, 1)))));
+            tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
         }
         let (first_link, peers) = (tasks.len(), grid.peers(plan.rank));
-        let mut ranges = Vec::new();
-        for (host, &end) in plan.hosts[1..].iter().enumerate() {
-            if host == plan.rank {
-                ranges.append(&mut own_ranges);
-            } else {
-                let link = peers.partition_point(|&peer| peer < grid.next_hop(plan.rank, host));
-                ranges.push((end, (first_link + link) as u32));
-            }
+        for (ids, host) in plan.owners.iter().filter(|&(_, host)| host != plan.rank) {
+            let link = peers.partition_point(|&peer| peer < grid.next_hop(plan.rank, host));
+            ranges.push((ids.end, (first_link + link) as u32));
         }
+        ranges.sort_unstable();
+        let span = lps.first().zip(lps.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        let lp_count: usize = lps.iter().map(|ids| ids.len()).sum();
         // Links go to the workers with the fewest blocks first.
         let mut workers = Vec::from_iter(0..plan.workers());
         workers.sort_by_key(|&worker| plan.blocks[worker].len());
@@ -87,13 +98,13 @@ impl<M: Model> Pool<M> {
             scheduler: Scheduler::new(Coordinator::new(plan, &grid, options, start), plan.workers(), tasks),
             routes: Routes {
                 directory: Directory::new(ranges),
-                host: plan.lps().into(),
-                first_lp: plan.lps().start,
-                all_lps: plan.all_lps(),
+                first_link,
+                first_lp: span.start,
+                all_lps: plan.owners.all_lps(),
             },
-            lookaheads: Lookaheads::new(layout, plan.lps()),
+            lookaheads: Lookaheads::new(layout, span),
             tuning: options.tuning,
-            outgrows_cache: plan.lps().len() * (size_of::<M::Lp>() + 64) / plan.workers() > CACHE_BYTES,
+            outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > CACHE_BYTES,
         }
     }
 }

@@ -24,6 +24,7 @@ impl Deployment {
     pub fn new(model: &Tangle, setup: &Setup, start: Time) -> Self {
         let layout = model.layout();
         let partition = match &setup.profile {
+            Some(profile) if setup.is_dealt => Partition::dealt(&layout, &setup.shape, profile),
             Some(profile) => Partition::by_load(&layout, &setup.shape, profile),
             None => Partition::new(&layout, &setup.shape),
         };
@@ -187,7 +188,8 @@ impl<'m> Cluster<'m> {
 
     /// Whether an event between two LPs must pass through a third host.
     pub fn relays(&self, from: LpId, to: LpId) -> bool {
-        let host_of = |lp: LpId| (0..).find(|&host| self.partition.host_lps(host).contains(&lp.0)).unwrap();
+        let host_of =
+            |lp: LpId| self.partition.owners().iter().find(|(lps, _)| lps.contains(&lp.0)).unwrap().1;
         host_of(from) != host_of(to) && !self.peers[host_of(from)].contains(&host_of(to))
     }
 }

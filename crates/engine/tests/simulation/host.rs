@@ -56,10 +56,10 @@ impl<'m> Host<'m> {
         from: Option<&Checkpoint>,
     ) -> Self {
         let may_steal = setup.timing.eagerness == 1.0;
-        let process = |me| {
+        let process = |me: usize| {
             let mut origin = from.cloned();
             if let Some(origin) = &mut origin {
-                origin.shards.retain(|shard| shard.overlaps(&plan.worker_lps(me)));
+                origin.shards.retain(|shard| plan.blocks[me].iter().any(|lps| shard.overlaps(lps)));
             }
             let (worker, state) = (Worker::new(model, pool, me, origin), State::Awake { may_steal });
             Process { worker, state, last_round: 0, holds_stolen_task: false }

@@ -16,6 +16,8 @@ pub struct Setup {
     pub grid: Grid,
     /// The load to divide the model by, if it is not divided by its own weights.
     pub profile: Option<Profile>,
+    /// Whether it is then dealt out, even if it has no groups.
+    pub is_dealt: bool,
     pub options: Options,
     pub timing: Timing,
 }
@@ -47,7 +49,10 @@ impl Setup {
     pub fn random(end: Time, random: &mut Random) -> Self {
         let hosts = if random.chance(0.01) { 17 + random.index(6) } else { random.size(10) };
         let most_workers = random.pick(&[2, 3, 12]).min(24_usize.div_ceil(hosts));
-        let shape = Shape { workers: (0..hosts).map(|_| 1 + random.index(most_workers)).collect() };
+        let shape = Shape {
+            workers: (0..hosts).map(|_| 1 + random.index(most_workers)).collect(),
+            speeds: Vec::new(),
+        };
         let grid = match random.index(4) {
             0 => Grid::new(hosts),
             _ => Grid::with_dimensions(hosts, 2 + random.index(2)),
@@ -63,7 +68,7 @@ impl Setup {
             longest_turn: random.size(8),
             cut_requests: random.pick(&[0.0, 0.0, 0.001, 0.02]),
         };
-        Self { shape, grid, profile: None, options: random_options(end, random), timing }
+        Self { shape, grid, profile: None, is_dealt: false, options: random_options(end, random), timing }
     }
 
     /// Makes most events safe ones, since only those send and defer passive events.
@@ -78,6 +83,7 @@ impl Setup {
         let loads =
             Vec::from_iter((0..lps).map(|_| if random.chance(busy) { random.below(most) as u32 } else { 0 }));
         self.profile = Some(Profile::of_lps(&loads, random.size(64)));
+        self.is_dealt = random.chance(0.5);
     }
 }
 

@@ -112,7 +112,7 @@ fn a_hot_spot_is_spread_over_the_hosts_in_one_move_which_outlives_the_leader() {
     world.run_for(5 * SECOND);
     let plan = world.last_plan();
     assert_eq!((plan.moves, plan.recoveries), (1, 1));
-    assert!(plan.partition(&world.layout).host_lps(2).end <= 100);
+    assert!(plan.partition(&world.layout).owners().lps_of(2)[0].end <= 100);
 }
 
 #[test]

@@ -162,7 +162,9 @@ impl World {
             let rank = plan.working().position(|member| member.host == host).unwrap();
             let load_of = |lp| if hot.contains(&lp) { 100_000 + self.now.subsec_millis() } else { 1 };
             let profile = Profile::of_lps(
-                &Vec::from_iter(plan.partition(&self.layout).host_lps(rank).map(load_of)),
+                &Vec::from_iter(
+                    plan.partition(&self.layout).owners().lps_of(rank).into_iter().flatten().map(load_of),
+                ),
                 32,
             );
             let load = Load { busy: Duration::from_secs(1), stride: Time(1_000_000_000), profile };

@@ -1,14 +1,19 @@
 //! Dealing a model's LPs out to hosts, their workers, and the workers' blocks.
 //!
-//! Every share is a range of LPs, cut at the seams with the longest lookahead that still leave the
-//! shares fair. Each process works the same partition out for itself.
+//! Shares are cut at the seams with the longest lookahead that still leave them fair. A host has one range of LPs,
+//! or else is [dealt](dealing) several, which it divides as if they were one. Each process works the same partition
+//! out for itself.
+
+mod dealing;
 
 use std::ops::Range;
 
+use dealing::Deal;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Segment, Time};
 
-use crate::Profile;
+use crate::owners::at_places;
+use crate::{Owners, Profile};
 
 /// How much worse than the fairest split a host's share may be, for the sake of longer lookahead.
 /// Rounds between hosts take milliseconds, so a lot of balance is worth giving up for fewer.
@@ -30,6 +35,8 @@ const MOST_SHORTENING: u64 = 5;
 pub struct Shape {
     /// How many workers each host has, by rank. Each has one at least.
     pub workers: Vec<usize>,
+    /// How fast each host's workers are, as a percentage of the usual speed. A host that is left out has the usual.
+    pub speeds: Vec<usize>,
 }
 
 impl Shape {
@@ -39,7 +46,14 @@ impl Shape {
             workers: (0..hosts)
                 .map(|host| (workers / hosts + usize::from(host < workers % hosts)).max(1))
                 .collect(),
+            speeds: Vec::new(),
         }
+    }
+
+    /// How much work each host can do in a given time.
+    pub fn capacities(&self) -> Vec<usize> {
+        let speeds = self.speeds.iter().chain(std::iter::repeat(&100));
+        self.workers.iter().zip(speeds).map(|(workers, &speed)| workers * speed.max(1)).collect()
     }
 
     /// How many hosts there are.
@@ -52,8 +66,8 @@ impl Shape {
 pub struct Partition {
     shape: Shape,
     seams: Seams,
-    /// Host `h` has the segments from `cuts[h]` to `cuts[h + 1]`.
-    cuts: Vec<usize>,
+    deal: Deal,
+    owners: Owners,
 }
 
 /// How one host's LPs are divided.
@@ -61,10 +75,10 @@ pub struct Partition {
 pub struct HostPlan {
     /// The host's rank.
     pub rank: usize,
-    /// The first LP of each host, and then the number of LPs.
-    pub hosts: Vec<u32>,
-    /// For each of this host's workers, the first LP of each of its blocks, and then its end.
-    pub blocks: Vec<Vec<u32>>,
+    /// Which host has each LP of the model.
+    pub owners: Owners,
+    /// For each of this host's workers, the LPs of each of its blocks. All of them together are ascending.
+    pub blocks: Vec<Vec<Range<u32>>>,
     /// The least delay between two of this host's blocks.
     pub near: Time,
     /// The least delay between two hosts; in a run on one host, the same as `near`.
@@ -72,49 +86,75 @@ pub struct HostPlan {
 }
 
 impl Partition {
-    /// Divides the layout among the hosts, in proportion to their workers.
+    /// Divides the layout among the hosts, in proportion to their capacities. It is dealt if that loses no locality.
     pub fn new(layout: &[Segment], shape: &Shape) -> Self {
-        let seams = Seams::new(layout);
-        let cuts = seams.split(0..layout.len(), &shape.workers, HOST_SLACK, Time::ZERO);
-        Self { shape: shape.clone(), seams, cuts }
+        Self::divide(layout, shape, None, false)
     }
 
-    /// Divides it by a measured load. No balance is worth shorter lookahead between hosts, so they keep theirs.
+    /// Likewise, by a measured load. No balance is worth shorter lookahead between hosts, so they keep theirs.
     pub fn by_load(layout: &[Segment], shape: &Shape, profile: &Profile) -> Self {
-        let Self { shape, mut seams, cuts } = Self::new(layout, shape);
-        let least = seams.least_lookahead(&cuts).unwrap_or(Time::ZERO);
-        seams.weigh(profile);
-        Self { cuts: seams.split(0..layout.len(), &shape.workers, HOST_SLACK, least), shape, seams }
+        Self::divide(layout, shape, Some(profile), false)
     }
 
-    /// Where the LPs of each worker end, host after host.
-    pub fn worker_ends(&self) -> Vec<u32> {
-        let cuts = (0..self.shape.hosts()).flat_map(|rank| self.worker_cuts(rank).split_off(1));
-        cuts.map(|cut| self.seams.lps[cut]).collect()
+    /// Deals it by a measured load, even if that sends more events between hosts.
+    pub fn dealt(layout: &[Segment], shape: &Shape, profile: &Profile) -> Self {
+        Self::divide(layout, shape, Some(profile), true)
+    }
+
+    fn divide(layout: &[Segment], shape: &Shape, profile: Option<&Profile>, must_deal: bool) -> Self {
+        let (mut seams, all, capacities) = (Seams::new(layout), 0..layout.len(), shape.capacities());
+        let mut cuts = seams.split(all.clone(), &shape.workers, HOST_SLACK, Time::ZERO);
+        let least = seams.least_lookahead(&cuts);
+        if let Some(profile) = profile {
+            seams.weigh(profile);
+            cuts = seams.split(all, &capacities, HOST_SLACK, least.unwrap_or(Time::ZERO));
+        }
+        let deal: Deal = match least.filter(|&least| must_deal || seams.has_groups(least)) {
+            Some(least) => seams.deal(&capacities, least),
+            None => cuts.windows(2).map(|ends| ends[0]..ends[1]).zip(0..).collect(),
+        };
+        let owners =
+            Owners::new(shape.hosts(), deal.iter().map(|(range, rank)| (seams.lps[range.end], *rank)));
+        Self { shape: shape.clone(), seams, deal, owners }
+    }
+
+    /// Which host has each LP.
+    pub fn owners(&self) -> &Owners {
+        &self.owners
     }
 
     /// The least delay between two workers.
     pub fn lookahead(&self) -> Time {
-        let cuts = Vec::from_iter((0..self.shape.hosts()).flat_map(|rank| self.worker_cuts(rank)));
-        self.seams.least_lookahead(&cuts).unwrap_or(Time::MAX)
+        let within = (0..self.shape.hosts()).filter_map(|rank| {
+            let seams = self.seams_of(rank);
+            seams.least_lookahead(&self.worker_cuts(&seams, rank))
+        });
+        within.chain(self.between_hosts()).min().unwrap_or(Time::MAX)
     }
 
-    fn worker_cuts(&self, rank: usize) -> Vec<usize> {
+    /// The least delay between two hosts, if two have any LPs.
+    pub fn between_hosts(&self) -> Option<Time> {
+        let cuts = [0].into_iter().chain(self.deal.iter().map(|(range, _)| range.end));
+        self.seams.least_lookahead(&Vec::from_iter(cuts))
+    }
+
+    /// One host's segments, as a layout of their own.
+    fn seams_of(&self, rank: usize) -> Seams {
+        self.seams
+            .select(self.deal.iter().filter(|(_, owner)| *owner == rank).map(|(range, _)| range.clone()))
+    }
+
+    fn worker_cuts(&self, seams: &Seams, rank: usize) -> Vec<usize> {
         let shares = vec![1; self.shape.workers[rank]];
         let slack = if self.shape.hosts() > 1 { WORKER_SLACK_IN_A_CLUSTER } else { WORKER_SLACK };
-        self.seams.split(self.cuts[rank]..self.cuts[rank + 1], &shares, slack, Time::ZERO)
-    }
-
-    /// The LPs of one host.
-    pub fn host_lps(&self, rank: usize) -> Range<u32> {
-        self.seams.lps[self.cuts[rank]]..self.seams.lps[self.cuts[rank + 1]]
+        seams.split(0..seams.lps.len() - 1, &shares, slack, Time::ZERO)
     }
 
     /// Divides one host's LPs among its workers, and those into blocks of about `block_weight`.
     pub fn plan(&self, rank: usize, block_weight: u64) -> HostPlan {
-        let seams = &self.seams;
-        let mine = self.cuts[rank]..self.cuts[rank + 1];
-        let workers = self.worker_cuts(rank);
+        let seams = &self.seams_of(rank);
+        let mine = 0..seams.lps.len() - 1;
+        let workers = self.worker_cuts(seams, rank);
         let longest = || interior(&mine).map(|seam| seams.lookahead[seam]).max();
         let mut near = seams.least_lookahead(&workers).or_else(longest);
         if self.shape.hosts() == 1 {
@@ -122,21 +162,26 @@ impl Partition {
         }
         let far = match self.shape.hosts() {
             1 => near.unwrap_or(Time::ZERO),
-            _ => seams.least_lookahead(&self.cuts).unwrap_or(Time::ZERO),
+            _ => self.between_hosts().unwrap_or(Time::ZERO),
         };
+        let lps = self.owners.lps_of(rank);
+        // A block ends where one of the host's ranges does.
+        let near = near.filter(|&near| lps.len() < 2 || near < far);
         // With infinite lookahead the whole run would be one round, with no checkpoint inside it.
-        let finite = |lookahead| if lookahead == Time::MAX { seams.longest_finite() } else { lookahead };
+        let finite = |lookahead| if lookahead == Time::MAX { self.seams.longest_finite() } else { lookahead };
         let (near, far) = (finite(near.unwrap_or(far)), finite(far));
-        let blocks =
-            workers.windows(2).map(|share| seams.blocks(share[0]..share[1], near, block_weight)).collect();
-        HostPlan { rank, hosts: self.cuts.iter().map(|&cut| seams.lps[cut]).collect(), blocks, near, far }
+        let blocks = workers.windows(2).map(|share| {
+            let places = seams.blocks(share[0]..share[1], near, block_weight);
+            places.windows(2).flat_map(|ends| at_places(&lps, ends[0]..ends[1])).collect()
+        });
+        HostPlan { rank, owners: self.owners.clone(), blocks: blocks.collect(), near, far }
     }
 }
 
 impl HostPlan {
     /// How many hosts the run has.
     pub fn host_count(&self) -> usize {
-        self.hosts.len() - 1
+        self.owners.hosts()
     }
 
     /// Whether there are other hosts to talk to.
@@ -149,24 +194,14 @@ impl HostPlan {
         self.blocks.len()
     }
 
-    /// The LPs of the host.
-    pub fn lps(&self) -> Range<u32> {
-        self.hosts[self.rank]..self.hosts[self.rank + 1]
-    }
-
-    /// The LPs of one of its workers.
-    pub fn worker_lps(&self, worker: usize) -> Range<u32> {
-        let bounds = &self.blocks[worker];
-        bounds[0]..bounds[bounds.len() - 1]
-    }
-
-    /// How many LPs the whole model has.
-    pub fn all_lps(&self) -> u32 {
-        self.hosts[self.host_count()]
+    /// The LPs of the host, ascending.
+    pub fn lps(&self) -> Vec<Range<u32>> {
+        self.owners.lps_of(self.rank)
     }
 }
 
 /// A layout as running totals. Seam `i` lies before segment `i`, so the two ends are seams too.
+#[derive(Clone)]
 struct Seams {
     lps: Vec<u32>,
     /// The model's weights, which blocks are cut by, and the load, which shares are.
@@ -292,11 +327,15 @@ mod tests {
         (0..460 * 32).map(segment).collect()
     }
 
+    fn lps_by_worker(plan: &HostPlan) -> Vec<usize> {
+        plan.blocks.iter().map(|blocks| blocks.iter().map(Range::len).sum()).collect()
+    }
+
     #[test]
     fn a_few_workers_get_whole_groups_as_their_blocks() {
         let plan = Partition::new(&dragonfly(), &Shape::even(1, 32)).plan(0, 8000);
         assert_eq!((plan.near, plan.far), (GLOBAL, GLOBAL));
-        assert!(plan.blocks.iter().all(|bounds| (15..=16).contains(&bounds.len())));
+        assert!(plan.blocks.iter().all(|blocks| (14..=15).contains(&blocks.len())));
     }
 
     #[test]
@@ -313,7 +352,7 @@ mod tests {
     fn hosts_get_whole_groups_even_when_their_workers_cannot() {
         let plan = Partition::new(&dragonfly(), &Shape::even(100, 1600)).plan(0, 8000);
         assert_eq!((plan.near, plan.far), (LOCAL, GLOBAL));
-        assert!((0..16).all(|worker| plan.worker_lps(worker).len() == 170));
+        assert_eq!(lps_by_worker(&plan), [170; 16]);
     }
 
     #[test]
@@ -326,16 +365,15 @@ mod tests {
     fn a_busy_tenth_is_spread_over_most_workers_but_hosts_keep_whole_groups() {
         let loads = Vec::from_iter((0..460 * 32 * 17).map(|lp| u32::from(lp < 46 * 32 * 17)));
         let by_load = |shape| Partition::by_load(&dragonfly(), &shape, &Profile::of_lps(&loads, 1000));
-        let ends = by_load(Shape::even(1, 32)).worker_ends();
-        assert_eq!(ends.partition_point(|&end| end <= 46 * 32 * 17), 26);
+        let workers = by_load(Shape::even(1, 32)).plan(0, 8000).blocks;
+        assert_eq!(workers.partition_point(|blocks| blocks[blocks.len() - 1].end <= 46 * 32 * 17), 26);
         assert_eq!(by_load(Shape::even(100, 800)).plan(0, 8000).far, GLOBAL);
     }
 
     #[test]
     fn more_workers_than_segments_leaves_some_with_nothing() {
         let plan = Partition::new(&dragonfly()[..3], &Shape::even(1, 100)).plan(0, 8000);
-        let sizes: Vec<_> =
-            (0..100).map(|worker| plan.worker_lps(worker).len()).filter(|&lps| lps > 0).collect();
+        let sizes = Vec::from_iter(lps_by_worker(&plan).into_iter().filter(|&lps| lps > 0));
         assert_eq!(sizes, [17, 17, 17]);
     }
 }
