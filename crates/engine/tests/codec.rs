@@ -110,6 +110,26 @@ fn an_event_on_a_known_link_takes_little_more_than_what_is_new_in_it() {
 }
 
 #[test]
+fn a_link_is_known_again_whatever_the_sizes_of_its_packets_and_credits() {
+    let round = |round: u64| {
+        let entry = |link: u64| {
+            let (key, size) =
+                (Key::from_plain([round, mix(link / 2) >> 40]), mix(link ^ round << 20) as u32 % 4096);
+            let credit = Envelope { key, to: LpId(mix(!link / 2) as u32 >> 8), event: size };
+            if link.is_multiple_of(2) {
+                Entry::Passive(credit)
+            } else {
+                Entry::Event(credit.map(|_| Sample::OnLink([size, 4])))
+            }
+        };
+        Vec::from_iter((0..1000).map(entry))
+    };
+    let mut connection = Connection::default();
+    connection.carry(&round(0));
+    assert!(connection.carry(&round(1)) < 2200);
+}
+
+#[test]
 fn a_batch_that_is_cut_short_or_garbled_causes_no_panic() {
     let frame = Connection::default().write(&Vec::from_iter((0..40).map(|number| assorted(number, 3))));
     for at in 1..frame.len() {

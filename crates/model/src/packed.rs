@@ -28,7 +28,7 @@ impl Packed {
         Self { form, is_on_link: false, fields }
     }
 
-    /// Says that the event crosses a link: many others have the same sender, receiver, form and first field.
+    /// Says that the event crosses a link: many others have the same sender, receiver and form.
     /// Hosts then remember the last of those, and send the next in far fewer bits.
     #[inline]
     #[must_use]

@@ -33,6 +33,11 @@ impl Grid {
         Self { hosts, side: sides.min_by_key(|&side| peers(side)).unwrap_or(1), steps }
     }
 
+    /// How many hosts it has.
+    pub(crate) fn hosts(&self) -> usize {
+        self.hosts
+    }
+
     /// The hosts that `host` sends to or hears from, ascending.
     pub fn peers(&self, host: usize) -> Vec<usize> {
         let linked =

@@ -4,6 +4,8 @@
 //! the length of the serialised events | those events | for each table: whether it has rows, and those
 //! ```
 
+use std::array::from_fn;
+
 use warpsim_model::{Envelope, Event, Packed};
 
 use super::bits::{Reader, Writer};
@@ -21,11 +23,27 @@ const NARROW_TABLES: usize = 3;
 /// The tables of wide rows: two for each form. Here as above, only those with odd numbers have links.
 const WIDE_TABLES: usize = 2 * Packed::FORMS as usize;
 
+/// The most links that a host remembers for one form and direction, on all its connections, beyond a batch on each.
+const LINKS_OF_A_HOST: usize = 1 << 19;
+
 /// What one end of a connection remembers of all that has crossed it in one direction.
-#[derive(Default)]
 pub struct Dictionary {
     narrow: [Links<NARROW>; NARROW_TABLES],
     wide: [Links<WIDE>; WIDE_TABLES],
+}
+
+impl Dictionary {
+    /// For a run on so many hosts. The two ends of a connection must agree on that.
+    pub fn new(hosts: usize) -> Self {
+        let most = LINKS_OF_A_HOST / hosts.max(1) + MOST_ROWS;
+        Self { narrow: from_fn(|_| Links::new(most)), wide: from_fn(|_| Links::new(most)) }
+    }
+}
+
+impl Default for Dictionary {
+    fn default() -> Self {
+        Self::new(2)
+    }
 }
 
 /// Writes and reads batches, one at a time. It keeps nothing between them but its memory.

@@ -18,15 +18,20 @@ pub(super) struct Links<const N: usize> {
     /// Links with the same bits are taken for one, which only makes their rows longer. So the index is a quarter of
     /// the size of a map, which matters because it has left the cache by the next round.
     slots: Vec<u32>,
-}
-
-impl<const N: usize> Default for Links<N> {
-    fn default() -> Self {
-        Self { last_rows: Vec::new(), last_literal: [0; N], slots: Vec::new() }
-    }
+    /// It forgets all links rather than remember more than so many.
+    most: usize,
 }
 
 impl<const N: usize> Links<N> {
+    pub fn new(most: usize) -> Self {
+        Self {
+            last_rows: Vec::new(),
+            last_literal: [0; N],
+            slots: Vec::new(),
+            most: most.min(1 << LINK_BITS),
+        }
+    }
+
     /// Makes sure that the index has a free slot.
     pub fn begin_lookups(&mut self) {
         if self.slots.is_empty() {
@@ -58,20 +63,19 @@ impl<const N: usize> Links<N> {
         None
     }
 
-    /// Forgets all links, unless so many more can be numbered.
+    /// Forgets all links, unless so many more would fit.
     pub fn make_room_for(&mut self, links: usize) {
-        if self.last_rows.len() + links > 1 << LINK_BITS {
-            *self = Self::default();
+        if self.last_rows.len() + links > self.most {
+            *self = Self::new(self.most);
         }
     }
 
     /// Where the search for a row's link begins, and the high bits of its slot, which are never all zero.
     #[inline(always)]
     fn locate(&self, row: &[u32; N]) -> (usize, u32) {
-        let [receiver, sender, first]: [u32; LINK_COLUMNS] = *row.first_chunk().expect("it names a link");
+        let [receiver, sender]: [u32; LINK_COLUMNS] = *row.first_chunk().expect("it names a link");
         let ends = u64::from(receiver) << 32 | u64::from(sender);
-        let product =
-            u128::from(ends ^ 0x243f_6a88_85a3_08d3) * u128::from(u64::from(first) ^ 0x9e37_79b9_7f4a_7c15);
+        let product = u128::from(ends ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
         let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         ((hash >> 40) as usize & (self.slots.len() - 1), (hash as u32 | 1 << LINK_BITS) & !NUMBER_MASK)
     }

@@ -4,12 +4,13 @@
 //! receiver | sender | first field | time, low | time, high | the sender's count | the other fields
 //! ```
 //!
-//! The first three name the entry's *link*. A key's depth is nearly always zero, and goes above the two LPs.
+//! The first two name the entry's *link*, so a model has only as many as it has pairs of neighbours.
+//! A key's depth is nearly always zero, and goes above the two LPs.
 
 use warpsim_model::{Envelope, Key, LpId, Packed};
 
 /// The columns that name the link, and those that all rows have.
-pub(super) const LINK_COLUMNS: usize = 3;
+pub(super) const LINK_COLUMNS: usize = 2;
 const HEAD: usize = 6;
 
 /// The widths of rows with one field, and of those with a [`Packed`] event's.

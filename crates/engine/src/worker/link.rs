@@ -64,8 +64,8 @@ impl Link {
             is_source: grid.step_between(peer, me).is_some(),
             outgoing: Vec::new(),
             incoming: Vec::new(),
-            sent: Box::default(),
-            received: Box::default(),
+            sent: Box::new(Dictionary::new(grid.hosts())),
+            received: Box::new(Dictionary::new(grid.hosts())),
         }
     }
 
