@@ -235,7 +235,10 @@ impl Work {
                 Some(ended) = subtasks.join_next() => ended.map_err(|panic| Failure::Crashed(panic.to_string()))??,
                 Some(item) = events.recv() => match item {
                     PoolEvent::Progress(_) if !*is_reported.borrow() => {}
-                    PoolEvent::Progress(progress) => context.raise(Event::Show(Status::Progress(progress))),
+                    PoolEvent::Progress(progress) => {
+                        context.tell(Input::Committed(plan.epoch, progress.committed));
+                        context.raise(Event::Show(Status::Progress(progress)));
+                    }
                     PoolEvent::Loads(loads) => context.tell(Input::Loads(plan.epoch, loads.into())),
                     PoolEvent::Starved(it) => context.tell(Input::Starved(plan.epoch, it.is_short_of_cores().then_some(it.lost_time))),
                     PoolEvent::Rows(batch) => _ = log.send(Entry::Rows(batch)),
@@ -295,7 +298,7 @@ async fn store_checkpoints(
         }
         let (checkpoint, of, began) =
             (CheckpointId { time, epoch: plan.epoch }, plan.working().count() as u32, Instant::now());
-        context.tell(Input::Storing(checkpoint));
+        context.tell(Input::Storing(checkpoint, shards.iter().map(|shard| shard.bytes.len() as u64).sum()));
         let (places, owners) = (owners.places_of(rows.rank as usize), owners.clone());
         let id =
             CheckpointFileId { checkpoint, rank: rows.rank, of, first_lp: places.start, end_lp: places.end };
@@ -307,8 +310,8 @@ async fn store_checkpoints(
         replication::replicate(context, &file, &replication::holders_for(context, plan, context.me)).await?;
         let copying = began.elapsed() - packing;
         tracing::info!(%time, bytes = file.bytes().len(), ?pause, ?packing, ?copying, "stored a checkpoint");
-        // Packing takes the workers' cores, and copying a share of the network.
-        context.tell(Input::Stored(checkpoint, Stored { totals, rows, cost: pause + packing + copying / 4 }));
+        // What copying costs shows only in the pace of the whole run, which the leader measures.
+        context.tell(Input::Stored(checkpoint, Stored { totals, rows, cost: pause + packing }));
     }
     Ok(())
 }

@@ -13,6 +13,7 @@ use crate::eviction::SlowHostDetector;
 use crate::leader::Context;
 use crate::message::{Activity, Measurements, Work};
 use crate::migration::Migration;
+use crate::slowdown::SlowdownMeter;
 use crate::view_change::Followers;
 use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
 
@@ -42,8 +43,9 @@ pub(crate) struct Epoch {
     pub retention: Option<Retention>,
     /// The last commit that etcd has accepted.
     pub committed: Option<Commit>,
-    /// What the last checkpoint cost the median host.
+    /// What the last checkpoint cost the median host's workers, and what checkpoints cost the whole run.
     pub cost: Option<Duration>,
+    slowdown: SlowdownMeter,
     pub migration: Option<Migration>,
     pub slow_hosts: SlowHostDetector,
     pub balancer: Balancer,
@@ -60,6 +62,7 @@ impl Epoch {
             is_durable: config.can_commit(plan.members.iter().map(|member| member.host)),
             is_up_to_date: plan.has_every_record(config),
             have_all_resumed: false,
+            slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(
                 now,
@@ -209,6 +212,9 @@ impl Epoch {
     /// Asks for a checkpoint, if one is due. The interval runs on from the last one of an earlier epoch, or
     /// failures that came more often would stop all progress.
     pub fn request_checkpoint(&mut self, cx: &mut Context) {
+        if let Some(reading) = cx.me.progress {
+            self.slowdown.note(reading, Some(self.recorded_at).filter(|&at| Some(at) > self.requested));
+        }
         let interval = cx.config.checkpoint_every.unwrap_or_else(|| self.interval_by_cost(cx));
         let first = cx
             .me
@@ -219,18 +225,20 @@ impl Epoch {
             || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));
         if is_due && cx.me.storing.is_none() && self.recording == self.recorded {
             self.requested = Some(cx.now);
+            self.slowdown.begin();
             cx.out.act(Action::Checkpoint);
         }
     }
 
     fn interval_by_cost(&self, cx: &Context) -> Duration {
         let [least, most] = timeouts::CHECKPOINT_INTERVAL;
-        let by_cost = match (self.cost, cx.config.host_count()) {
-            (None, 1) => most,
-            (None, _) => timeouts::FIRST_CHECKPOINT,
-            (Some(cost), 1) => cost.saturating_mul(INTERVAL_OVER_COST_ALONE),
-            (Some(cost), _) => cost.saturating_mul(INTERVAL_OVER_COST),
-        };
+        let by_cost =
+            match (self.cost.map(|cost| cost.max(self.slowdown.cost(cx.now))), cx.config.host_count()) {
+                (None, 1) => timeouts::FIRST_CHECKPOINT_ALONE,
+                (None, _) => timeouts::FIRST_CHECKPOINT,
+                (Some(cost), 1) => cost.saturating_mul(INTERVAL_OVER_COST_ALONE),
+                (Some(cost), _) => cost.saturating_mul(INTERVAL_OVER_COST),
+            };
         // The longer nothing has failed, the less likely it is to. And each epoch that has ended before its first
         // checkpoint was stored brings this one's forward.
         by_cost.max((cx.now - self.began) / 20).clamp(least, most) / cx.me.setbacks.clamp(1, 4)

@@ -177,8 +177,8 @@ impl SlowHostDetector {
 /// The working hosts whose copies of the latest checkpoint are late, and by how much. A host is to blame if
 /// every copy to it took longer than its sender's quickest, or every copy from it longer than its receiver's.
 fn lateness(measured: &[(HostId, &Measurements)]) -> Vec<(HostId, Duration)> {
-    let copies =
-        measured.iter().flat_map(|(from, its)| its.copy_times.iter().map(|&(to, time)| ([*from, to], time)));
+    let copies = copy_times_at_equal_sizes(measured);
+    let copies = copies.iter().copied();
     let least_by_end = |time_of: &dyn Fn([HostId; 2], usize, Duration) -> Duration| {
         let mut least = BTreeMap::new();
         for ((ends, time), end) in copies.clone().flat_map(|copy| [(copy, 0), (copy, 1)]) {
@@ -198,4 +198,51 @@ fn lateness(measured: &[(HostId, &Measurements)]) -> Vec<(HostId, Duration)> {
     let limit = median.saturating_mul(LATE_COPIES.0).saturating_add(LATE_COPIES.1);
     let worst = |host| excess.get(&(host, 0)).max(excess.get(&(host, 1)));
     measured.iter().filter_map(|&(host, _)| Some((host, worst(host)?.checked_sub(limit)?))).collect()
+}
+
+/// Each copy's sender and receiver, and its time. A host with busy LPs has a large file, which delays all copies that
+/// it sends or gets meanwhile. So a time is scaled down by how much larger than usual the largest file at either end is.
+fn copy_times_at_equal_sizes(measured: &[(HostId, &Measurements)]) -> Vec<([HostId; 2], Duration)> {
+    let copies = measured.iter().flat_map(|(from, its)| {
+        its.copy_times.iter().map(move |&(to, time)| ([*from, to], its.file_bytes, time))
+    });
+    let mut largest = BTreeMap::new();
+    for (ends, bytes, _) in copies.clone() {
+        ends.into_iter().for_each(|end| {
+            _ = largest.entry(end).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes)
+        });
+    }
+    let mut sizes = Vec::from_iter(copies.clone().map(|(_, bytes, _)| bytes.max(1)));
+    sizes.sort_unstable();
+    let at_usual_size = |([from, to], _, time): ([HostId; 2], u64, Duration)| {
+        let excess = largest[&from].max(largest[&to]) as f64 / sizes[sizes.len() / 2] as f64;
+        ([from, to], Duration::try_from_secs_f64(time.as_secs_f64() / excess.max(1.0)).unwrap_or(time))
+    };
+    copies.map(at_usual_size).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Who is found slow among eight hosts, if the file of host 2 is so many times as large as the others, and all
+    /// copies to it and from it take so many times as long.
+    fn slow_host(larger: u64, longer: u32) -> Option<HostId> {
+        let measure = |from: u32| {
+            let time = |to: u32| Duration::from_millis(400) * if from == 2 || to == 2 { longer } else { 1 };
+            let copy_times = [(from + 3) % 8, (from + 5) % 8].map(|to| (HostId(to), time(to))).into();
+            let file_bytes = 10_000_000 * if from == 2 { larger } else { 1 };
+            Measurements { file_bytes, copy_times, ..Measurements::default() }
+        };
+        let all = Vec::from_iter((0..8).map(measure));
+        SlowHostDetector::default().find(&Vec::from_iter((0..8).map(HostId).zip(&all))).map(|(host, _)| host)
+    }
+
+    #[test]
+    fn a_host_whose_copies_take_longer_only_because_they_are_larger_is_not_slow() {
+        assert_eq!(
+            [slow_host(10, 10), slow_host(1, 10), slow_host(3, 30)],
+            [None, Some(HostId(2)), Some(HostId(2))]
+        );
+    }
 }

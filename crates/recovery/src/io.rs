@@ -30,12 +30,14 @@ pub enum Input {
     DiskSilent(Duration),
     /// Answers [`Action::Start`]: the workers are running, and [`Inventory::has_joined`] is synced.
     Started(EpochId, Pids),
+    /// How many events the whole run has committed.
+    Committed(EpochId, u64),
     /// What this host's workers have had to do lately.
     Loads(EpochId, Arc<[Load]>),
     /// Whether this machine has lately kept its workers from running, and if so, what that has cost the run.
     Starved(EpochId, Option<Duration>),
-    /// The workers have taken a checkpoint, and this host begins to store its file.
-    Storing(CheckpointId),
+    /// The workers have taken a checkpoint, and this host begins to store its file, which has so many bytes of state.
+    Storing(CheckpointId, u64),
     /// That replica has synced the file. With no replicas, this host names itself.
     Copied(CheckpointId, HostId),
     /// The file and the rows before it are synced here and on all replicas.
@@ -104,7 +106,7 @@ pub struct Stored {
     pub totals: Totals,
     /// The table rows that it has stored in this epoch.
     pub rows: PieceRange,
-    /// The wall time that the checkpoint has cost its workers.
+    /// The wall time that saving and packing it has cost its workers.
     pub cost: Duration,
 }
 

@@ -23,6 +23,7 @@ mod node;
 mod participant;
 mod plan;
 mod shutdown;
+mod slowdown;
 pub mod timeouts;
 mod view_change;
 mod waiting;

@@ -122,7 +122,9 @@ pub(crate) struct Work {
 pub(crate) struct Measurements {
     pub starved: Option<Duration>,
     pub loads: Option<Arc<[Load]>>,
-    /// How long each copy of its latest checkpoint file took, or has taken so far.
+    /// The bytes of state in its latest checkpoint file.
+    pub file_bytes: u64,
+    /// How long each copy of that file took, or has taken so far.
     pub copy_times: Vec<(HostId, Duration)>,
 }
 

@@ -10,6 +10,7 @@ use crate::etcd::LocalMember;
 use crate::eviction::Evictions;
 use crate::failure_policy::Tally;
 use crate::message::{Activity, Heartbeat, Measurements, Outbox, Report, Stage, Status, Work};
+use crate::slowdown::Reading;
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub(crate) struct Participant {
     retention: Option<Retention>,
     resumption: Resumption,
     announced: Option<Time>,
+    /// How far the workers of this epoch had got when they last said so.
+    pub progress: Option<Reading>,
     /// When this host last recorded a checkpoint.
     pub recorded_at: Duration,
     /// How many view changes there have been since the last checkpoint.
@@ -67,7 +70,7 @@ impl Participant {
     }
 
     pub fn stand_down(&mut self, out: &mut Outbox) {
-        (self.measurements, self.storing) = Default::default();
+        (self.measurements, self.storing, self.progress) = Default::default();
         if let Activity::Working(..) = std::mem::take(&mut self.activity) {
             out.act(Action::Stop);
         }
@@ -198,7 +201,9 @@ impl Participant {
                 Input::Failed(of, failure) if of == epoch => _ = work.failure.get_or_insert(failure),
                 Input::Loads(of, loads) if of == epoch => self.measurements.loads = Some(loads),
                 Input::Starved(of, lost) if of == epoch => self.measurements.starved = lost,
-                Input::Storing(id) if id.epoch == epoch => {
+                Input::Committed(of, events) if of == epoch => self.progress = Some((now, events)),
+                Input::Storing(id, bytes) if id.epoch == epoch => {
+                    self.measurements.file_bytes = bytes;
                     (self.storing, self.measurements.copy_times) = (Some((id, now)), Vec::new());
                 }
                 Input::Copied(id, to) => {

@@ -39,9 +39,11 @@ pub const GIVE_UP: Duration = millis(120_000);
 /// A host that arrives waits this long for each that works, by when its share is worth a new epoch.
 pub const ADMISSION: Duration = millis(400);
 /// The least and the most time between checkpoints, unless the user sets it.
-pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(5_000)];
+pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(60_000)];
 /// The longest that an epoch works before a checkpoint that is overdue, or whose cost is not yet known.
 pub const FIRST_CHECKPOINT: Duration = millis(1_000);
+/// How long a lone host works before a checkpoint whose cost is not yet known.
+pub const FIRST_CHECKPOINT_ALONE: Duration = millis(5_000);
 /// Lost copies of a checkpoint are made again only if no newer one is taken within this time.
 pub const REPAIR: Duration = millis(2_000);
 /// How long the commit at `--until` may wait for hosts or for etcd.

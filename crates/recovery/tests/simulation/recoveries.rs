@@ -190,12 +190,14 @@ fn a_machine_that_is_replaced_every_five_seconds_leaves_more_than_half_of_the_sp
 }
 
 #[test]
-fn the_interval_between_checkpoints_follows_their_cost_up_to_five_seconds() {
-    for (cost, commits) in [(SECOND / 10, 14..=16), (SECOND, 4..=4)] {
+fn the_interval_between_checkpoints_follows_their_cost_up_to_a_minute() {
+    for (cost, seconds, commits) in
+        [(SECOND / 10, 20, 14..=16), (SECOND, 30, 3..=3), (9 * SECOND, 125, 3..=3)]
+    {
         let mut world = World::new(1, Setup { checkpoint_every: None, ..Setup::of(3) });
         world.checkpoint_cost = cost;
         world.boot_all();
-        world.run_for(20 * SECOND);
+        world.run_for(seconds * SECOND);
         assert!(commits.contains(&world.promises.records.len()), "{}", world.promises.records.len());
     }
 }

@@ -97,7 +97,7 @@ impl World {
                     false => self.queue(at, DiskTask::Write(file, is_shared)),
                 }
             }
-            return self.tell(host, Input::Storing(file.checkpoint));
+            return self.tell(host, Input::Storing(file.checkpoint, 1));
         };
         let synced = self.promises.files.get(&(file.checkpoint, file.rank)).cloned().unwrap_or_default();
         for at in Vec::from_iter(awaited.extract_if(.., |&at| synced.contains(&(!is_shared).then_some(at)))) {
