@@ -21,7 +21,7 @@ use crate::{Network, Scenario, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 13;
+    const VERSION: u32 = 14;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -29,7 +29,8 @@ impl FromScenario for Network {
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let router = RouterDesign::new(&given.router, transport.largest_packet())?;
-        let mut links = Links::new(given.links, router.delay, transport.largest_packet())?;
+        let mut links =
+            Links::new(given.links, router.delay + router.credit_delay, transport.largest_packet())?;
         let kinds = Kinds::installed();
         let (routing, keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
@@ -39,11 +40,13 @@ impl FromScenario for Network {
         let blueprint = &mut topology::Blueprint { paths: rule.traits().paths, links: &mut links, inputs };
         let topology = (topology.build)(&keys, blueprint)?;
         links.report_unused_latencies(inputs);
-        let placement = Placement::new(&*topology, &links);
+        let overhead = router.least_overhead(&links, transport.wire_bytes(0));
+        let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
+        let placement = Placement::new(&*topology, &links, hello.map_or(overhead, |hello| hello.lead));
         let mut network = Self {
             seed: given.seed,
             routing: Routing::new(&given, routing.name, rule, &*topology, inputs)?,
-            hello: given.hello.as_ref().map(Hello::new).transpose()?,
+            hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
             express: None,

@@ -88,7 +88,7 @@ impl Express {
             port.used[channel] += bytes;
             port.reserved = port.reserved.wrapping_add(bytes);
         }
-        let (mut onward, gone_at) = (*packet, port.free_at.0);
+        let (mut onward, credit_at) = (*packet, port.free_at.0 + network.router.credit_delay.0);
         (onward.input, onward.hops, onward.class) = (port.peer_port, packet.hops.saturating_add(1), class);
         cx.send(
             port.peer,
@@ -103,7 +103,7 @@ impl Express {
             channel: Channel(packet.class.min(self.last_channel)),
             bytes,
         };
-        cx.send(upstream, Time(gone_at + self.latencies[input_link.index() % KINDS] - now), credit);
+        cx.send(upstream, Time(credit_at + self.latencies[input_link.index() % KINDS] - now), credit);
         Some(())
     }
 

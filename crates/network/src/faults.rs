@@ -67,6 +67,13 @@ impl Faults {
         self.events.iter().any(|&(.., fault)| fault == Fault::DuplicateCredit)
     }
 
+    /// Whether a `stale-hello` is planted in a router at one of these times.
+    pub fn has_stale_hello(&self, lp: LpId, times: Range<Time>) -> bool {
+        let mut planted =
+            self.events.range((lp, times.start, Fault::Failure)..(lp, times.end, Fault::Failure));
+        planted.any(|&(.., fault)| fault == Fault::StaleHello)
+    }
+
     pub fn ever_down(&self, lp: LpId, port: PortId) -> bool {
         self.outages.contains_key(&(lp, port))
     }

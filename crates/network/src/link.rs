@@ -110,6 +110,7 @@ pub struct Links {
     pub given: scenario::Links,
     /// For each tier, whether any link has the latency that the scenario gives it.
     uses_latency: [bool; 3],
+    /// What a router adds to the round trip of a credit.
     router_delay: Time,
     largest_packet: u32,
     /// Whether bandwidths differ, so that a packet may leave a router faster than it came.

@@ -39,10 +39,12 @@ pub struct Placement {
     /// The least latency between two routers, and between two of different clusters.
     near: Time,
     far: Time,
+    /// Every event between two routers takes at least this much longer than their [separation](Self::separation).
+    overhead: Time,
 }
 
 impl Placement {
-    pub fn new(topology: &dyn Topology, links: &Links) -> Self {
+    pub fn new(topology: &dyn Topology, links: &Links, overhead: Time) -> Self {
         let mut sites = Vec::new();
         let mut first_endpoint = 0;
         for router in 0..topology.shape().routers {
@@ -65,6 +67,7 @@ impl Placement {
             given_numbers: topology.endpoint_numbers().map(Vec::from),
             near,
             far: topology.shape().between_clusters.unwrap_or(near),
+            overhead,
         }
     }
 
@@ -110,7 +113,7 @@ impl Placement {
         }
     }
 
-    /// A latency that no path between two routers beats, and that no seam between them exceeds.
+    /// A latency that no path between two routers beats, and that of the longest seam between them.
     #[inline]
     pub fn separation(&self, a: RouterId, b: RouterId) -> Time {
         if a == b {
@@ -127,8 +130,8 @@ impl Placement {
             let endpoints = self.sites[router.index()].endpoints;
             let weight =
                 ROUTER_WEIGHT + u32::from(topology.ports(router)) + endpoints * (1 + ENDPOINT_WEIGHT);
-            let lookahead = self.order.get(place + 1).map_or(self.far, |&next| self.separation(router, next));
-            Segment { lps: 1 + endpoints, weight, lookahead }
+            let latency = self.order.get(place + 1).map_or(self.far, |&next| self.separation(router, next));
+            Segment { lps: 1 + endpoints, weight, lookahead: latency.saturating_add(self.overhead) }
         };
         self.order.iter().enumerate().map(segment).collect()
     }

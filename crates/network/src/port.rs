@@ -109,7 +109,7 @@ impl Port {
             drop_packet(packet, start, network, cx);
             if self.far == Far::Router {
                 cx.schedule(
-                    self.free_at - now + link.latency * 2,
+                    self.free_at - now + link.latency * 2 + network.router.credit_delay,
                     Event::Credit { port: id, channel, bytes },
                 );
             }

@@ -76,6 +76,9 @@ pub struct Latency {
 pub struct Router {
     /// From the arrival of a packet's head until it may leave.
     pub delay: Time,
+    /// From the departure of a packet's last bit until its credit is sent back. Default: none.
+    #[serde(default)]
+    pub credit_delay: Time,
     /// For each virtual channel of each input. It must hold a packet: `mtu` + `header`.
     pub buffer: Bytes,
     /// Where packets wait. Default: `"voq"`.

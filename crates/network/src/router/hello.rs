@@ -1,6 +1,9 @@
 //! The hello protocol, by which a router finds out that a link has failed or has been repaired.
 //!
 //! Every router sends greeting number `k` to all its neighbours at `k` × `every`, from 1 on.
+//!
+//! A greeting takes only the link's latency, which is less than packets and credits do. So that it does not shorten
+//! the lookahead, its event is sent a little ahead of that time, with a delay that is so much longer.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,13 +23,17 @@ use crate::{Context, Network, scenario};
 pub struct Hello {
     every: Time,
     dead_after: u64,
+    /// How far ahead of its time a greeting's event is sent.
+    pub lead: Time,
 }
 
 impl Hello {
-    pub fn new(given: &scenario::Hello) -> Result<Self, Invalid> {
+    /// The lead is to be `wanted_lead`, unless greetings are too frequent for that.
+    pub fn new(given: &scenario::Hello, wanted_lead: Time) -> Result<Self, Invalid> {
         let keys = Keys("hello");
         let dead_after = keys.within("dead_after", Some(given.dead_after), 1..=u32::MAX.into())?;
-        Ok(Self { every: keys.period("every", Some(given.every))?, dead_after })
+        let every = keys.period("every", Some(given.every))?;
+        Ok(Self { every, dead_after, lead: wanted_lead.min(Time(every.0 / 2)) })
     }
 
     /// The round in which a router gives up on a link, if it hears nothing after greeting `heard`.
@@ -83,39 +90,42 @@ pub struct Greeter {
     /// The last greeting heard, by port.
     #[serde(with = "warpsim_model::in_bulk")]
     heard: Vec<u64>,
-    /// A planted bug.
-    pub repeats_next_greeting: bool,
 }
 
 impl Greeter {
     pub fn start(ports: u16, network: &Network, cx: &mut Context) -> Self {
         let Some(hello) = network.hello else { return Self::default() };
-        cx.schedule(hello.every, Event::HelloTimer);
+        cx.schedule(hello.every - hello.lead, Event::HelloTimer);
         Self { heard: vec![0; ports.into()], ..Self::default() }
     }
 
+    /// The timer goes off ahead of each round, for the greetings. If a neighbour has long been silent, it goes off
+    /// again at the round's own time, for the verdict.
     pub fn on_timer(&mut self, me: RouterId, ports: &mut [Port], network: &Network, cx: &mut Context) {
         let Some(hello) = network.hello else { return };
+        if cx.now() == hello.every * self.round {
+            for ((id, port), &heard) in (0..).map(PortId).zip(ports).zip(&self.heard) {
+                let Some(latency) = slower_direction(me, id, network) else { continue };
+                port.dead |= self.round >= hello.verdict_round(heard, latency);
+            }
+            return;
+        }
         self.round += 1;
-        // The bug goes back to the number that neighbours start from, which is old to all of them.
-        let sequence = if std::mem::take(&mut self.repeats_next_greeting) { 0 } else { self.round };
-        for ((id, port), &heard) in (0..).map(PortId).zip(ports).zip(&self.heard) {
-            if port.far != Far::Router {
-                continue;
-            }
-            if self.round > heard + hello.dead_after && !port.dead {
-                let latency = slower_direction(me, id, network).unwrap_or_default();
-                port.dead = self.round >= hello.verdict_round(heard, latency);
-            }
-            if !port.is_down(cx.now(), network) {
-                cx.send(
-                    port.peer,
-                    network.links[port.link].latency,
-                    Event::Greeting(Greeting { port: port.peer_port, sequence }),
-                );
+        let (time, mut is_any_silent) = (cx.now() + hello.lead, false);
+        // The planted bug goes back to the number that neighbours start from, which is old to all of them.
+        let is_stale = network.faults.has_stale_hello(cx.me(), time - hello.every..time);
+        let sequence = if is_stale { 0 } else { self.round };
+        for (port, &heard) in ports.iter().zip(&self.heard).filter(|(port, _)| port.far == Far::Router) {
+            is_any_silent |= self.round > heard + hello.dead_after;
+            if !port.is_down(time, network) {
+                let delay = hello.lead + network.links[port.link].latency;
+                cx.send(port.peer, delay, Event::Greeting(Greeting { port: port.peer_port, sequence }));
             }
         }
-        if cx.now() < HORIZON {
+        if is_any_silent {
+            cx.schedule(hello.lead, Event::HelloTimer);
+        }
+        if time < HORIZON {
             cx.schedule(hello.every, Event::HelloTimer);
         }
     }

@@ -28,6 +28,7 @@ use crate::event::{Event, Fault, Greeting};
 use crate::express::Express;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::keys::Keys;
+use crate::link::Links;
 use crate::loss::drop_packet;
 use crate::meter::Meter;
 use crate::packet::Packet;
@@ -42,6 +43,7 @@ const LARGEST_BUFFER: Bytes = Bytes(1 << 30);
 /// What all routers have in common.
 pub struct RouterDesign {
     pub delay: Time,
+    pub credit_delay: Time,
     /// The bytes of each virtual channel of each input.
     pub buffer: u32,
     pub queueing: Queueing,
@@ -60,7 +62,19 @@ impl RouterDesign {
             ));
         }
         let buffer = keys.within("buffer", Some(given.buffer), packet..=LARGEST_BUFFER)?.0 as u32;
-        Ok(Self { delay: keys.delay("delay", Some(given.delay))?, buffer, queueing: given.queueing })
+        Ok(Self {
+            delay: keys.delay("delay", Some(given.delay))?,
+            credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
+            buffer,
+            queueing: given.queueing,
+        })
+    }
+
+    /// The least time that anything takes from one router to the next, beyond the link's latency. A packet has
+    /// the router's delay to go through, and a credit waits for its packet's last bit and then for the credit delay.
+    pub fn least_overhead(&self, links: &Links, smallest_packet: u32) -> Time {
+        let serialisation = links.kinds().iter().map(|link| link.time_for(smallest_packet)).min();
+        self.delay.min(serialisation.unwrap_or_default() + self.credit_delay)
     }
 }
 
@@ -133,8 +147,7 @@ impl Router {
                 self.greeter.on_greeting(port, sequence, &mut self.ports[port])?
             }
             Event::Fault(Fault::DuplicateCredit) => self.ports.duplicates_next_credit = true,
-            Event::Fault(Fault::StaleHello) => self.greeter.repeats_next_greeting = true,
-            Event::Fault(Fault::Failure | Fault::Repair) => {}
+            Event::Fault(Fault::Failure | Fault::Repair | Fault::StaleHello) => {}
             _ => return Err(event.unexpected_at("a router")),
         }
         Ok(())

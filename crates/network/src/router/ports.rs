@@ -130,7 +130,7 @@ impl Ports {
         cx: &mut Context,
     ) {
         let Port { peer, peer_port, link, .. } = self[input];
-        let delay = gone_at - cx.now() + network.links[link].latency;
+        let delay = gone_at - cx.now() + network.router.credit_delay + network.links[link].latency;
         let credit = Event::Credit { port: peer_port, channel, bytes };
         cx.send(peer, delay, credit);
         if self.duplicates_next_credit {

@@ -84,7 +84,8 @@ fn a_graph_is_cut_at_its_long_links() {
     let file = "0,2,5ns\n2,4,5ns\n1,3,5ns\n3,5,5ns\n0,1,1us\n4,5,2us\n";
     let layout = graph(file).build().unwrap().layout();
     let seams: Vec<_> = layout.iter().map(|segment| segment.lookahead).collect();
-    assert_eq!(seams[..5], [5, 5, 1000, 5, 5].map(Time::from_ns));
+    // A header takes 4 ns on the wire.
+    assert_eq!(seams[..5], [9, 9, 1004, 9, 9].map(Time::from_ns));
 }
 
 #[test]

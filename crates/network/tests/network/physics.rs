@@ -1,5 +1,7 @@
 //! Results that theory knows.
 
+use warpsim_model::{Model, Time};
+
 use crate::study::*;
 
 const ONE_PACKET: &str = "messages = 1, size = '1200B', load = 1";
@@ -53,6 +55,27 @@ fn a_buffer_shorter_than_the_credit_loop_limits_a_link() {
     let outcome = study.flow(0, 1, "messages = 1, size = '1200kB', load = 1").run();
     // Two packets go in each loop of 435 + 30 + 100 + 435 ns.
     assert_near(outcome.real("message_latency_ps/max"), 500.0 * 1e6, 0.001);
+}
+
+#[test]
+fn a_credit_delay_lengthens_the_credit_loop() {
+    let study = mesh("[2]").with(UNRELIABLE).with("router.buffer = '2500B'\nlinks.latency.local = '435ns'");
+    let study = study.with("router.credit_delay = '250ns'");
+    let outcome = study.flow(0, 1, "messages = 1, size = '1200kB', load = 1").check();
+    assert_near(outcome.real("message_latency_ps/max"), 500.0 * 1.25e6, 0.002);
+}
+
+#[test]
+fn the_lookahead_is_the_least_delay_of_a_packet_or_a_credit_with_or_without_greetings() {
+    let wires = mesh("[3]").with("links.latency.local = '0ns'").uniform(50, 0.5);
+    for study in [wires.with(HELLO), wires] {
+        // A header takes 4 ns on the wire, and a router 30 ns.
+        for (credit_delay, lookahead) in [(0, 4), (10, 14), (100, 30)] {
+            let mut study = study.with(&format!("router.credit_delay = '{credit_delay}ns'"));
+            assert_eq!(study.build().unwrap().layout()[0].lookahead, Time::from_ns(lookahead));
+            study.run();
+        }
+    }
 }
 
 #[test]

@@ -38,6 +38,7 @@ fn router(dice: &mut Dice, packet: u64, scenario: &mut Scenario) -> Value {
     let buffer = packet * dice.pick(&[1, 1, 2, 4, 16]) + dice.pick(&[0, 0, 100]);
     json!({
         "delay": dice.time(0..=200),
+        "credit_delay": dice.maybe(0.3, |dice| dice.time(0..=200)),
         "buffer": format!("{buffer}B"),
         "queueing": dice.maybe(0.7, |dice| dice.pick(&["voq", "fifo"])),
         "virtual_channels": virtual_channels,
