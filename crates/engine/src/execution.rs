@@ -3,12 +3,11 @@
 //! An engine runs an event by [`Process::execute`], and by [`Process::handle`] alone only to coast forward.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{
-    Context, Counters, Effects, Envelope, Impossible, Key, LpId, Model, Output, Segment, Time, snapshot,
-};
+use warpsim_model::kernel::{self, Call, Counters};
+use warpsim_model::{Envelope, Impossible, Key, LpId, Model, Segment, snapshot};
 
 use crate::Diagnostic;
-use crate::breadcrumb::Breadcrumb;
+use crate::current_event::CurrentEvent;
 use crate::lookahead::Lookaheads;
 use crate::panics::{catch, hook};
 
@@ -22,22 +21,15 @@ pub(crate) struct Process<M: Model> {
 }
 
 impl<M: Model> Process<M> {
-    /// Builds an LP and tallies what it observes. What it sends is left in `effects`.
-    pub fn start(
-        model: &M,
-        id: LpId,
-        effects: &mut Effects<M>,
-        output: &mut Output<M::Statistics>,
-    ) -> Result<Self, Box<Diagnostic>> {
-        let mut counters = Counters::new(model.seed(), id);
-        let start = || model.start(&mut Context::new(id, Key::ZERO, &mut counters, effects));
-        let started = Breadcrumb::around(Key::ZERO, id, || catch("`start`", start))
-            .and_then(|state| tally(model, Key::ZERO, id, &effects.observations, output).map(|()| state));
-        effects.observations.clear();
-        match started {
+    /// Builds an LP. What it sends is left in the effects.
+    pub fn start(id: LpId, lookaheads: &Lookaheads, call: &mut Call<M>) -> Result<Self, Box<Diagnostic>> {
+        let (model, mut counters) =
+            (call.model, Counters::new(call.model.seed(), id, *lookaheads.neighbours_of(id)));
+        let cx = &mut kernel::context(call, id, Key::ZERO, &mut counters);
+        match CurrentEvent::around(Key::ZERO, id, || catch("`start`", || model.start(cx))) {
             Ok(state) => Ok(Self { counters, state }),
             Err(reason) => {
-                effects.clear();
+                call.effects.clear();
                 Err(Box::new(Diagnostic::of_start(model, id, &reason)))
             }
         }
@@ -57,43 +49,23 @@ impl<M: Model> Process<M> {
         })
     }
 
-    /// Runs an event: its handler, and then [`check_and_tally`]. It returns when the first of its sends is due.
-    ///
-    /// `effects` may hold the sends of earlier events, and no observations. If the event fails, it adds no sends.
+    /// Runs an event, and holds what it sends to the lookahead.
     #[inline(always)]
     pub fn execute(
         &mut self,
-        model: &M,
-        lookaheads: &Lookaheads,
         envelope: &Envelope<M::Event>,
-        effects: &mut Effects<M>,
-        output: &mut Output<M::Statistics>,
-    ) -> Result<Time, Impossible> {
-        let earlier = effects.sends.len();
-        self.handle(model, envelope, effects)
-            .and_then(|()| {
-                check_and_tally(
-                    model,
-                    lookaheads,
-                    envelope,
-                    &effects.sends[earlier..],
-                    &effects.observations,
-                    output,
-                )
-            })
-            .inspect_err(|_| effects.sends.truncate(earlier))
+        lookaheads: &Lookaheads,
+        call: &mut Call<M>,
+    ) -> Result<(), Impossible> {
+        self.handle(envelope, call)?;
+        lookaheads.check(call.model, envelope, &call.effects.sends)
     }
 
     /// Runs the handler. If it fails, the state stays as the handler left it.
-    #[inline(always)]
-    pub fn handle(
-        &mut self,
-        model: &M,
-        envelope: &Envelope<M::Event>,
-        effects: &mut Effects<M>,
-    ) -> Result<(), Impossible> {
-        let mut cx = Context::new(envelope.to, envelope.key, &mut self.counters, effects);
-        Breadcrumb::around(
+    #[inline(never)]
+    pub fn handle(&mut self, envelope: &Envelope<M::Event>, call: &mut Call<M>) -> Result<(), Impossible> {
+        let cx = &mut kernel::context(call, envelope.to, envelope.key, &mut self.counters);
+        CurrentEvent::around(
             envelope.key,
             envelope.to,
             #[inline(always)]
@@ -101,63 +73,11 @@ impl<M: Model> Process<M> {
                 catch(
                     "the handler",
                     #[inline(always)]
-                    || model.handle(&mut self.state, envelope.event, &mut cx),
+                    || kernel::deliver(&mut self.state, &envelope.event, cx),
                 )?
             },
         )
     }
-}
-
-/// Holds what a handler has sent to the lookahead, and tallies what it has observed. A failure of either is
-/// the event's.
-#[inline(always)]
-pub(crate) fn check_and_tally<M: Model>(
-    model: &M,
-    lookaheads: &Lookaheads,
-    envelope: &Envelope<M::Event>,
-    sends: &[Envelope<M::Event>],
-    observations: &[M::Observation],
-    output: &mut Output<M::Statistics>,
-) -> Result<Time, Impossible> {
-    let soonest = lookaheads.check(model, envelope, sends)?;
-    tally(model, envelope.key, envelope.to, observations, output)?;
-    Ok(soonest)
-}
-
-/// Adds the observations of `lp`'s event at `key` to `output`.
-///
-/// Statistics can't be read here, so whether this fails depends on the observations alone. An engine that
-/// speculates finds out ahead of time, by tallying into an output that it throws away.
-#[inline(always)]
-fn tally<M: Model>(
-    model: &M,
-    key: Key,
-    lp: LpId,
-    observations: &[M::Observation],
-    output: &mut Output<M::Statistics>,
-) -> Result<(), Impossible> {
-    if observations.is_empty() { Ok(()) } else { tally_some(model, key, lp, observations, output) }
-}
-
-#[inline(never)]
-fn tally_some<M: Model>(
-    model: &M,
-    key: Key,
-    lp: LpId,
-    observations: &[M::Observation],
-    output: &mut Output<M::Statistics>,
-) -> Result<(), Impossible> {
-    Breadcrumb::around(key, lp, || tally_marked(model, observations, output))
-}
-
-/// The same for a caller that has left the event's breadcrumb.
-#[inline(always)]
-pub(crate) fn tally_marked<M: Model>(
-    model: &M,
-    observations: &[M::Observation],
-    output: &mut Output<M::Statistics>,
-) -> Result<(), Impossible> {
-    catch("`tally`", || observations.iter().for_each(|&observation| model.tally(observation, output)))
 }
 
 /// How many LPs a layout has.

@@ -10,17 +10,17 @@ use crate::panics::hook;
 /// How many events ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
 const AHEAD: usize = 4;
 
-/// Fetches for the events that are a few places away among those `later`, whose earliest is last.
+/// Fetches for the events that are a few places away. `ahead` gives the one that has so many before it.
 /// The engine has `lps`, from the one that is numbered `first` on.
 #[inline(always)]
-pub(crate) fn fetch_ahead<M: Model>(
+pub(crate) fn fetch_ahead<'e, M: Model>(
     model: &M,
-    later: &[Envelope<M::Event>],
+    ahead: impl Fn(usize) -> Option<&'e Envelope<M::Event>>,
     lps: &[impl Borrow<Process<M>>],
     first: u32,
 ) {
     let ahead = |places: usize| {
-        let envelope = later.get(later.len().wrapping_sub(places))?;
+        let envelope = ahead(places - 1)?;
         Some((lps.get(envelope.to.0.wrapping_sub(first) as usize)?, &envelope.event))
     };
     if let Some((far, _)) = ahead(2 * AHEAD) {

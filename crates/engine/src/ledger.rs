@@ -4,7 +4,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Envelope, Event, LpId, Model, Output, Statistics, Summary, Time};
+use warpsim_model::{Credit, Envelope, Event, LpId, Model, Output, Statistics, Summary, Time};
 
 use crate::Diagnostic;
 use crate::panics::{catch, hook, silence_model_panics};
@@ -89,39 +89,26 @@ impl Totals {
 
     #[inline(always)]
     pub(crate) fn count<E: Event>(&mut self, envelope: &Envelope<E>) {
-        self.count_without_end(envelope);
-        self.note_end([envelope].into_iter());
-    }
-
-    /// For a caller that [notes the end](Self::note_end) once for many events.
-    #[inline(always)]
-    pub(crate) fn count_without_end<E: Event>(&mut self, envelope: &Envelope<E>) {
+        if let Some(credit) = hook("`as_credit`", || envelope.event.as_credit()) {
+            return self.count_credit(&envelope.map(|_| credit));
+        }
         if hook("`is_maintenance`", || envelope.event.is_maintenance()) {
             self.maintenance += 1;
         } else {
-            self.real = self.real.wrapping_add(1);
+            (self.real, self.end) = (self.real.wrapping_add(1), self.end.max(envelope.key.time()));
         }
         self.digest.0 = self.digest.0.wrapping_add(hash(envelope));
     }
 
-    /// Takes the time of the first real event among `latest_first`.
     #[inline(always)]
-    pub(crate) fn note_end<'a, E: Event>(&mut self, mut latest_first: impl Iterator<Item = &'a Envelope<E>>) {
-        if let Some(last) = latest_first.find(|envelope| !envelope.event.is_maintenance()) {
-            self.end = self.end.max(last.key.time());
-        }
-    }
-
-    #[inline(always)]
-    pub(crate) fn count_passive(&mut self, envelope: &Envelope<u32>) {
+    pub(crate) fn count_credit(&mut self, envelope: &Envelope<Credit>) {
         (self.real, self.end) = (self.real.wrapping_add(1), self.end.max(envelope.key.time()));
-        self.digest.0 = self.digest.0.wrapping_add(hash_plainly(envelope));
+        self.digest.0 = self.digest.0.wrapping_add(hash(envelope));
     }
 
-    /// Takes back the count of an event, but for its end.
-    pub(crate) fn uncount<E: Event>(&mut self, envelope: &Envelope<E>) {
-        let count = if envelope.event.is_maintenance() { &mut self.maintenance } else { &mut self.real };
-        *count = count.wrapping_sub(1);
+    /// Takes back the count of a credit that is about to be counted again.
+    pub(crate) fn uncount_credit(&mut self, envelope: &Envelope<Credit>) {
+        self.real = self.real.wrapping_sub(1);
         self.digest.0 = self.digest.0.wrapping_sub(hash(envelope));
     }
 }
@@ -138,36 +125,23 @@ impl fmt::Display for Digest {
 }
 
 #[inline(always)]
-fn hash<E: Event>(envelope: &Envelope<E>) -> u128 {
-    match hook("`to_passive`", || envelope.event.to_passive()) {
-        Some(word) => hash_plainly(&envelope.map(|_| word)),
-        None => hook(
-            "an event's `Hash`",
-            #[inline(always)]
-            || hash_plainly(envelope),
-        ),
-    }
-}
-
-#[inline(always)]
-fn hash_plainly<T: Hash>(envelope: &Envelope<T>) -> u128 {
+fn hash<T: Hash>(envelope: &Envelope<T>) -> u128 {
     let key = envelope.key.to_bits();
-    let mut hasher =
-        WideHasher { state: multiply((key >> 64) as u64 ^ SALTS[0], key as u64 ^ SALTS[1]), odd: None };
-    envelope.event.hash(&mut hasher);
-    hasher.finish_with(envelope.to.0.into())
+    let mut hasher = WideHasher { state: SALT, odd: None };
+    hasher.mix([(key >> 64) as u64, key as u64]);
+    hook(
+        "an event's `Hash`",
+        #[inline(always)]
+        || envelope.event.hash(&mut hasher),
+    );
+    hasher.mix([hasher.odd.unwrap_or(0), envelope.to.0.into()]);
+    hasher.state
 }
 
-const SALTS: [u64; 4] =
-    [0xa076_1d64_78bd_642f, 0xe703_7ed1_a0b4_28db, 0x8ebc_6af0_9c88_c6e3, 0x5899_65cc_7537_4cc3];
-
-#[inline(always)]
-fn multiply(a: u64, b: u64) -> u128 {
-    u128::from(a) * u128::from(b)
-}
+const SALT: u128 = 0xa076_1d64_78bd_642f_e703_7ed1_a0b4_28db;
 
 /// Takes two words at a time, in the manner of wyhash: it mixes one into each half of its state, and multiplies
-/// the halves. The state begins as a product of the key's halves, so no common payload makes a factor zero.
+/// the halves. The key comes first, so that no common payload makes a factor zero.
 struct WideHasher {
     state: u128,
     /// A word that waits for a second.
@@ -177,18 +151,7 @@ struct WideHasher {
 impl WideHasher {
     #[inline(always)]
     fn mix(&mut self, [first, second]: [u64; 2]) {
-        self.state = multiply((self.state >> 64) as u64 ^ first, self.state as u64 ^ second);
-    }
-
-    /// The last round takes no payload, so that the sum of many hashes is linear in none.
-    #[inline(always)]
-    fn finish_with(mut self, receiver: u64) -> u128 {
-        match self.odd {
-            Some(word) => self.mix([word, receiver]),
-            None => self.state ^= u128::from(receiver),
-        }
-        self.mix([SALTS[2], SALTS[3]]);
-        self.state
+        self.state = u128::from((self.state >> 64) as u64 ^ first) * u128::from(self.state as u64 ^ second);
     }
 }
 
@@ -221,9 +184,12 @@ impl Hasher for WideHasher {
         self.write_u64(value as u64);
     }
 
+    #[inline(always)]
     fn write(&mut self, bytes: &[u8]) {
-        for chunk in bytes.chunks(8) {
-            self.write_u64(chunk.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)));
+        let (words, rest) = bytes.as_chunks();
+        words.iter().for_each(|&word| self.write_u64(u64::from_le_bytes(word)));
+        if !rest.is_empty() {
+            self.write_u64(rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)));
         }
     }
 

@@ -8,8 +8,8 @@
 //! - [`gvt`] is how workers agree on what is final, within a host and between hosts.
 
 mod block;
-pub mod breadcrumb;
 pub mod check;
+pub mod current_event;
 mod diagnostic;
 mod directory;
 mod execution;

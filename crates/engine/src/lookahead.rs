@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Envelope, Impossible, LpId, Model, Neighbours, Segment, Time, impossible};
+use warpsim_model::kernel::Neighbours;
+use warpsim_model::{Envelope, Impossible, LpId, Model, Segment, Time, impossible};
 
 use crate::panics::hook;
 
@@ -38,24 +39,22 @@ impl Lookaheads {
         &self.neighbours[(sender.0 - self.first_sender) as usize]
     }
 
-    /// Checks what the handler of `cause` has sent, and returns when the first of that is due.
+    /// Checks what the handler of `cause` has sent.
     #[inline(always)]
     pub fn check<M: Model>(
         &self,
         model: &M,
         cause: &Envelope<M::Event>,
         sends: &[Envelope<M::Event>],
-    ) -> Result<Time, Impossible> {
-        let mut soonest = Time::MAX;
-        for sent in sends {
+    ) -> Result<(), Impossible> {
+        for sent in sends.iter().filter(|sent| sent.to != cause.to) {
             let enough = self.by_closeness[self.neighbours_of(cause.to).closeness(sent.to)];
             let delay = sent.key.time() - cause.key.time();
-            if delay < enough {
+            if delay < enough.max(model.least_delay()) {
                 self.check_exactly(model, sent, delay)?;
             }
-            soonest = soonest.min(sent.key.time());
         }
-        Ok(soonest)
+        Ok(())
     }
 
     /// A sound model gets here only if its layout has more than two lookaheads besides zero.
@@ -67,13 +66,14 @@ impl Lookaheads {
         delay: Time,
     ) -> Result<(), Impossible> {
         let promised = self.seams.longest_between(sent.key.sender(), sent.to);
-        if delay >= promised {
-            return Ok(());
-        }
+        let (promised, remedy) = match model.least_delay() {
+            _ if delay < promised => (promised, "the lookahead in `Model::layout`"),
+            least if delay < least => (least, "`Model::least_delay`"),
+            _ => return Ok(()),
+        };
         let (event, to) = (sent.event, hook("`name`", || model.name(sent.to)));
         Err(impossible!(
-            "{event:?} reaches {to} in {delay}, but the model's layout promises {promised}: \
-             lower the lookahead in `Model::layout`"
+            "{event:?} reaches {to} in {delay}, but the model promises {promised}: lower {remedy}"
         ))
     }
 }

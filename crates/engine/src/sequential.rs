@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use warpsim_model::{Effects, Envelope, Event, Impossible, Key, LpId, Model, Rows, Time};
+use warpsim_model::kernel::{Call, Effects};
+use warpsim_model::{Envelope, Event, Impossible, Key, LpId, Model, Rows, Time};
 
-use crate::execution::{Process, check_and_tally, count_lps};
+use crate::execution::{Process, count_lps};
 use crate::fetch::fetch_ahead;
 use crate::lookahead::Lookaheads;
 use crate::panics::silence_model_panics;
@@ -64,7 +65,8 @@ impl<'m, M: Model> Sequential<'m, M> {
             ledger: Ledger::default(),
         };
         let start = |id| {
-            run.lps.push(Process::start(model, LpId(id), &mut run.effects, &mut run.ledger.output)?);
+            let call = &mut Call { model, effects: &mut run.effects, output: &mut run.ledger.output };
+            run.lps.push(Process::start(LpId(id), &run.lookaheads, call)?);
             run.apply_effects();
             Ok(())
         };
@@ -74,8 +76,7 @@ impl<'m, M: Model> Sequential<'m, M> {
 
     /// Makes events happen in order: those before `until`, and `budget` of them at most.
     pub fn run(&mut self, until: Time, budget: u64) -> Result<Pause, Box<Diagnostic>> {
-        let model = self.model;
-        self.run_with(until, budget, |lp, envelope, effects| lp.handle(model, envelope, effects))
+        self.run_with(until, budget, Process::handle)
     }
 
     /// As [`Self::run`], with another way to call the handler.
@@ -83,7 +84,7 @@ impl<'m, M: Model> Sequential<'m, M> {
         &mut self,
         until: Time,
         mut budget: u64,
-        mut handle: impl FnMut(&mut Process<M>, &Envelope<M::Event>, &mut Effects<M>) -> Result<(), Impossible>,
+        mut handle: impl FnMut(&mut Process<M>, &Envelope<M::Event>, &mut Call<M>) -> Result<(), Impossible>,
     ) -> Result<Pause, Box<Diagnostic>> {
         self.failed_start.clone().map_or(Ok(()), Err)?;
         while self.real_events_pending > 0 {
@@ -94,20 +95,14 @@ impl<'m, M: Model> Sequential<'m, M> {
                 return Ok(if now >= until { Pause::Reached } else { Pause::Spent(now) });
             }
             budget -= 1;
-            fetch_ahead(self.model, &self.queue.sorted, &self.lps, 0);
-            let lp = &mut self.lps[envelope.to.index()];
-            let Self { model, lookaheads, effects, ledger, .. } = self;
-            handle(lp, &envelope, effects)
-                .and_then(|()| {
-                    check_and_tally(
-                        *model,
-                        lookaheads,
-                        &envelope,
-                        &effects.sends,
-                        &effects.observations,
-                        &mut ledger.output,
-                    )
-                })
+            let Self { model, lps, lookaheads, effects, ledger, queue, .. } = self;
+            fetch_ahead(*model, |places| queue.sorted.iter().nth_back(places), lps, 0);
+            let (lp, call) = (
+                &mut lps[envelope.to.index()],
+                &mut Call { model: *model, effects, output: &mut ledger.output },
+            );
+            handle(lp, &envelope, call)
+                .and_then(|()| lookaheads.check(*model, &envelope, &effects.sends))
                 .map_err(|reason| Diagnostic::of_event(*model, &envelope, &lp.state, &reason))?;
             self.real_events_pending -= u64::from(!envelope.event.is_maintenance());
             self.ledger.totals.count(&envelope);
@@ -124,9 +119,9 @@ impl<'m, M: Model> Sequential<'m, M> {
         self.effects.observations.clear();
     }
 
-    /// The LPs that have been started.
-    pub(crate) fn lps(&self) -> &[Process<M>] {
-        &self.lps
+    /// The LPs that have been started, and the lookaheads that they were started with.
+    pub(crate) fn lps(&self) -> (&[Process<M>], &Lookaheads) {
+        (&self.lps, &self.lookaheads)
     }
 
     /// The events that have happened so far.

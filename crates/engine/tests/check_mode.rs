@@ -29,8 +29,6 @@ enum Flaw {
     Unpacking(Habit),
     TooFast,
     DroppedBaton,
-    ShortcutForgetsToSend,
-    ShortcutGivesUpHalfWay,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, Serialize, Deserialize, Portable)]
@@ -98,7 +96,7 @@ impl Model for Relay {
         Runner::default()
     }
 
-    fn handle(&self, runner: &mut Runner, baton: Baton, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, runner: &mut Runner, baton: &Baton, cx: &mut Context<Self>) -> Result<(), Impossible> {
         runner.distance += runner.unsaved + cx.random().below(100) as u32;
         // Within a segment, any delay is honest.
         let mut delay = if cx.me() == LpId(0) { Time::ZERO } else { LOOKAHEAD };
@@ -121,15 +119,6 @@ impl Model for Relay {
             cx.send(LpId((cx.me().0 + 1) % 3), delay, next);
         }
         Ok(())
-    }
-
-    fn shortcut(&self, runner: &mut Runner, baton: &Baton, cx: &mut Context<Self>) -> bool {
-        let is_flawed = matches!(self.flaw, Flaw::ShortcutForgetsToSend | Flaw::ShortcutGivesUpHalfWay);
-        if !is_flawed || (cx.me(), baton.lap) != (LpId(1), FLAWED_LAP) {
-            return false;
-        }
-        runner.distance += cx.random().below(100) as u32;
-        self.flaw == Flaw::ShortcutForgetsToSend
     }
 
     fn name(&self, lp: LpId) -> String {
@@ -166,12 +155,6 @@ fn a_handler_that_is_not_deterministic_is_named() {
 }
 
 #[test]
-fn a_shortcut_that_differs_from_the_handler_is_named() {
-    assert_named(Flaw::ShortcutForgetsToSend, FLAWED_LAP, "did not do what the handler does");
-    assert_named(Flaw::ShortcutGivesUpHalfWay, FLAWED_LAP, "returned false, and yet");
-}
-
-#[test]
 fn state_that_is_not_saved_is_named_when_it_first_matters() {
     assert_named(Flaw::UnsavedState, FLAWED_LAP + 1, "state that does not come back");
 }
@@ -197,7 +180,7 @@ fn an_event_that_a_batch_would_change_is_named() {
 fn an_event_a_picosecond_faster_than_the_lookahead_halts_it_as_it_does_a_plain_run() {
     let Err(Failure::Impossible(diagnostic)) = check(Flaw::TooFast) else { panic!("it was let through") };
     assert_eq!(diagnostic.lp, "runner 1");
-    assert!(diagnostic.reason.contains("reaches runner 2 in 9.999ns, but the model's layout promises 10ns"));
+    assert!(diagnostic.reason.contains("reaches runner 2 in 9.999ns, but the model promises 10ns"));
     assert_eq!(Some(diagnostic), sequential::simulate(&relay(Flaw::TooFast)).err());
 }
 

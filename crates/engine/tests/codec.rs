@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::{Codec, Dictionary, Entry, Malformed};
-use warpsim_model::{Envelope, Event, Key, LpId, Packed, Portable, mix};
+use warpsim_model::{Credit, Envelope, Event, Key, LpId, Packed, Portable, mix};
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Sample {
@@ -18,6 +18,10 @@ impl Event for Sample {
             Self::OnLink(fields) => Some(Packed::new(0, fields).on_link()),
             Self::Widest(fields) => Some(Packed::new(Packed::FORMS - 1, fields)),
         }
+    }
+
+    fn from_credit(_: Credit) -> Option<Self> {
+        Some(Self::OnLink([0; 2]))
     }
 
     fn unpack(&Packed { form, fields, .. }: &Packed) -> Option<Self> {
@@ -70,11 +74,15 @@ fn assorted(number: u64, links: u64) -> Entry<Sample> {
         (Envelope { key, to: LpId(link as u32 % LpId::LIMIT), event: () }, mix(number) as u32);
     match mix(number + 1) % 5 {
         0 => Entry::AntiMessage(envelope),
-        1 => Entry::Passive(envelope.map(|()| link as u32)),
+        1 => Entry::Credit(envelope.map(|()| credit(link as u32))),
         2 => Entry::Event(envelope.map(|()| Sample::Serialised([!number >> (number % 64); 5]))),
         3 => Entry::Event(envelope.map(|()| Sample::OnLink([link as u32, field]))),
         _ => Entry::Event(envelope.map(|()| Sample::Widest(std::array::from_fn(|shift| field >> shift)))),
     }
+}
+
+fn credit(bits: u32) -> Credit {
+    zerocopy::transmute!(bits)
 }
 
 #[test]
@@ -87,7 +95,7 @@ fn entries_of_all_kinds_come_back_in_batch_after_batch() {
 
 #[test]
 fn both_ends_forget_their_links_together_when_there_are_too_many() {
-    let credit = |link| Entry::Passive(Envelope { key: Key::ZERO, to: LpId(link), event: 7 });
+    let credit = |link| Entry::Credit(Envelope { key: Key::ZERO, to: LpId(link), event: credit(7) });
     let mut connection = Connection::default();
     for links in [0..200_000, 190_000..300_000, 100_000..310_000] {
         connection.carry(&Vec::from_iter(links.map(credit)));
@@ -115,11 +123,11 @@ fn a_link_is_known_again_whatever_the_sizes_of_its_packets_and_credits() {
         let entry = |link: u64| {
             let (key, size) =
                 (Key::from_plain([round, mix(link / 2) >> 40]), mix(link ^ round << 20) as u32 % 4096);
-            let credit = Envelope { key, to: LpId(mix(!link / 2) as u32 >> 8), event: size };
+            let envelope = Envelope { key, to: LpId(mix(!link / 2) as u32 >> 8), event: size };
             if link.is_multiple_of(2) {
-                Entry::Passive(credit)
+                Entry::Credit(envelope.map(credit))
             } else {
-                Entry::Event(credit.map(|_| Sample::OnLink([size, 4])))
+                Entry::Event(envelope.map(|_| Sample::OnLink([size, 4])))
             }
         };
         Vec::from_iter((0..1000).map(entry))

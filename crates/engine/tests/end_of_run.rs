@@ -44,7 +44,7 @@ impl Model for Agenda {
         self.0.iter().for_each(|&(time, item)| cx.schedule(Time(time), item));
     }
 
-    fn handle(&self, (): &mut (), item: Item, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, (): &mut (), &item: &Item, cx: &mut Context<Self>) -> Result<(), Impossible> {
         match item {
             Work => {}
             KeepAlive => cx.schedule(Time(10), KeepAlive),

@@ -45,7 +45,7 @@ impl Model for Rallies {
         cx.schedule(self.serve, Ball(HOPS));
     }
 
-    fn handle(&self, (): &mut (), Ball(hops): Ball, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, (): &mut (), &Ball(hops): &Ball, cx: &mut Context<Self>) -> Result<(), Impossible> {
         if hops > 0 {
             cx.send(LpId(cx.me().0 ^ 1), self.flight, Ball(hops - 1));
         }

@@ -51,7 +51,7 @@ impl Model for Overload {
         Queue(vec![0; ARRIVALS])
     }
 
-    fn handle(&self, queue: &mut Queue, _: Arrival, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, queue: &mut Queue, _: &Arrival, cx: &mut Context<Self>) -> Result<(), Impossible> {
         queue.0.push(cx.now().0);
         if queue.0.len() < 2 * ARRIVALS {
             cx.schedule(LOOKAHEAD, Arrival);

@@ -8,8 +8,9 @@ use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Options, Pool, Shard, Step, Worker};
 use warpsim_engine::{Entry, Malformed};
+use warpsim_model::kernel::{Counters, Neighbours};
 use warpsim_model::{
-    Context, Counters, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Packed, Portable,
+    Context, Credit, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Packed, Portable,
     Segment, Time,
 };
 
@@ -51,7 +52,7 @@ impl Model for Pair {
         }
     }
 
-    fn handle(&self, (): &mut (), _: Flag, _: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, (): &mut (), _: &Flag, _: &mut Context<Self>) -> Result<(), Impossible> {
         Ok(())
     }
 }
@@ -110,7 +111,10 @@ fn a_frame_that_is_empty_or_has_only_a_part_of_its_report_is_refused() {
 fn an_event_that_does_not_decode_is_refused() {
     assert_refused(Malformed::Event, Entry::Event(sound_event().map(|_| Foreign(0))));
     assert_refused(Malformed::Event, Entry::Event(sound_event().map(|_| Foreign(2))));
-    assert_refused::<Flag>(Malformed::Event, Entry::Passive(sound_event().map(|_| 0)));
+    assert_refused::<Flag>(
+        Malformed::Event,
+        Entry::Credit(sound_event().map(|_| Credit::new(0, 0, 0).unwrap())),
+    );
 }
 
 #[test]
@@ -148,7 +152,11 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
             // A histogram's count, sum, least and greatest value, and bins.
             let histogram = postcard::to_stdvec(&(count, 0_u128, 0_u64, 0_u64, vec![count])).unwrap();
             output.statistics = postcard::from_bytes(&histogram).unwrap();
-            let contents = (vec![Counters::new(0, LpId(lp))], Vec::<Envelope<Flag>>::new(), Some(output));
+            let contents = (
+                vec![Counters::new(0, LpId(lp), Neighbours::default())],
+                Vec::<Envelope<Flag>>::new(),
+                Some(output),
+            );
             Shard {
                 lps: lp..lp + 1,
                 totals: Default::default(),

@@ -40,7 +40,7 @@ impl Model for Canyon {
         }
     }
 
-    fn handle(&self, (): &mut (), _: Sound, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, (): &mut (), _: &Sound, cx: &mut Context<Self>) -> Result<(), Impossible> {
         (0..ECHOES).for_each(|_| cx.send(LpId(1), LOOKAHEAD, Sound));
         Ok(())
     }

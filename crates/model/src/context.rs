@@ -1,37 +1,60 @@
 //! What a handler can see and do.
 
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Deferred, Envelope, Event, FastPath, Hints, Key, LpId, Model, Portable, Random, Time};
+use crate::kernel::{Counters, Effects, Lane};
+use crate::{Envelope, Event, Key, LpId, Model, Output, Portable, Random, Time};
 
 /// A handler's view of the simulation: the time, its own identity, and the means to act.
 pub struct Context<'a, M: Model> {
     me: LpId,
-    key: Key,
+    pub(crate) key: Key,
     counters: &'a mut Counters,
-    hints: &'a Hints,
-    effects: &'a mut Effects<M>,
+    pub(crate) model: &'a M,
+    pub(crate) effects: &'a mut Effects<M>,
+    output: &'a mut Output<M::Statistics>,
 }
 
-impl<'a, M: Model> Context<'a, M> {
-    /// For engines: the context of the event at `key`, or of the LP's start at [`Key::ZERO`].
-    #[inline]
-    pub fn new(me: LpId, key: Key, counters: &'a mut Counters, effects: &'a mut Effects<M>) -> Self {
-        Self::with_hints(me, key, counters, &Hints::NONE, effects)
-    }
+/// One LP's way to another, by which it [sends](Context::send_over) a little faster. It belongs in the state of the LP
+/// that [made](Context::link_to) it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoBytes, FromBytes, Immutable, Portable)]
+#[repr(transparent)]
+pub struct Link(u32);
 
-    /// For engines: the same, while the [`FastPath`] is on.
+impl Link {
+    /// Above the LP are two bits for its [closeness](crate::kernel::Neighbours::closeness).
+    const CLOSENESS_SHIFT: u32 = u32::BITS - 2;
+
+    /// The LP that it leads to.
     #[inline(always)]
-    pub fn with_hints(
-        me: LpId,
-        key: Key,
-        counters: &'a mut Counters,
-        hints: &'a Hints,
-        effects: &'a mut Effects<M>,
-    ) -> Self {
-        Self { me, key, counters, hints, effects }
+    pub fn lp(self) -> LpId {
+        LpId(self.0 % LpId::LIMIT)
     }
+}
 
+/// What an engine brings to every call of a handler.
+pub struct Call<'a, M: Model> {
+    /// The model.
+    pub model: &'a M,
+    /// Takes what the handler sends.
+    pub effects: &'a mut Effects<M>,
+    /// Takes what it observes. An engine that speculates gives one that it throws away.
+    pub output: &'a mut Output<M::Statistics>,
+}
+
+/// The context of the event at `key`, or of the LP's start at [`Key::ZERO`].
+#[inline(always)]
+pub fn context<'a, M: Model>(
+    call: &'a mut Call<M>,
+    me: LpId,
+    key: Key,
+    counters: &'a mut Counters,
+) -> Context<'a, M> {
+    Context { me, key, counters, model: call.model, effects: call.effects, output: call.output }
+}
+
+impl<M: Model> Context<'_, M> {
     /// The LP at which the event happens.
     #[inline]
     pub fn me(&self) -> LpId {
@@ -62,143 +85,77 @@ impl<'a, M: Model> Context<'a, M> {
     /// time from an earlier one.
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
-        let Some(key) = self.routine_key(to, delay) else { return self.send_with_care(to, delay, event) };
-        let fast_path = &mut self.effects.fast_path;
-        let list = usize::from(fast_path.block.holds(to));
-        match event.to_passive().filter(|_| fast_path.defers) {
-            Some(event) => fast_path.passive[list].push(Envelope { key, to, event }),
-            None => fast_path.events[list].push(Envelope { key, to, event }),
-        }
+        self.send_over(self.link_to(to), delay, event);
     }
 
-    /// Issues the next key, if the send may take the fast path.
+    /// Works out once what [`Self::send`] does each time, for an LP that is sent many events.
     #[inline(always)]
-    fn routine_key(&mut self, to: LpId, delay: Time) -> Option<Key> {
-        let (fast_path, count) = (&self.effects.fast_path, self.counters.issued);
-        if to.0 >= self.effects.lps || delay < fast_path.lookaheads[self.hints.neighbours.closeness(to)] {
-            return None;
-        }
-        let key = Key::routine(self.key.time(), delay, fast_path.times, self.me, count)?;
-        self.counters.issued = count + 1;
-        Some(key)
+    pub fn link_to(&self, to: LpId) -> Link {
+        assert!(to.0 < self.effects.lps, "an event was sent to LP {}, which does not exist", { to.0 });
+        Link((self.counters.neighbours.closeness(to) as u32) << Link::CLOSENESS_SHIFT | to.0)
     }
 
+    /// As [`Self::send`], to the LP that a link leads to.
     #[inline(always)]
-    fn send_with_care(&mut self, to: LpId, delay: Time, event: M::Event) {
-        std::hint::cold_path();
-        let key = self.counters.issue_key(self.key, delay, [self.me, to], self.effects.lps);
-        self.effects.needs_attention = true;
-        self.effects.sends.push(Envelope { key, to, event });
+    pub fn send_over(&mut self, link: Link, delay: Time, event: M::Event) {
+        self.post(link.lp(), delay, event, (link.0 >> Link::CLOSENESS_SHIFT) as usize);
     }
 
     /// Makes `event` happen at this LP, `delay` from now.
     #[inline(always)]
     pub fn schedule(&mut self, delay: Time, event: M::Event) {
-        let (fast_path, count) = (&mut self.effects.fast_path, self.counters.issued);
-        let Some(key) = Key::routine(self.key.time(), delay, fast_path.times, self.me, count) else {
-            return self.send_with_care(self.me, delay, event);
-        };
+        self.post(self.me, delay, event, crate::kernel::Quantum::<M::Event>::ITSELF);
+    }
+
+    /// Writes the event as if its send were [routine](crate::kernel::Quantum). If it is not, the key is mended afterwards.
+    #[inline(always)]
+    fn post(&mut self, to: LpId, delay: Time, event: M::Event, closeness: usize) {
+        let (quantum, count) = (&mut self.effects.quantum, self.counters.issued);
         self.counters.issued = count + 1;
-        fast_path.events[1].push(Envelope { key, to: self.me, event });
+        let key = Key::routine(Time(self.key.time().0.wrapping_add(delay.0)), self.me, count);
+        let list =
+            quantum.list_for(to, key.time(), quantum.is_routine(delay, closeness) && Key::is_routine(count));
+        match event.as_credit() {
+            Some(credit) if quantum.credits.write(list, Envelope { key, to, event: credit }) => {
+                self.follow_up(Lane::Credits, list)
+            }
+            None if quantum.events.write(list, Envelope { key, to, event }) => {
+                self.follow_up(Lane::Events, list)
+            }
+            _ => {}
+        }
+    }
+
+    /// Follows a write that has filled a page, or that was not routine.
+    #[cold]
+    #[inline(never)]
+    fn follow_up(&mut self, lane: Lane, list: usize) {
+        let Some(Envelope { key, to, event }) = self.effects.quantum.make_room(lane, list) else { return };
+        let delay = Time(key.time().0.wrapping_sub(self.now().0));
+        self.effects.quantum.needs_attention = true;
+        self.effects.sends.push(Envelope {
+            key: self.counters.last_key(self.key, delay, self.me),
+            to,
+            event,
+        });
     }
 
     /// As [`Self::schedule`], for an event that may be due after the run has ended, such as a fault.
     /// It leaves the keys of the events that the LP sends alone, so that if it never happens, the run is the
     /// very run that it would have been without it.
     pub fn plan(&mut self, delay: Time, event: M::Event) {
-        let key = self.key.planned_successor(delay, self.me, self.counters.issued / ONE_PLAN);
-        let issued = self.counters.issued.checked_add(ONE_PLAN);
-        self.counters.issued = issued.expect("an LP may plan 16 million events at most: schedule the rest");
-        self.effects.needs_attention = true;
+        let key = self.counters.issue_planned_key(self.key, delay, self.me);
+        self.effects.quantum.needs_attention = true;
         self.effects.sends.push(Envelope { key, to: self.me, event });
     }
 
-    /// Notes a measurement. It reaches [`Model::tally`] only if this event is committed.
-    #[inline]
+    /// Notes a measurement. It counts, by way of [`Model::tally`], only if this event is committed.
+    #[inline(always)]
     pub fn observe(&mut self, observation: M::Observation) {
-        self.effects.needs_attention = true;
-        self.effects.observations.push(observation);
-    }
-
-    /// Has `absorb` make every [passive](Event::to_passive) event happen that is earlier than this one, and that the
-    /// engine has deferred. It must do what [`Model::absorb`] does. In a sequential run there are none.
-    #[inline]
-    pub fn catch_up(&mut self, mut absorb: impl FnMut(u32)) {
-        if self.hints.deferred == Deferred::NONE {
-            return;
+        self.model.tally(observation, self.output);
+        if self.effects.keeps_observations {
+            std::hint::cold_path();
+            self.effects.observations.push(observation);
         }
-        (self.effects.needs_attention, self.effects.fast_path.has_caught_up) = (true, true);
-        self.effects.fast_path.deferred.take_if(self.hints.deferred, |envelope| {
-            let is_overdue = envelope.key < self.key;
-            if is_overdue {
-                absorb(envelope.event);
-            }
-            is_overdue
-        });
-    }
-}
-
-/// For engines: the part of an LP's state that the [`Context`] keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
-pub struct Counters {
-    random: Random,
-    /// The count of the LP's sends, and above it that of its plans, in units of [`ONE_PLAN`].
-    issued: u64,
-}
-
-/// More than the most events that a [`Key`] lets one LP send.
-const ONE_PLAN: u64 = 1 << 40;
-
-impl Counters {
-    /// The counters of an LP that has yet to start.
-    pub fn new(seed: u64, lp: LpId) -> Self {
-        Self { random: Random::new(seed, lp.0.into()), issued: 0 }
-    }
-
-    /// The key of the next event that `from` sends, in a model of so many `lps`.
-    #[inline(never)]
-    fn issue_key(&mut self, cause: Key, delay: Time, [from, to]: [LpId; 2], lps: u32) -> Key {
-        assert!(to.0 < lps, "an event was sent to LP {}, which does not exist", to.0);
-        let key = cause.successor(delay, from, self.issued % ONE_PLAN);
-        self.issued += 1;
-        key
-    }
-
-    /// How many events the LP has sent. The count wraps round.
-    pub fn sent(&self) -> u32 {
-        self.issued as u32
-    }
-}
-
-/// For engines: what a handler did besides changing its state.
-pub struct Effects<M: Model> {
-    /// The events it sent, in order.
-    pub sends: Vec<Envelope<M::Event>>,
-    /// What it observed, in order.
-    pub observations: Vec<M::Observation>,
-    /// It is off unless the engine turns it on.
-    pub fast_path: FastPath<M::Event>,
-    /// Set by all that a handler does outside the fast path.
-    pub needs_attention: bool,
-    lps: u32,
-}
-
-impl<M: Model> Effects<M> {
-    /// No effects yet, in a model of `lps` LPs.
-    pub fn new(lps: u32) -> Self {
-        Self {
-            sends: Vec::new(),
-            observations: Vec::new(),
-            fast_path: FastPath::default(),
-            needs_attention: false,
-            lps,
-        }
-    }
-
-    /// Forgets them all.
-    #[inline]
-    pub fn clear(&mut self) {
-        self.sends.clear();
-        self.observations.clear();
     }
 }

@@ -7,7 +7,7 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Packed, Portable, Time, TimeSpan};
+use crate::{Credit, Packed, Portable, Time};
 
 /// A logical process's number. A model's LPs are numbered from 0, in the order of its layout.
 #[derive(
@@ -50,16 +50,15 @@ pub trait Event: Portable + Copy + Debug + Hash + Serialize + DeserializeOwned +
         false
     }
 
-    /// For speed only: the event as one word, if it is *passive*. A passive event is a real one that nearly always
-    /// does nothing but change a counter, as a credit does. See [`Model::can_defer`](crate::Model::can_defer).
+    /// The credit that this event is, if it is one. It is a real event. See [`Credits`](crate::Credits).
     #[inline]
-    fn to_passive(&self) -> Option<u32> {
+    fn as_credit(&self) -> Option<Credit> {
         None
     }
 
-    /// The inverse of [`Self::to_passive`].
-    fn from_passive(_word: u32) -> Self {
-        unimplemented!("an event that has `to_passive` needs `from_passive`")
+    /// The inverse of [`Self::as_credit`], in a model that has credits.
+    fn from_credit(_credit: Credit) -> Option<Self> {
+        None
     }
 
     /// For speed only: the event as a few numbers, for sending to another worker. Events that have
@@ -116,13 +115,15 @@ impl Key {
         self.follower(delay, sender, count >> SEND_BITS, count % (1 << SEND_BITS))
     }
 
-    /// The same in a few instructions, if the event is due at one of `times`, all later than `now`, and has no depth.
+    /// The same in a few instructions, for an event that is due at a later `time`, if its count [allows](Self::is_routine).
     #[inline(always)]
-    pub(crate) fn routine(now: Time, delay: Time, times: TimeSpan, sender: LpId, count: u64) -> Option<Key> {
-        // A sum that has wrapped round is before `now`.
-        let time = now.0.wrapping_add(delay.0);
-        (times.holds(Time(time)) && count < 1 << SEND_BITS)
-            .then(|| Key { time, order: u64::from(sender.0 ^ shuffle(time)) << COUNT_BITS | count })
+    pub(crate) fn routine(Time(time): Time, sender: LpId, count: u64) -> Key {
+        Key { time, order: u64::from(sender.0 ^ shuffle(time)) << COUNT_BITS | count }
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_routine(count: u64) -> bool {
+        count < 1 << SEND_BITS
     }
 
     /// The same for the `count`-th event that it plans, where `count` is below 2²⁷.

@@ -45,7 +45,7 @@
 //!         Player { expected: cx.me().0 }
 //!     }
 //!
-//!     fn handle(&self, player: &mut Player, ball: Ball, cx: &mut Context<Self>) -> Result<(), Impossible> {
+//!     fn handle(&self, player: &mut Player, ball: &Ball, cx: &mut Context<Self>) -> Result<(), Impossible> {
 //!         ensure!(ball.stroke == player.expected, "stroke {} came out of turn", ball.stroke);
 //!         player.expected += 2;
 //!         if ball.stroke < 100 {
@@ -93,9 +93,11 @@
 extern crate self as warpsim_model;
 
 mod context;
+mod credits;
 mod event;
-mod fast_path;
 mod impossible;
+#[doc(hidden)]
+pub mod kernel;
 mod model;
 mod output;
 mod packed;
@@ -109,9 +111,9 @@ pub mod snapshot;
 mod statistics;
 mod units;
 
-pub use context::{Context, Counters, Effects};
+pub use context::{Context, Link};
+pub use credits::{Credit, Credits};
 pub use event::{Envelope, Event, Key, LpId};
-pub use fast_path::{Deferred, FastPath, Hints, LpSpan, Neighbours, TimeSpan};
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
 pub use output::{Cell, Column, ColumnKind, Output, Summary, Table, TableId};

@@ -5,7 +5,9 @@ use std::fmt::Debug;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Context, Event, Impossible, LpId, Output, Portable, Statistics, Summary, Table, Time, Total};
+use crate::{
+    Context, Credits, Event, Impossible, LpId, Output, Portable, Statistics, Summary, Table, Time, Total,
+};
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
 /// host builds it, and its workers inherit copies, so it should hold formulas and not tables of all pairs.
@@ -30,15 +32,30 @@ pub trait Model: Sized + Send + Sync + 'static {
     fn start(&self, cx: &mut Context<Self>) -> Self::Lp;
 
     /// Makes one event happen.
-    fn handle(&self, lp: &mut Self::Lp, event: Self::Event, cx: &mut Context<Self>)
-    -> Result<(), Impossible>;
+    fn handle(
+        &self,
+        lp: &mut Self::Lp,
+        event: &Self::Event,
+        cx: &mut Context<Self>,
+    ) -> Result<(), Impossible>;
 
-    /// For speed only: makes the event happen exactly as [`Self::handle`] would, if it is of a common and simple
-    /// kind, and returns true. Otherwise it does nothing at all. The sequential reference never calls it, and
-    /// `--check-handlers` compares the two.
+    /// Where an LP counts the [credits](Event::as_credit) of one of its ports. It must always give the same place, and
+    /// change nothing. If it gives none, the handler gets them all.
     #[inline]
-    fn shortcut(&self, _lp: &mut Self::Lp, _event: &Self::Event, _cx: &mut Context<Self>) -> bool {
-        false
+    fn credits<'lp>(&self, _lp: &'lp mut Self::Lp, _port: u16) -> Option<&'lp mut Credits> {
+        None
+    }
+
+    /// The least delay of any event that a handler sends to another LP. Zero is always true; more is faster, since
+    /// within that time LPs can be run in any order. An event with less halts the run, as at a [seam](Segment).
+    fn least_delay(&self) -> Time {
+        Time::ZERO
+    }
+
+    /// For speed only: the kind of an LP, such as a switch or a NIC. Within the [least delay](Self::least_delay),
+    /// those of one lane run together, which keeps the processor from guessing branches wrong.
+    fn lane(&self, _lp: &Self::Lp) -> u8 {
+        0
     }
 
     /// For speed only: [prefetches](crate::prefetch) what `event` will touch on the heap. It is a few events away,
@@ -46,28 +63,10 @@ pub trait Model: Sized + Send + Sync + 'static {
     #[inline]
     fn anticipate(&self, _lp: &Self::Lp, _event: &Self::Event) {}
 
-    /// For speed only: whether the engine should try to defer [passive](Event::to_passive) events in this run.
-    /// It must not if one of them could be impossible, or is to be observed.
-    fn defers_passive_events(&self) -> bool {
-        false
-    }
-
-    /// Whether a passive event may happen a little late, and out of order with the LP's other events. Then:
-    ///
-    /// - its handler would do just what [`Self::absorb`] does;
-    /// - a handler whose course could depend on whether it has happened calls [`Context::catch_up`] first;
-    /// - only a handler that has called that may change the answer to false, and `absorb` may not.
-    ///
-    /// So a router may put off a credit for a port at which nothing waits, if it catches up before it decides that a
-    /// packet must wait. `--check-handlers` tests all three.
+    /// For speed only: [touches](crate::touch) all that an LP uses often. It is called in place of
+    /// [`Self::anticipate`] for a [lane](Self::lane) whose LPs are about to have many events each.
     #[inline]
-    fn can_defer(&self, _lp: &Self::Lp, _passive: u32) -> bool {
-        false
-    }
-
-    /// Makes a passive event happen that [could be deferred](Self::can_defer).
-    #[inline]
-    fn absorb(&self, _lp: &mut Self::Lp, _passive: u32) {}
+    fn warm_up(&self, _lp: &Self::Lp) {}
 
     /// Adds a committed observation to the output. Observations come in no particular order. It may also
     /// be called on speculation, with an output that is thrown away.

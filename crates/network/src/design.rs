@@ -4,7 +4,6 @@ use serde_json::{Value, json};
 use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, Warning, schema_of};
 
 use crate::endpoint::Transport;
-use crate::express::Express;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::Inventory;
@@ -21,7 +20,7 @@ use crate::{Network, Scenario, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 14;
+    const VERSION: u32 = 15;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -42,14 +41,15 @@ impl FromScenario for Network {
         links.report_unused_latencies(inputs);
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
-        let placement = Placement::new(&*topology, &links, hello.map_or(overhead, |hello| hello.lead));
+        let overhead = hello.map_or(overhead, |hello| hello.lead);
+        let placement = Placement::new(&*topology, &links, overhead);
         let mut network = Self {
             seed: given.seed,
             routing: Routing::new(&given, routing.name, rule, &*topology, inputs)?,
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
-            express: None,
+            least_delay: router.least_delay(&links, transport.wire_bytes(0), overhead),
             traffic: Vec::new(),
             traffic_awaits_acks: false,
             topology,
@@ -58,7 +58,6 @@ impl FromScenario for Network {
             router,
             transport,
         };
-        network.express = Express::new(&network);
         if let Some(hello) = network.hello {
             network.routing.detours = Detours::new(hello.foresee(&network));
         }

@@ -3,11 +3,11 @@
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Packed, Portable, Time, impossible};
+use warpsim_model::{Bytes, Credit, Impossible, Packed, Portable, Time, impossible};
+use zerocopy::IntoBytes;
 
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::{Leg, Packet};
-use crate::port::PassiveCredit;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 #[repr(u8)]
@@ -80,7 +80,7 @@ impl Hash for Event {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         // The common case needs no word to say what it is.
         if let Self::Arrival(packet) = self {
-            return packet.hash(hasher);
+            return hasher.write(packet.as_bytes());
         }
         std::mem::discriminant(self).hash(hasher);
         match self {
@@ -109,19 +109,20 @@ impl warpsim_model::Event for Event {
     }
 
     #[inline(always)]
-    fn to_passive(&self) -> Option<u32> {
+    fn as_credit(&self) -> Option<Credit> {
         match *self {
-            Self::Credit { port, channel, bytes } => {
-                PassiveCredit::new(port, channel, bytes).map(|credit| credit.0)
-            }
+            Self::Credit { port, channel, bytes } => Credit::new(port.0, channel.0, bytes),
             _ => None,
         }
     }
 
     #[inline(always)]
-    fn from_passive(word: u32) -> Self {
-        let credit = PassiveCredit(word);
-        Self::Credit { port: credit.port(), channel: credit.channel(), bytes: credit.bytes() }
+    fn from_credit(credit: Credit) -> Option<Self> {
+        Some(Self::Credit {
+            port: PortId(credit.port()),
+            channel: Channel(credit.channel()),
+            bytes: credit.amount(),
+        })
     }
 
     #[inline]
@@ -129,7 +130,7 @@ impl warpsim_model::Event for Event {
         match *self {
             Self::Arrival(packet) => {
                 let form = u8::from(packet.is_ack()) | u8::from(packet.leg != Leg::Direct) << 1;
-                Some(Packed::new(form, packet.to_fields()?).on_link())
+                Some(Packed::new(form, packet.to_fields()).on_link())
             }
             Self::Credit { port: PortId(port), channel: Channel(channel), bytes } => {
                 let fits = bytes >> 16 == 0 && port >> 10 == 0 && channel >> 6 == 0;
@@ -155,7 +156,7 @@ impl warpsim_model::Event for Event {
     fn unpack(packed: &Packed) -> Option<Self> {
         let fields: [u32; 7] = *packed.fields.first_chunk()?;
         Some(match (packed.form, fields) {
-            (..CREDIT, _) => Self::Arrival(Packet::from_fields(fields)),
+            (..CREDIT, _) => Self::Arrival(Packet::from_fields(&packed.fields)?),
             (CREDIT, [all, ..]) => Self::Credit {
                 port: PortId(all as u16 % (1 << 10)),
                 channel: Channel((all as u16 >> 10) as u8),

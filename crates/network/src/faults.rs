@@ -62,11 +62,6 @@ impl Faults {
         }
     }
 
-    /// Whether a credit can be impossible.
-    pub fn duplicates_credits(&self) -> bool {
-        self.events.iter().any(|&(.., fault)| fault == Fault::DuplicateCredit)
-    }
-
     /// Whether a `stale-hello` is planted in a router at one of these times.
     pub fn has_stale_hello(&self, lp: LpId, times: Range<Time>) -> bool {
         let mut planted =

@@ -13,7 +13,6 @@ mod design;
 mod divisor;
 mod endpoint;
 mod event;
-mod express;
 mod faults;
 mod footprint;
 mod ids;

@@ -90,11 +90,6 @@ impl Link {
         self.bandwidth.time_for(warpsim_model::Bytes(bytes.into()))
     }
 
-    /// A byte's time on the wire, if that is a whole number of picoseconds.
-    pub fn whole_byte_time(&self) -> Option<Time> {
-        (self.byte_time != 0).then_some(Time(self.byte_time))
-    }
-
     /// How many bytes it transmits in `time`, to the nearest.
     #[inline]
     pub fn bytes_in(&self, time: Time) -> u64 {
@@ -187,7 +182,7 @@ impl Links {
         Ok(LinkKind(number))
     }
 
-    pub fn kinds(&self) -> &[Link] {
+    pub(crate) fn kinds(&self) -> &[Link] {
         &self.kinds
     }
 

@@ -27,20 +27,6 @@ use crate::port::Port;
 pub struct Meter(u64);
 
 impl Meter {
-    /// Whether the packet that `port` has just booked needs a [reading](Self::read). Before that packet, the
-    /// link was booked up to `was_free_at`.
-    #[inline(always)]
-    pub fn is_due(port: &Port, was_free_at: Time, network: &Network) -> bool {
-        Self::is_due_between(was_free_at, port.free_at, network)
-    }
-
-    /// The same for a packet that is to be booked, after which the link will be `free_at`.
-    #[inline(always)]
-    pub fn is_due_between(was_free_at: Time, free_at: Time, network: &Network) -> bool {
-        let window = network.recording.window;
-        passes(window.from, was_free_at, free_at) || passes(window.end(), was_free_at, free_at)
-    }
-
     /// Reads the count at the edges that the port's latest packet, of so many `bytes`, has passed.
     #[cold]
     #[inline(never)]
@@ -50,14 +36,14 @@ impl Meter {
             if passes(edge, was_free_at, port.free_at) { port.bytes_sent - unsent() } else { 0 }
         };
         let window = network.recording.window;
-        self.0 = self.0.wrapping_add(count_at(window.end())).wrapping_sub(count_at(window.from));
+        self.0 = self.0.wrapping_add(count_at(window.end())).wrapping_sub(count_at(window.from()));
     }
 
     /// The bytes that `port` sent within the window and before `until`: the window's end, or the time at which
     /// the run was stopped.
     pub fn measured_bytes(self, port: &Port, until: Time, network: &Network) -> u64 {
         let window = network.recording.window;
-        let is_open = window.from < port.free_at && port.free_at <= window.end();
+        let is_open = window.from() < port.free_at && port.free_at <= window.end();
         let booked = self.0.wrapping_add(if is_open { port.bytes_sent } else { 0 });
         let ahead = port.free_at.min(window.end()).saturating_sub(until);
         booked.saturating_sub(network.links[port.link].bytes_in(ahead))

@@ -3,20 +3,17 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
+use warpsim_model::{Credits, Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
 
 use crate::Context;
 use crate::endpoint::{Endpoint, Transport};
 use crate::event::Event;
-use crate::express::Express;
 use crate::faults::Faults;
 use crate::link::Links;
 use crate::placement::{Node, Placement};
-use crate::port::{PassiveCredit, Port};
 use crate::report::{self, Observation, Recording, Tally, Totals};
 use crate::router::{Hello, Router, RouterDesign};
 use crate::routing::Routing;
-use crate::scenario::Queueing;
 use crate::topology::Topology;
 use crate::traffic::Pattern;
 
@@ -35,7 +32,8 @@ pub struct Network {
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,
-    pub(crate) express: Option<Express>,
+    /// No event takes less from one router or endpoint to another.
+    pub(crate) least_delay: Time,
 }
 
 /// The state of one LP.
@@ -44,24 +42,6 @@ pub struct Network {
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
-}
-
-impl Device {
-    #[inline(always)]
-    fn ports(&self) -> &[Port] {
-        match self {
-            Self::Router(router) => &router.ports.all,
-            Self::Endpoint(endpoint) => std::slice::from_ref(&endpoint.interface.port),
-        }
-    }
-
-    #[inline(always)]
-    fn ports_mut(&mut self) -> &mut [Port] {
-        match self {
-            Self::Router(router) => &mut router.ports.all,
-            Self::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.interface.port),
-        }
-    }
 }
 
 impl fmt::Debug for Device {
@@ -117,9 +97,9 @@ impl Model for Network {
     }
 
     #[inline(always)]
-    fn handle(&self, device: &mut Device, event: Event, cx: &mut Context) -> Result<(), Impossible> {
+    fn handle(&self, device: &mut Device, event: &Event, cx: &mut Context) -> Result<(), Impossible> {
         if self.recording.events {
-            self.observe_event(event, cx);
+            self.observe_event(*event, cx);
         }
         match device {
             Device::Router(router) => router.handle(event, self, cx),
@@ -128,29 +108,21 @@ impl Model for Network {
     }
 
     #[inline(always)]
-    fn shortcut(&self, device: &mut Device, event: &Event, cx: &mut Context) -> bool {
-        match (device, event, &self.express) {
-            (Device::Router(router), Event::Arrival(packet), Some(express)) => {
-                router.forward_quickly(express, packet, self, cx).is_some()
-            }
-            _ => false,
-        }
+    fn credits<'lp>(&self, device: &'lp mut Device, port: u16) -> Option<&'lp mut Credits> {
+        let ports = match device {
+            Device::Router(router) => &mut router.ports.all[..],
+            Device::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
+        };
+        // A credit is recorded by its handler.
+        ports.get_mut(usize::from(port)).filter(|_| !self.recording.events).map(|port| &mut port.credits)
     }
 
-    fn defers_passive_events(&self) -> bool {
-        let is_observed = self.recording.events || self.faults.duplicates_credits();
-        self.router.queueing == Queueing::Voq && !is_observed
+    fn least_delay(&self) -> Time {
+        self.least_delay
     }
 
-    #[inline(always)]
-    fn can_defer(&self, device: &Device, credit: u32) -> bool {
-        device.ports().get(PassiveCredit(credit).port().index()).is_some_and(|port| port.can_defer_credit())
-    }
-
-    #[inline(always)]
-    fn absorb(&self, device: &mut Device, credit: u32) {
-        let credit = PassiveCredit(credit);
-        device.ports_mut()[credit.port().index()].absorb(credit);
+    fn lane(&self, device: &Device) -> u8 {
+        matches!(device, Device::Endpoint(_)).into()
     }
 
     #[inline]
@@ -158,6 +130,14 @@ impl Model for Network {
         match device {
             Device::Router(router) => router.anticipate(event, self),
             Device::Endpoint(endpoint) => endpoint.anticipate(event),
+        }
+    }
+
+    #[inline]
+    fn warm_up(&self, device: &Device) {
+        match device {
+            Device::Router(router) => warpsim_model::touch(&router.ports.all),
+            Device::Endpoint(endpoint) => endpoint.anticipate(&Event::Timeout),
         }
     }
 
@@ -190,7 +170,7 @@ impl Model for Network {
 
     fn expected_end(&self) -> Option<Time> {
         let last = self.traffic.iter().map(|pattern| pattern.volume().end).max()?;
-        Some(if self.transport.reliable { last + self.transport.patience(0) } else { last })
+        Some(if self.transport.reliable { last + self.transport.rto(0) } else { last })
     }
 
     fn expected_events(&self) -> Option<u64> {

@@ -1,16 +1,15 @@
 //! What crosses a link.
 
 use std::fmt;
-use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Packed, Portable, Time};
+use warpsim_model::{Portable, Time};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
-use crate::ids::{EndpointId, PortId, RouterId};
+use crate::ids::{Channel, EndpointId, PortId, RouterId};
 
-/// A data packet or an acknowledgement. Every hop copies it, so it has no padding.
-#[derive(Clone, Copy, Serialize, Deserialize, Portable)]
-#[serde(from = "Stored", into = "Stored")]
+/// A data packet or an acknowledgement. Every hop copies it, and the digest reads it, as it lies in memory.
+#[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, TryFromBytes, Immutable)]
 #[repr(C, packed(2))]
 pub struct Packet {
     pub source: EndpointId,
@@ -21,18 +20,25 @@ pub struct Packet {
     /// Its place among all the packets of its source. A retry repeats it.
     pub sequence: u32,
     payload: u32,
-    waypoint: u32,
+    waypoint: [u8; 3],
+    pub leg: Leg,
     /// How many routers it has crossed.
     pub hops: u16,
     /// The port by which it enters the router that it is sent to.
     pub input: PortId,
-    pub leg: Leg,
     /// Its class of virtual channel, which routing raises to keep the network free of deadlock.
     pub class: u8,
+    /// The channel whose buffer it enters.
+    pub channel: Channel,
 }
 
+const WORDS: usize = size_of::<Packet>().div_ceil(size_of::<u32>());
+
 /// The part of its route that a packet is on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Portable)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, TryFromBytes, Immutable,
+)]
+#[repr(u8)]
 pub enum Leg {
     /// On a shortest path to its destination.
     Direct,
@@ -42,10 +48,6 @@ pub enum Leg {
     Inbound,
     /// On a detour round dead links, which began at the waypoint.
     Detour,
-}
-
-impl Leg {
-    const ALL: [Self; 4] = [Self::Direct, Self::Outbound, Self::Inbound, Self::Detour];
 }
 
 impl Packet {
@@ -68,7 +70,8 @@ impl Packet {
             sequence,
             payload,
             leg: Leg::Direct,
-            waypoint: 0,
+            waypoint: [0; 3],
+            channel: Channel(0),
             class: 0,
             hops: 0,
             input: PortId(0),
@@ -99,94 +102,27 @@ impl Packet {
 
     #[inline]
     pub fn waypoint(&self) -> RouterId {
-        RouterId(self.waypoint)
+        let [low, middle, high] = self.waypoint;
+        RouterId(u32::from_le_bytes([low, middle, high, 0]))
     }
 
     #[inline]
     pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
-        (self.leg, self.waypoint) = (leg, waypoint.0);
+        let [low, middle, high, _] = waypoint.0.to_le_bytes();
+        (self.leg, self.waypoint) = (leg, [low, middle, high]);
     }
 
-    /// Its fields for a [`Packed`] event, unless its numbers are unusually large.
+    /// Its bytes, as the fields of a [`Packed`](warpsim_model::Packed) event.
     #[inline]
-    pub fn to_fields(self) -> Option<[u32; 7]> {
-        let (input, hops, class) = (u32::from(self.input.0), u32::from(self.hops), u32::from(self.class));
-        let [early, late] = Packed::split(self.transmission.0);
-        let hop = self.payload() << 16 | hops << 10 | input;
-        let route = self.waypoint().0 << 8 | class << 2 | self.leg as u32;
-        let fits = self.payload() >> 16 | hops >> 6 | input >> 10 | class >> 6 | self.waypoint().0 >> 24 == 0;
-        fits.then_some([hop, self.source.0, self.destination.0, early, late, self.sequence, route])
+    pub fn to_fields(self) -> [u32; WORDS] {
+        let mut fields = [0; WORDS];
+        fields.as_mut_bytes()[..size_of::<Self>()].copy_from_slice(self.as_bytes());
+        fields
     }
 
     #[inline]
-    pub fn from_fields([hop, source, destination, early, late, sequence, route]: [u32; 7]) -> Self {
-        let transmission = Time(Packed::join(early, late));
-        Self {
-            leg: Leg::ALL[route as usize & 3],
-            waypoint: route >> 8,
-            class: route as u8 >> 2,
-            hops: hop as u16 >> 10,
-            input: PortId(hop as u16 % (1 << 10)),
-            ..Self::new(EndpointId(source), EndpointId(destination), transmission, sequence, hop >> 16)
-        }
-    }
-}
-
-/// A packet as serde has it, where a number takes a byte for every seven bits.
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    source: EndpointId,
-    destination: EndpointId,
-    transmission: Time,
-    sequence: u32,
-    payload: u32,
-    input: PortId,
-    /// The leg and the low bits of the class and the hops fill one byte. The rest are mostly zero.
-    route: u64,
-}
-
-impl From<Packet> for Stored {
-    #[inline]
-    fn from(packet: Packet) -> Self {
-        let Packet { source, destination, transmission, sequence, input, .. } = packet;
-        let (class, hops) = (u64::from(packet.class), u64::from(packet.hops));
-        let route = packet.leg as u64
-            | (class & 3) << 2
-            | hops << 4
-            | class >> 2 << 20
-            | u64::from(packet.waypoint().0) << 26;
-        Self { source, destination, transmission, sequence, payload: packet.payload(), input, route }
-    }
-}
-
-impl From<Stored> for Packet {
-    #[inline]
-    fn from(Stored { source, destination, transmission, sequence, payload, input, route }: Stored) -> Self {
-        Self {
-            leg: Leg::ALL[route as usize & 3],
-            class: (route >> 2 & 3 | route >> 20 << 2) as u8,
-            hops: (route >> 4) as u16,
-            waypoint: (route >> 26) as u32,
-            input,
-            ..Self::new(source, destination, transmission, sequence, payload)
-        }
-    }
-}
-
-/// Every field, in the words in which they lie in memory: the digest pays by the word.
-impl Hash for Packet {
-    #[inline(always)]
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let word = |low: u32, high: u32| u64::from(high) << 32 | u64::from(low);
-        let (hop, route) = (
-            u32::from(self.input.0) << 16 | u32::from(self.hops),
-            u64::from(self.class) << 8 | self.leg as u64,
-        );
-        hasher.write_u64(word(self.source.0, self.destination.0));
-        hasher.write_u64(self.transmission.0);
-        hasher.write_u64(word(self.sequence, self.payload));
-        hasher.write_u64(word(self.waypoint, hop));
-        hasher.write_u64(route);
+    pub fn from_fields(fields: &[u32]) -> Option<Self> {
+        Some(Self::try_read_from_prefix(fields.as_bytes()).ok()?.0)
     }
 }
 
@@ -204,25 +140,6 @@ impl fmt::Debug for Packet {
                 f,
                 "packet {sequence} of {payload}B from {source:?} to {destination:?}, sent at {transmission}"
             )
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_largest_numbers_survive_serde() {
-        for (class, hops, waypoint) in [(u8::MAX, 0, 0), (0, u16::MAX, 0), (0, 0, (1 << 24) - 1)] {
-            let mut packet =
-                Packet { class, hops, ..Packet::new(EndpointId(1), EndpointId(2), Time(3), 4, 5) };
-            packet.begin(Leg::Inbound, RouterId(waypoint));
-            let back = Packet::from(Stored::from(packet));
-            assert_eq!(
-                (back.class, back.hops, back.waypoint().0, back.leg),
-                (class, hops, waypoint, Leg::Inbound)
-            );
         }
     }
 }

@@ -4,19 +4,18 @@
 //! wire, and its arrival is scheduled at once, so waiting for a busy link costs no event.
 
 use std::fmt;
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, LpId, Portable, Time, impossible};
+use warpsim_model::{Credits, Impossible, Link, Portable, Time, impossible};
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link::{LinkKind, Tier};
 use crate::loss::drop_packet;
+use crate::meter::Meter;
 use crate::packet::Packet;
 use crate::{Context, Network};
-
-/// How many channels have their credits counted in the port itself.
-const INLINE_CHANNELS: usize = 4;
 
 /// What is at the other end of a port's link.
 #[derive(
@@ -44,7 +43,6 @@ pub enum Far {
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(
-    Clone,
     Default,
     Serialize,
     Deserialize,
@@ -55,7 +53,16 @@ pub enum Far {
 )]
 #[repr(C)]
 pub struct Port {
-    pub peer: LpId,
+    /// The bytes of each far buffer that are spoken for.
+    pub credits: Credits,
+    /// A packet that waits no more picoseconds than this for the link, with none waiting for credit, sets no record.
+    record_wait: u32,
+    /// When the last packet that was booked will have left.
+    pub free_at: Time,
+    pub bytes_sent: u64,
+    /// The bytes that want this link and are not yet booked, as far as they can be counted here.
+    pub waiting: u32,
+    pub peer: Link,
     pub peer_port: PortId,
     pub link: LinkKind,
     pub far: Far,
@@ -63,62 +70,147 @@ pub struct Port {
     pub fragile: bool,
     /// Whether the hello protocol has given up on it.
     pub dead: bool,
-    /// At an endpoint: whether anything may be waiting for a credit.
-    pub awaits_credit: bool,
-    /// The bytes of each far buffer that are spoken for.
-    pub used: [u32; INLINE_CHANNELS],
-    /// Their sum, over all channels.
-    pub reserved: u32,
-    /// When the last packet that was booked will have left.
-    pub free_at: Time,
-    /// The bytes that want this link and are not yet booked.
-    pub waiting: u64,
-    pub bytes_sent: u64,
+    /// How many edges of the measuring window its bookings have passed.
+    edges_passed: u8,
+}
+
+/// How a packet is to leave a device.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub struct Hop {
+    /// Its size on the wire.
+    pub bytes: u32,
+    pub output: PortId,
+    /// What it will carry on that link.
+    pub hops: u16,
+    pub class: u8,
+    pub channel: Channel,
+}
+
+/// A packet's time on a link, and that link's latency.
+#[derive(Clone, Copy)]
+pub struct Slot {
+    start: Time,
+    pub end: Time,
+    latency: Time,
+}
+
+/// What a port keeps that few packets touch.
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    Serialize,
+    Deserialize,
+    zerocopy::IntoBytes,
+    zerocopy::TryFromBytes,
+    zerocopy::Immutable,
+    Portable,
+)]
+#[repr(C)]
+pub struct PortCounters {
+    pub meter: Meter,
     /// How many packets found no credit.
     pub stalls: u32,
     /// The most bytes that ever waited for the link, booked or not.
     pub peak_queue: u32,
+    /// [`Port::waiting`], however large.
+    pub waiting: u64,
 }
 
 const _: () = assert!(size_of::<Port>() == 64);
 
 impl Port {
-    pub fn new(network: &Network, far: Far, peer: LpId, peer_port: PortId, link: LinkKind) -> Self {
-        let fragile = network.links.given.loss > 0.0 || network.faults.ever_down(peer, peer_port);
+    pub fn new(network: &Network, far: Far, peer: Link, peer_port: PortId, link: LinkKind) -> Self {
+        let fragile = network.links.given.loss > 0.0 || network.faults.ever_down(peer.lp(), peer_port);
         Self { far, peer, peer_port, link, fragile, ..Self::default() }
     }
 
-    /// Sends a packet as soon as the link is free, and says when its last bit will have left.
+    /// The next free stretch of the link, for a packet of so many `bytes`.
+    #[inline(always)]
+    pub fn next_slot(&self, bytes: u32, now: Time, network: &Network) -> Slot {
+        let (link, start) = (&network.links[self.link], self.free_at.max(now));
+        Slot { start, end: start + link.time_for(bytes), latency: link.latency }
+    }
+
+    /// Whether there is nothing to a packet's slot but to [book](Self::book) it and [send](Self::send) the packet.
+    #[inline(always)]
+    pub fn is_uneventful(&self, slot: Slot, now: Time, network: &Network) -> bool {
+        (slot.start - now).0 <= self.record_wait.into()
+            && slot.end <= network.recording.window.edge(self.edges_passed)
+            && self.waiting == 0
+            && !self.fragile
+    }
+
+    #[inline(always)]
+    pub fn book(&mut self, slot: Slot, hop: Hop) {
+        self.free_at = slot.end;
+        self.bytes_sent += u64::from(hop.bytes);
+        self.credits.spend(hop.channel.0, select_unpredictable(self.far == Far::Router, hop.bytes, 0));
+    }
+
+    /// Schedules the arrival of a packet that has its slot. A router takes its head, and an endpoint its last bit.
+    #[inline(always)]
+    pub fn send(&self, packet: &Packet, slot: Slot, hop: Hop, network: &Network, cx: &mut Context) {
+        let due = select_unpredictable(self.far == Far::Router, slot.start + network.router.delay, slot.end);
+        let mut onward = *packet;
+        (onward.input, onward.hops, onward.class, onward.channel) =
+            (self.peer_port, hop.hops, hop.class, hop.channel);
+        cx.send_over(self.peer, due - cx.now() + slot.latency, Event::Arrival(onward));
+    }
+
+    /// Sends a packet that has its credit as soon as the link is free, and says when its last bit will have left.
     #[inline(always)]
     pub fn transmit(
         &mut self,
-        id: PortId,
-        channel: Channel,
-        mut packet: Packet,
+        packet: &Packet,
+        hop: Hop,
+        counters: &mut PortCounters,
         network: &Network,
         cx: &mut Context,
     ) -> Time {
-        let link = &network.links[self.link];
-        let bytes = network.transport.wire_bytes(packet.payload());
-        let now = cx.now();
-        let start = self.free_at.max(now);
-        self.note_queue(now, network);
-        self.free_at = start + link.time_for(bytes);
-        self.bytes_sent += u64::from(bytes);
-        if self.fragile && self.loses(start, network, cx) {
-            drop_packet(packet, start, network, cx);
-            if self.far == Far::Router {
-                cx.schedule(
-                    self.free_at - now + link.latency * 2 + network.router.credit_delay,
-                    Event::Credit { port: id, channel, bytes },
-                );
-            }
-        } else {
-            let due = if self.far == Far::Router { start + network.router.delay } else { self.free_at };
-            packet.input = self.peer_port;
-            cx.send(self.peer, due + link.latency - now, Event::Arrival(packet));
+        let (slot, was_free_at) = (self.next_slot(hop.bytes, cx.now(), network), self.free_at);
+        let is_uneventful = self.is_uneventful(slot, cx.now(), network);
+        self.book(slot, hop);
+        if !is_uneventful {
+            self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
         }
-        self.free_at
+        if self.fragile && self.loses(slot.start, network, cx) {
+            self.lose(packet, hop, slot.start, network, cx);
+        } else {
+            self.send(packet, slot, hop, network, cx);
+        }
+        slot.end
+    }
+
+    /// For the few packets that set a record or pass an edge of the window. The packet has just been booked.
+    #[inline(never)]
+    fn update_counters(
+        &mut self,
+        counters: &mut PortCounters,
+        [now, was_free_at]: [Time; 2],
+        bytes: u32,
+        network: &Network,
+    ) {
+        self.note_queue(counters, was_free_at.saturating_sub(now), network);
+        let window = network.recording.window;
+        if self.free_at > window.edge(self.edges_passed) {
+            counters.meter.read(self, was_free_at, bytes, network);
+            self.edges_passed =
+                u8::from(self.free_at > window.edge(0)) + u8::from(self.free_at > window.edge(1));
+        }
+    }
+
+    /// Counts the packet that was just booked as lost. Its credit comes back as if it had been forwarded at once.
+    #[cold]
+    fn lose(&self, packet: &Packet, hop: Hop, start: Time, network: &Network, cx: &mut Context) {
+        drop_packet(*packet, start, network, cx);
+        if self.far == Far::Router {
+            let credit = Event::Credit { port: hop.output, channel: hop.channel, bytes: hop.bytes };
+            cx.schedule(
+                self.free_at - cx.now() + network.links[self.link].latency * 2 + network.router.credit_delay,
+                credit,
+            );
+        }
     }
 
     #[inline(never)]
@@ -130,34 +222,28 @@ impl Port {
     /// Whether the link loses what is sent on it at `time`.
     #[inline]
     pub fn is_down(&self, time: Time, network: &Network) -> bool {
-        self.fragile && network.faults.is_down(self.peer, self.peer_port, time)
+        self.fragile && network.faults.is_down(self.peer.lp(), self.peer_port, time)
     }
 
-    /// Whether a credit would only be counted, since nothing waits for it.
-    #[inline(always)]
-    pub fn can_defer_credit(&self) -> bool {
-        (self.waiting == 0) & !self.awaits_credit
-    }
-
-    /// Counts such a credit.
-    #[inline(always)]
-    pub fn absorb(&mut self, credit: PassiveCredit) {
-        self.used[credit.channel().index()] -= credit.bytes();
-        self.reserved = self.reserved.wrapping_sub(credit.bytes());
-    }
-
-    /// Keeps [`Self::peak_queue`] up to date.
-    #[inline(always)]
-    pub fn note_queue(&mut self, now: Time, network: &Network) {
-        let queue = network.links[self.link].bytes_in(self.free_at.saturating_sub(now)) + self.waiting;
-        self.peak_queue = self.peak_queue.max(queue.min(u32::MAX.into()) as u32);
+    /// Keeps [`PortCounters::peak_queue`] up to date, where the link is booked so far `ahead`.
+    #[inline]
+    pub fn note_queue(&mut self, counters: &mut PortCounters, ahead: Time, network: &Network) {
+        let queue = network.links[self.link].bytes_in(ahead) + counters.waiting;
+        counters.peak_queue = counters.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
+        self.record_wait = self.record_wait.max(ahead.0.try_into().unwrap_or(u32::MAX));
     }
 
     /// How congested it is: the bytes queued here or in the next router, leaving out those that
     /// would be on the way even if nothing held them up.
-    #[inline]
-    pub fn load(&self, network: &Network) -> u64 {
-        u64::from(self.reserved.saturating_sub(network.links[self.link].pipe)) + self.waiting
+    #[inline(always)]
+    pub fn load(&self, network: &Network, cx: &Context) -> u64 {
+        u64::from(self.credits.total(cx).saturating_sub(network.links[self.link].pipe))
+            + u64::from(self.waiting)
+    }
+
+    /// For diagnostics.
+    pub fn is_idle(&self, f: &fmt::Formatter) -> bool {
+        !self.dead && self.waiting == 0 && self.credits.is_settled(f)
     }
 
     pub fn tier(&self, network: &Network) -> Tier {
@@ -165,67 +251,20 @@ impl Port {
     }
 }
 
-/// A credit in one word, which the engine may [defer](warpsim_model::Model::can_defer). Until it is absorbed, its
-/// port seems to have less credit and more load than it has.
-#[derive(Clone, Copy)]
-pub struct PassiveCredit(pub u32);
-
-impl PassiveCredit {
-    const PORT_BITS: u32 = 10;
-    const BYTES_SHIFT: u32 = Self::PORT_BITS + INLINE_CHANNELS.ilog2();
-
-    /// There is none if a number is unusually large.
-    #[inline(always)]
-    pub fn new(PortId(port): PortId, Channel(channel): Channel, bytes: u32) -> Option<Self> {
-        let (port, channel) = (u32::from(port), u32::from(channel));
-        let excess = (port >> Self::PORT_BITS)
-            | (channel / INLINE_CHANNELS as u32)
-            | (bytes >> (32 - Self::BYTES_SHIFT));
-        (excess == 0).then_some(Self(bytes << Self::BYTES_SHIFT | channel << Self::PORT_BITS | port))
-    }
-
-    #[inline(always)]
-    pub fn port(self) -> PortId {
-        PortId((self.0 % (1 << Self::PORT_BITS)) as u16)
-    }
-
-    #[inline(always)]
-    pub fn channel(self) -> Channel {
-        Channel(((self.0 >> Self::PORT_BITS) % INLINE_CHANNELS as u32) as u8)
-    }
-
-    #[inline(always)]
-    pub fn bytes(self) -> u32 {
-        self.0 >> Self::BYTES_SHIFT
-    }
-}
-
-/// Counts the credits for `ports` that the engine has deferred, so that their credit and load are exact.
-#[inline(never)]
-pub fn catch_up(ports: &mut [Port], cx: &mut Context) {
-    cx.catch_up(|word| ports[PassiveCredit(word).port().index()].absorb(PassiveCredit(word)));
-}
-
-/// Takes a credit of `bytes` off what is `used` of a far buffer.
-#[inline(always)]
-pub fn refund(used: &mut u32, bytes: u32, port: PortId, channel: Channel) -> Result<(), Impossible> {
-    *used = used.checked_sub(bytes).ok_or_else(|| excess(*used, bytes, port, channel))?;
-    Ok(())
-}
-
+/// The verdict on a credit of so many `bytes`, where only so many were `owed`.
 #[cold]
 #[inline(never)]
-fn excess(used: u32, bytes: u32, port: PortId, channel: Channel) -> Impossible {
+pub fn excess_credit(owed: u32, bytes: u32, port: PortId, channel: Channel) -> Impossible {
     impossible!(
         "a credit of {bytes}B for {channel:?} of {port:?} takes its credits above the buffer's size: \
-         only {used}B were owed"
+         only {owed}B were owed"
     )
 }
 
 impl fmt::Debug for Port {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { free_at, used, waiting, .. } = self;
+        let Self { free_at, credits, waiting, .. } = self;
         let dead = if self.dead { "dead, " } else { "" };
-        write!(f, "({dead}free at {free_at}, credits owed {used:?}, {waiting}B waiting)")
+        write!(f, "({dead}free at {free_at}, credits owed {credits:?}, {waiting}B waiting)")
     }
 }

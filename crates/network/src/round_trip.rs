@@ -12,15 +12,15 @@ const MOST_HOPS: usize = 256;
 
 /// It tries two destinations only: the last is far in a mesh or a tree, and the middle one in a torus.
 pub fn check(network: &Network, inputs: &mut dyn Inputs) {
-    let (endpoints, patience) = (network.topology.shape().endpoints, network.transport.patience(0));
+    let (endpoints, rto) = (network.topology.shape().endpoints, network.transport.rto(0));
     let [from, middle, last] =
         [0, endpoints / 2, endpoints - 1].map(|nth| network.placement.numbering.nth(nth));
     let trips = [middle, last].into_iter();
     if let Some((time, to)) = trips.filter_map(|to| Some((idle(from, to, network)?.time, to))).max()
-        && patience < time
+        && rto < time
     {
         let problem = format!(
-            "{patience} is less than an idle round trip from {from:?} to {to:?}, which takes about {time}, \
+            "{rto} is less than an idle round trip from {from:?} to {to:?}, which takes about {time}, \
              so packets will be sent again although none is lost"
         );
         let fix = "allow for the longest round trip under load";

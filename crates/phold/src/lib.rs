@@ -109,7 +109,7 @@ impl Model for Phold {
     }
 
     #[inline]
-    fn handle(&self, (): &mut (), Hop: Hop, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, (): &mut (), Hop: &Hop, cx: &mut Context<Self>) -> Result<(), Impossible> {
         if self.records_events {
             cx.observe((cx.now(), cx.sender(), cx.me()));
         }
@@ -117,6 +117,10 @@ impl Model for Phold {
         let to = if cx.random().chance(remote) { LpId(cx.random().below(lps) as u32) } else { cx.me() };
         self.hop(to, cx);
         Ok(())
+    }
+
+    fn least_delay(&self) -> Time {
+        self.parameters.lookahead
     }
 
     fn tally(&self, (time, sender, receiver): Self::Observation, output: &mut Output<()>) {
@@ -135,7 +139,7 @@ impl Model for Phold {
 
 impl FromScenario for Phold {
     const NAME: &'static str = "phold";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type Scenario = Scenario;
 
     fn build(Scenario { seed, phold, output }: Scenario, _: &mut dyn Inputs) -> Result<Self, Invalid> {

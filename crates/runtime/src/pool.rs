@@ -170,7 +170,7 @@ impl WorkerPool {
         let region = &self.shared.region;
         let mut watched = self.workers.iter().zip(&mut self.watchdogs).enumerate();
         watched.find_map(|(worker, (child, watchdog))| {
-            watchdog.check(child.id(), region.breadcrumb(worker).read(), limits)
+            watchdog.check(child.id(), region.current_event(worker).read(), limits)
         })
     }
 
@@ -184,7 +184,7 @@ impl WorkerPool {
                 None
             })
         });
-        let call = self.shared.region.breadcrumb(worker).read();
+        let call = self.shared.region.current_event(worker).read();
         match status {
             Some(status) => {
                 ProcessFailure::of_death(worker, status, call, memory::kills() > self.memory_kills)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use warpsim_engine::Diagnostic;
-use warpsim_engine::breadcrumb::Call;
+use warpsim_engine::current_event::Call;
 use warpsim_model::Time;
 
 use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, Simulation};

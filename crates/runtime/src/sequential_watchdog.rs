@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{io, process, thread};
 
 use rustix::process::Signal;
-use warpsim_engine::breadcrumb::Breadcrumb;
+use warpsim_engine::current_event::CurrentEvent;
 
 use crate::procfs::Stat;
 use crate::{ProcessFailure, Watchdog, WatchdogLimits, memory};
@@ -25,12 +25,12 @@ pub fn watch_this_thread(
     limit: Duration,
     report: impl Fn(ProcessFailure) -> u8 + Send + Sync + 'static,
 ) -> io::Result<()> {
-    let (breadcrumb, report) = (Breadcrumb(&WORDS), Arc::new(report));
-    breadcrumb.install();
+    let (current_event, report) = (CurrentEvent(&WORDS), Arc::new(report));
+    current_event.install();
     let report_memory = report.clone();
-    memory::on_out_of_memory(move || report_memory(ProcessFailure::OutOfMemory(breadcrumb.read())));
+    memory::on_out_of_memory(move || report_memory(ProcessFailure::OutOfMemory(current_event.read())));
     let hold_the_abort = move || {
-        while breadcrumb.read().is_some() {
+        while current_event.read().is_some() {
             ABORTING.store(true, Relaxed);
             thread::sleep(CHECK_EVERY);
         }
@@ -39,7 +39,7 @@ pub fn watch_this_thread(
     unsafe { signal_hook::low_level::register(Signal::ABORT.as_raw(), hold_the_abort) }?;
     let (mut watchdog, limits) =
         (Watchdog::default(), WatchdogLimits { handler: limit, pause: Duration::MAX });
-    let mut look = move || match breadcrumb.read() {
+    let mut look = move || match current_event.read() {
         Some(call) if ABORTING.load(Relaxed) => Some(ProcessFailure::Aborted(call)),
         call if is_nearly_out_of_memory() => Some(ProcessFailure::OutOfMemory(call)),
         call => watchdog.check(process::id(), call, limits),

@@ -3,8 +3,8 @@
 use std::io;
 
 use rayon::prelude::*;
-use warpsim_engine::breadcrumb::Call;
 use warpsim_engine::check::{Checker, Failure};
+use warpsim_engine::current_event::Call;
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::{Diagnostic, Ledger, Totals, catch_hook_panics, count_lps};
 use warpsim_model::{Model, Rows, Segment, Summary, Table, TableId, TableSize, Time};

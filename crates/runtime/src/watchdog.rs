@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::breadcrumb::Call;
+use warpsim_engine::current_event::Call;
 
 use crate::ProcessFailure;
 use crate::procfs::{Stat, ran_and_waited};

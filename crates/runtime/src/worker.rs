@@ -79,7 +79,7 @@ impl Template {
         let origin: Option<Checkpoint> = control::read(&host)?;
         fork::die_with(self.config.host_pid)?;
         heap.enter(me);
-        region.breadcrumb(me).install();
+        region.current_event(me).install();
         let enter_arena = |arena| heap.enter(arena);
         let mut worker_loop = WorkerLoop {
             host,

@@ -72,7 +72,7 @@ impl Model for QueueLock {
         node
     }
 
-    fn handle(&self, node: &mut Node, event: Event, cx: &mut Context<Self>) -> Result<(), Impossible> {
+    fn handle(&self, node: &mut Node, &event: &Event, cx: &mut Context<Self>) -> Result<(), Impossible> {
         match event {
             Event::Want if node.has_lock => self.take_turn(node, cx.now(), cx),
             Event::Want => {

@@ -1,19 +1,12 @@
 //! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
-use warpsim_model::{Envelope, Event, Key, LpId, LpSpan, Model, Time};
+use warpsim_model::kernel::LpSpan;
+use warpsim_model::{Envelope, Event, Key, LpId, Model, Time};
 
-use super::{Block, Turn};
+use super::quantum::CENSUS_EVERY;
+use super::{Turn, Workspace};
 use crate::Malformed;
-use crate::worker::{AntiMessage, Mailbox};
-
-impl<M: Model> Block<M> {
-    #[inline(always)]
-    fn add_passive(&mut self, events: &[Envelope<u32>]) {
-        if !events.is_empty() {
-            self.passive.extend(events, |envelope| self.calendar.push(envelope.map(M::Event::from_passive)));
-        }
-    }
-}
+use crate::worker::{AntiMessage, Mailbox, Routes};
 
 impl<M: Model> Turn<'_, M> {
     /// Takes the events and anti-messages that were sent to the block in the round before.
@@ -29,42 +22,55 @@ impl<M: Model> Turn<'_, M> {
                 self.worker.work += events.len() / 4;
                 anti_message.map_or(Ok(()), |anti_message| self.handle_anti_message(anti_message))?;
             }
-            self.block.add_passive(mailbox.passive_events());
+            self.block.calendar.file_credits(mailbox.credits());
         }
         Ok(())
     }
 
-    /// Puts what events have sent by the fast path on its way.
+    /// Ends a quantum: takes the calendar's buckets back, and puts on its way all that the quantum sent and did not file.
     #[inline(never)]
-    pub(super) fn dispatch_fast_path(&mut self) {
-        let fast_path = &mut self.worker.effects.fast_path;
-        let ([leaving, staying], [passive_leaving, passive_staying]) =
-            (&mut fast_path.events, &mut fast_path.passive);
-        self.block.calendar.extend(staying);
-        self.block.add_passive(passive_staying);
-
-        let (routes, mail) = (&self.pool.routes, &mut self.output.mail[..]);
-        let mut earliest = Earliest { sent: Time::MAX, exported: Time::MAX };
-        for sent in leaving.iter() {
-            let task = routes.task_of(sent.to);
-            mail[task].push_event(sent);
-            earliest.note(sent, routes.is_link(task));
+    pub(super) fn dispatch_quantum(&mut self, takes_census: bool) {
+        let Workspace { effects, quantum_room, last_real, .. } = self.worker;
+        let (routes, mail, own) = (&self.pool.routes, &mut self.output.mail[..], self.block.task);
+        let (quantum, staying) = (&mut effects.quantum, &mut quantum_room.staying);
+        let mut extremes = Extremes { sent: Time::MAX, exported: Time::MAX, last_real: *last_real };
+        quantum.events.take_unfiled(|page| {
+            for sent in page {
+                match extremes.note(sent, sent.event.is_maintenance(), routes, own) {
+                    Some(task) => mail[task].push_event(sent),
+                    None => staying.0.push(*sent),
+                }
+            }
+        });
+        quantum.credits.take_unfiled(|page| {
+            for sent in page {
+                match extremes.note(sent, false, routes, own) {
+                    Some(task) => mail[task].push_credit(sent),
+                    None => staying.1.push(*sent),
+                }
+            }
+        });
+        let calendar = &mut self.block.calendar;
+        calendar.swap_buckets(quantum);
+        if takes_census {
+            let keys = staying.0.iter().map(|sent| sent.key).chain(staying.1.iter().map(|sent| sent.key));
+            keys.for_each(|key| calendar.count_delay(key, CENSUS_EVERY));
         }
-        for sent in passive_leaving.iter() {
-            let task = routes.task_of(sent.to);
-            mail[task].push_passive(sent);
-            earliest.note(sent, routes.is_link(task));
+        calendar.file(staying.0.drain(..).as_slice());
+        calendar.file_credits(staying.1.drain(..).as_slice());
+        *last_real = extremes.last_real;
+        effects.sends.append(&mut quantum_room.unusual);
+        if !effects.sends.is_empty() {
+            self.commit_sends();
         }
-        [leaving, staying].into_iter().for_each(Vec::clear);
-        [passive_leaving, passive_staying].into_iter().for_each(Vec::clear);
-        if earliest.sent < Time::MAX {
+        if extremes.sent < Time::MAX {
             // All were sent with some delay, so these keys are above those of their causes.
-            let exported = if earliest.exported < Time::MAX { Key::at(earliest.exported) } else { Key::MAX };
-            self.note_mail(Key::at(earliest.sent), exported);
+            let exported = if extremes.exported < Time::MAX { Key::at(extremes.exported) } else { Key::MAX };
+            self.note_mail(Key::at(extremes.sent), exported);
         }
     }
 
-    /// Puts the other sends on their way.
+    /// Puts what an event has sent outside a quantum on its way.
     #[inline]
     pub(super) fn dispatch(&mut self) {
         let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.pool.routes);
@@ -101,17 +107,32 @@ impl<M: Model> Turn<'_, M> {
     }
 }
 
-/// When the first of some events is due, and the first of those that leave the host.
-struct Earliest {
+/// Of some sends: when the first that is mailed is due, and the first that leaves the host; and the last real one.
+struct Extremes {
     sent: Time,
     exported: Time,
+    last_real: Key,
 }
 
-impl Earliest {
+impl Extremes {
+    /// Returns the task that is to have the event, unless that is the sender's `own`.
     #[inline(always)]
-    fn note<E>(&mut self, sent: &Envelope<E>, is_exported: bool) {
-        let time = sent.key.time();
-        self.sent = self.sent.min(time);
-        self.exported = self.exported.min(std::hint::select_unpredictable(is_exported, time, Time::MAX));
+    fn note<E>(
+        &mut self,
+        sent: &Envelope<E>,
+        is_maintenance: bool,
+        routes: &Routes,
+        own: usize,
+    ) -> Option<usize> {
+        let (time, task) = (sent.key.time(), routes.task_of(sent.to));
+        if time >= self.last_real.time() && !is_maintenance {
+            self.last_real = self.last_real.max(sent.key);
+        }
+        (task != own).then(|| {
+            self.sent = self.sent.min(time);
+            let exported = std::hint::select_unpredictable(routes.is_link(task), time, Time::MAX);
+            self.exported = self.exported.min(exported);
+            task
+        })
     }
 }

@@ -15,7 +15,8 @@
 
 use std::collections::VecDeque;
 
-use warpsim_model::{Effects, Envelope, Key, Model};
+use warpsim_model::kernel::{Call, Effects};
+use warpsim_model::{Envelope, Key, Model};
 
 use super::Lp;
 use super::page::{Before, Ends, LINES, Mark, Page, Status, Step};
@@ -31,7 +32,7 @@ const BYTES_PER_SHARE: usize = 64;
 const SWEEP_EVERY: u64 = 2;
 
 /// A step's event, what its status was, and what it sent.
-type Undone<'a, E> = (Envelope<E>, Status, [&'a [Envelope<E>]; 2]);
+type Undone<'a, E> = (Envelope<E>, Status, &'a [Envelope<E>]);
 
 pub(super) struct History<M: Model> {
     pages: Vec<Page<M>>,
@@ -137,56 +138,37 @@ impl<M: Model> History<M> {
         (Before { snapshot, snapshot_page: page.number, shares }, bytes / BYTES_PER_EVENT)
     }
 
-    /// How many steps may be [recorded](Self::record) before their sends are [noted](Self::note_sends).
-    #[inline]
-    pub fn lines_left(&self) -> usize {
-        LINES as usize - self.current.map_or(0, |slot| self.pages[slot as usize].steps.len())
-    }
-
-    /// Adds a step to an LP's history, and takes its observations. `effects` has the sends of all the steps since
-    /// sends were last noted.
+    /// Adds a step to an LP's history, with a copy of its sends, and takes its observations.
     #[inline(always)]
     pub fn record(
         &mut self,
         lp: &mut Lp<M>,
         envelope: &Envelope<M::Event>,
-        status: Status,
-        before: Before,
+        (status, before): (Status, Before),
         effects: &mut Effects<M>,
+        last_real: Key,
     ) {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
         if !effects.observations.is_empty() {
             page.observations.append(&mut effects.observations);
         }
-        let [leaving, staying] = &effects.fast_path.events;
-        let sends =
-            [page.sends[0].len() + leaving.len(), page.sends[1].len() + staying.len() + effects.sends.len()];
+        for sent in &effects.sends {
+            page.may_prolong_run |= sent.key.time() >= last_real.time();
+            page.sends.push(*sent);
+        }
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
         page.steps.push(Step {
             envelope: *envelope,
             status,
             previous: if previous == Mark::NOWHERE { Mark::BEGINNING } else { previous },
             before,
-            ends: Ends { sends: sends.map(|end| end as u32), observations: page.observations.len() as u32 },
+            ends: Ends { sends: page.sends.len() as u32, observations: page.observations.len() as u32 },
         });
         page.earliest = page.earliest.min(envelope.key);
         page.needs = page.needs.min(before.snapshot_page);
         page.open += 1;
         self.open_steps += 1;
-    }
-
-    /// Copies the sends of the steps that were just recorded. Only the last of those may have any outside the fast path.
-    #[inline]
-    pub fn note_sends(&mut self, effects: &Effects<M>, last_real: Key) {
-        let Some(slot) = self.current else { return };
-        let (page, [leaving, staying]) = (&mut self.pages[slot as usize], &effects.fast_path.events);
-        for (list, sends) in [(0, leaving), (1, staying), (1, &effects.sends)] {
-            for sent in sends {
-                page.may_prolong_run |= sent.key.time() >= last_real.time();
-                page.sends[list].push(*sent);
-            }
-        }
         if page.steps.len() == LINES as usize {
             self.close_page();
         }
@@ -232,7 +214,7 @@ impl<M: Model> History<M> {
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.
-    pub fn coast_forward(&self, model: &M, lp: &mut Lp<M>, scratch: &mut Effects<M>) -> usize {
+    pub fn coast_forward(&self, lp: &mut Lp<M>, scratch: &mut Call<M>) -> usize {
         let Some(undone) = self.step(lp.mark).filter(|step| step.status == Status::Undone) else { return 0 };
         let (mut mark, mut step, mut replay) = (lp.mark, undone, Vec::new());
         while step.before.snapshot.is_none() {
@@ -243,10 +225,10 @@ impl<M: Model> History<M> {
         let saved = &self.pages[mark.slot()].saved[step.before.snapshot.unwrap_or_default() as usize..];
         lp.process = Process::restore(saved);
         for envelope in replay.iter().rev() {
-            if let Err(reason) = lp.process.handle(model, envelope, scratch) {
-                panic!("a handler of {} is not deterministic: {reason}", model.name(envelope.to));
+            if let Err(reason) = lp.process.handle(envelope, scratch) {
+                panic!("a handler of {} is not deterministic: {reason}", scratch.model.name(envelope.to));
             }
-            scratch.clear();
+            scratch.effects.clear();
         }
         lp.mark = undone.previous;
         step.before.shares as usize * BYTES_PER_SHARE / BYTES_PER_EVENT + replay.len()

@@ -13,8 +13,8 @@
 //!
 //! | for | read |
 //! | --- | --- |
-//! | pending events | `calendar` and `passive`, which `delivery` fills |
-//! | running them | `safe`, and `speculation` with its `speculative_streak` |
+//! | pending events | `calendar`, which `delivery` fills |
+//! | running them | `safe` with its `quantum` and `lanes`, and `speculation` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | committing and saving | `fossil` and `shard` |
 
@@ -23,36 +23,42 @@ mod cancellation;
 mod delivery;
 mod fossil;
 mod history;
+mod lanes;
 mod page;
-mod passive;
+mod quantum;
 mod rollback;
 mod safe;
 mod saving_time;
 mod shard;
 mod speculation;
-mod speculative_streak;
 mod suspension;
 
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use calendar::{Calendar, Room, SparePages};
+use calendar::{Calendar, Room};
 use cancellation::LazyCancellation;
 use history::History;
+use lanes::Lanes;
 use page::Mark;
-use passive::PassiveQueue;
+use quantum::QuantumRoom;
 pub(crate) use saving_time::SavingTime;
 pub use shard::{Checkpoint, Damaged, Shard};
 use suspension::Suspension;
-use warpsim_model::{Deferred, Effects, Hints, Key, LpId, Model, Output, Time};
+use warpsim_model::kernel::{Call, Effects};
+use warpsim_model::{Key, LpId, Model, Output, Time};
 
 use crate::execution::Process;
+use crate::panics::hook;
 use crate::worker::{Activity, Optimism, Options, Pool, RoundOutput, RoundPlan};
 use crate::{Diagnostic, Ledger};
 
 /// The committed history that a worker keeps is small enough to stay in its cache.
 const KEPT_BYTES: u64 = 256 << 10;
+
+/// Each worker has so many bits for the marks of its [early credits](warpsim_model::kernel::EarlyCredits).
+const MARK_BITS: u32 = 50;
 
 /// LPs that share a queue, and are few enough that their turn finds much of their state in the cache.
 pub(crate) struct Block<M: Model> {
@@ -61,7 +67,10 @@ pub(crate) struct Block<M: Model> {
     pub ids: Range<u32>,
     lps: Vec<Lp<M>>,
     calendar: Calendar<M::Event>,
-    passive: PassiveQueue,
+    /// They are worked out when a quantum first needs them.
+    lanes: Lanes,
+    /// How many quanta it has run. The count wraps round.
+    quanta: u32,
     /// Its earliest pending event, as of the end of its last turn.
     floor: Key,
     /// The events of its last turn, and of all since the load was last measured.
@@ -77,8 +86,8 @@ pub(crate) struct Block<M: Model> {
     unconfirmed: LazyCancellation<M::Event>,
     /// The suspended LPs, by their triggers.
     suspended: BTreeMap<(Key, LpId), Suspension<M::Event>>,
-    /// The first LP that could not be started, with a trigger that comes before all events.
-    failed_start: Option<(Key, Box<Diagnostic>)>,
+    /// A failure that no rollback can undo, in a quantum or in starting an LP, with its trigger. The block runs no more.
+    bug: Option<(Key, Box<Diagnostic>)>,
     /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
     revival: Key,
     /// A round of GVT, and how many maintenance events have run in it that are later than every known real event.
@@ -118,16 +127,14 @@ impl Quota {
 struct Lp<M: Model> {
     /// Its last step in the history.
     mark: Mark,
-    hints: Hints,
     /// Whether it may have been rolled back since its last event, or have sends that are unconfirmed.
     was_undone: bool,
     process: Process<M>,
 }
 
 impl<M: Model> Lp<M> {
-    fn new(id: LpId, process: Process<M>, pool: &Pool<M>) -> Self {
-        let hints = Hints { neighbours: *pool.lookaheads.neighbours_of(id), deferred: Deferred::NONE };
-        Self { mark: Mark::NOWHERE, hints, was_undone: false, process }
+    fn new(process: Process<M>) -> Self {
+        Self { mark: Mark::NOWHERE, was_undone: false, process }
     }
 
     /// Whether its next safe event must look at its history, or at sends that are unconfirmed.
@@ -151,7 +158,8 @@ impl<M: Model> Block<M> {
             ids,
             lps: Vec::new(),
             calendar: Calendar::new(start),
-            passive: PassiveQueue::new(false),
+            lanes: Lanes::default(),
+            quanta: 0,
             floor: Key::ZERO,
             last_cost: 0,
             load: 0,
@@ -161,7 +169,7 @@ impl<M: Model> Block<M> {
             stale: Vec::new(),
             unconfirmed: LazyCancellation::new(),
             suspended: BTreeMap::new(),
-            failed_start: None,
+            bug: None,
             revival: Key::ZERO,
             past_the_end: (0, 0),
         }
@@ -188,6 +196,12 @@ impl<M: Model> Block<M> {
         output.report.trigger = output.report.trigger.min(self.first_trigger());
     }
 
+    /// Whether anything is left of its speculation.
+    #[inline]
+    fn has_history(&self) -> bool {
+        !self.history.is_empty() || self.unconfirmed.footprint() > 0
+    }
+
     #[inline]
     fn index(&self, lp: LpId) -> usize {
         (lp.0 - self.ids.start) as usize
@@ -210,29 +224,30 @@ pub(crate) struct Workspace<M: Model> {
     pub last_real: Key,
     /// All that it has done, in events.
     pub work: usize,
-    /// Whether the model lets passive events be deferred.
-    defers: bool,
+    /// The least delay to an LP, by its closeness.
+    lookaheads: [Time; 3],
     effects: Effects<M>,
     calendar_room: Room<M::Event>,
-    passive_pages: SparePages<u32>,
+    quantum_room: QuantumRoom<M::Event>,
     /// Takes the observations of speculative events, only to find out whether tallying them fails.
     discarded: Output<M::Statistics>,
 }
 
 impl<M: Model> Workspace<M> {
-    pub fn new(model: &M, pool: &Pool<M>) -> Self {
+    /// For the pool's worker number `me`.
+    pub fn new(model: &M, pool: &Pool<M>, me: usize) -> Self {
         let mut effects = Effects::new(pool.routes.all_lps);
-        effects.fast_path.lookaheads = pool.lookaheads.by_closeness;
+        effects.quantum.early.first_mark = (me as u64 + 1) << MARK_BITS;
         Self {
             ledger: Ledger::default(),
             activity: Activity::default(),
             saving_time: SavingTime::default(),
             last_real: Key::ZERO,
             work: 0,
-            defers: model.defers_passive_events(),
+            lookaheads: pool.lookaheads.by_closeness.map(|delay| delay.max(model.least_delay())),
             effects,
             calendar_room: Room::default(),
-            passive_pages: Vec::new(),
+            quantum_room: QuantumRoom::default(),
             discarded: Output::default(),
         }
     }
@@ -255,14 +270,18 @@ impl<M: Model> Turn<'_, M> {
         let mut snapshot = Vec::new();
         for id in self.block.ids.clone().map(LpId) {
             let Workspace { effects, ledger, .. } = self.worker;
-            match Process::start(self.model, id, effects, &mut ledger.output) {
+            match Process::start(
+                id,
+                &self.pool.lookaheads,
+                &mut Call { model: self.model, effects, output: &mut ledger.output },
+            ) {
                 Ok(process) => {
                     // `start` may have taken memory from the model, which is private to this process. A copy is in
                     // the heap that all workers share.
                     snapshot.clear();
                     process.take_snapshot(&mut snapshot);
                     drop(process);
-                    self.block.lps.push(Lp::new(id, Process::restore(&snapshot), self.pool));
+                    self.block.lps.push(Lp::new(Process::restore(&snapshot)));
                 }
                 Err(diagnostic) => return self.fail_to_start(id, diagnostic),
             }
@@ -273,36 +292,22 @@ impl<M: Model> Turn<'_, M> {
     /// Whether the turn goes on after its safe events, to collect fossils and to speculate.
     #[inline]
     pub fn is_optimistic(&self) -> bool {
-        let block = &*self.block;
-        self.plan.limit > self.plan.horizon || !block.history.is_empty() || block.unconfirmed.footprint() > 0
+        self.block.bug.is_none() && (self.plan.limit > self.plan.horizon || self.block.has_history())
     }
 
-    /// Lends the block the worker's room for events, unless it will have too few to gain by that.
+    /// Lends the block the worker's room for events.
     pub fn begin(&mut self) {
-        if self.plan.decision.is_none() {
-            self.block.passive = PassiveQueue::new(self.worker.defers);
-        }
-        self.worker.effects.fast_path.defers = self.worker.defers && !self.plan.is_thin;
-        if !self.plan.is_thin {
-            self.block.calendar.borrow_room(&mut self.worker.calendar_room);
-            self.swap_passive_pages();
-        }
-    }
-
-    fn swap_passive_pages(&mut self) {
-        if let Some(buckets) = &mut self.block.passive.buckets {
-            buckets.swap_spare_pages(&mut self.worker.passive_pages);
+        self.block.calendar.least_delay = self.worker.lookaheads[2];
+        self.block.calendar.swap_room(&mut self.worker.calendar_room);
+        if self.pool.outgrows_cache {
+            let Block { lanes, lps, .. } = self.block;
+            hook("`warm_up`", || lanes.warm_up(self.model, |lp| &lps[lp].process.state));
         }
     }
 
     /// Takes that room back, and notes what the block has left to do.
     pub fn end(&mut self) {
-        if !self.plan.is_thin {
-            self.block.calendar.return_room(&mut self.worker.calendar_room);
-            self.swap_passive_pages();
-        }
-        let block = &mut *self.block;
-        let passive = if block.passive.is_empty() { Key::MAX } else { block.passive.earliest() };
-        block.floor = block.calendar.earliest().min(passive);
+        self.block.calendar.swap_room(&mut self.worker.calendar_room);
+        self.block.floor = self.block.calendar.earliest();
     }
 }

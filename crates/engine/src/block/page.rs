@@ -12,8 +12,7 @@ const SPARE_BYTES: usize = 8 << 10;
 
 pub(super) struct Page<M: Model> {
     pub steps: Vec<Step<M::Event>>,
-    /// In the two lists of the [fast path](warpsim_model::FastPath::events).
-    pub sends: [Vec<Envelope<M::Event>>; 2],
+    pub sends: Vec<Envelope<M::Event>>,
     pub observations: Vec<M::Observation>,
     pub saved: Vec<u8>,
     /// How many steps are open, and a key that none of those is before.
@@ -59,7 +58,7 @@ pub(super) struct Step<E> {
 /// Where a step's parts of its page's lists end. They begin where those of the line before end.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Ends {
-    pub sends: [u32; 2],
+    pub sends: u32,
     pub observations: u32,
 }
 
@@ -114,7 +113,7 @@ impl<M: Model> Page<M> {
     pub fn new() -> Self {
         Self {
             steps: Vec::new(),
-            sends: Default::default(),
+            sends: Vec::new(),
             observations: Vec::new(),
             saved: Vec::new(),
             open: 0,
@@ -146,9 +145,8 @@ impl<M: Model> Page<M> {
 
     /// What the step on `line` sent.
     #[inline]
-    pub fn sends_of(&self, line: usize) -> [&[Envelope<M::Event>]; 2] {
-        let (starts, ends) = (self.starts(line).sends, self.steps[line].ends.sends);
-        [0, 1].map(|list| &self.sends[list][starts[list] as usize..ends[list] as usize])
+    pub fn sends_of(&self, line: usize) -> &[Envelope<M::Event>] {
+        &self.sends[self.starts(line).sends as usize..self.steps[line].ends.sends as usize]
     }
 
     /// Commits the steps before `bound`, which nothing can undo any more, as far as they are known to
@@ -174,8 +172,7 @@ impl<M: Model> Page<M> {
             ledger.totals.count(&step.envelope);
             *last_real = key.max(*last_real);
             if self.may_prolong_run {
-                let real_sends =
-                    self.sends_of(line).into_iter().flatten().filter(|sent| !sent.event.is_maintenance());
+                let real_sends = self.sends_of(line).iter().filter(|sent| !sent.event.is_maintenance());
                 *last_real = real_sends.fold(*last_real, |last, sent| last.max(sent.key));
             }
             for &observation in &self.observations[observations] {
@@ -188,7 +185,7 @@ impl<M: Model> Page<M> {
     /// The bytes of its lists that are filled.
     pub fn filled(&self) -> usize {
         size_of_val(&self.steps[..])
-            + self.sends.iter().map(|list| size_of_val(&list[..])).sum::<usize>()
+            + size_of_val(&self.sends[..])
             + size_of_val(&self.observations[..])
             + self.saved.len()
     }
@@ -199,10 +196,9 @@ impl<M: Model> Page<M> {
         fn room<T>(list: &Vec<T>) -> usize {
             list.capacity() * size_of::<T>()
         }
-        let sends = |list: &Vec<_>| room(list) + 2 * size_of_val(&list[..]);
         room(&self.steps)
-            + sends(&self.sends[0])
-            + sends(&self.sends[1])
+            + room(&self.sends)
+            + 2 * size_of_val(&self.sends[..])
             + room(&self.observations)
             + room(&self.saved)
     }
@@ -219,7 +215,7 @@ impl<M: Model> Page<M> {
             list.clear();
         }
         self.steps.clear();
-        self.sends.iter_mut().for_each(empty);
+        empty(&mut self.sends);
         empty(&mut self.observations);
         empty(&mut self.saved);
         self.may_prolong_run = false;

@@ -1,9 +1,10 @@
 //! Undoing events.
 
+use warpsim_model::kernel::Call;
 use warpsim_model::{Key, LpId, Model};
 
-use super::Turn;
 use super::page::Status;
+use super::{Turn, Workspace};
 
 /// Why an LP is rolled back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,7 +24,7 @@ impl<M: Model> Turn<'_, M> {
         let (index, block, activity) = (self.block.index(id), &mut *self.block, &mut self.worker.activity);
         let mut undone = 0;
         while let Some((envelope, status, sends)) = block.history.undo_from(key, &mut block.lps[index]) {
-            block.unconfirmed.add(&envelope, sends.into_iter().flatten());
+            block.unconfirmed.add(&envelope, sends.iter());
             block.calendar.push(envelope);
             undone += 1;
             activity.rolled_back += u64::from(status != Status::Deferred);
@@ -41,8 +42,9 @@ impl<M: Model> Turn<'_, M> {
     /// Brings an LP's state into line with its rollbacks, if it has had any.
     pub(super) fn coast_forward(&mut self, id: LpId) {
         let (index, block) = (self.block.index(id), &mut *self.block);
-        let work = block.history.coast_forward(self.model, &mut block.lps[index], &mut self.worker.effects);
-        self.worker.work += work;
+        let Workspace { effects, discarded, work, .. } = self.worker;
+        let scratch = &mut Call { model: self.model, effects, output: discarded };
+        *work += block.history.coast_forward(&mut block.lps[index], scratch);
     }
 
     /// [Rolls back](Self::roll_back) every event from `key` on.

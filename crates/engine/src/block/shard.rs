@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Envelope, Event, Key, LpId, Model, Output, Time};
+use warpsim_model::{Envelope, Key, Model, Output, Time};
 
 use super::{Lp, Turn};
 use crate::execution::Process;
@@ -61,9 +61,7 @@ impl<M: Model> Turn<'_, M> {
         let block = &*self.block;
         assert!(block.history.is_empty(), "a cut was taken with events uncommitted");
         let processes = Vec::from_iter(block.lps.iter().map(|lp| &lp.process));
-        let passive = block.passive.events().map(|envelope| envelope.map(M::Event::from_passive));
-        let (pending, mut bytes) =
-            (Vec::from_iter(block.calendar.events().copied().chain(passive)), Vec::new());
+        let (pending, mut bytes) = (block.calendar.events(), Vec::new());
         hook("a state's or an event's `Serialize`", || {
             wire::append(&(processes, pending, None::<()>), &mut bytes)
         });
@@ -99,7 +97,7 @@ impl<M: Model> Turn<'_, M> {
             return None;
         }
         let processes = shard.lps.clone().zip(processes).filter(|(id, _)| mine.contains(id));
-        self.block.lps.extend(processes.map(|(id, process)| Lp::new(LpId(id), process, self.pool)));
+        self.block.lps.extend(processes.map(|(_, process)| Lp::new(process)));
         self.worker.effects.sends.extend(pending.iter().filter(|envelope| mine.contains(&envelope.to.0)));
         self.commit_sends();
         if mine.contains(&shard.lps.start) {

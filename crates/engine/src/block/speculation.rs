@@ -1,26 +1,21 @@
 //! Running events that may have to be undone.
-//!
-//! Most run in [streaks](super::speculative_streak). Those that need more care run one at a time, here.
 
 use warpsim_model::{Envelope, Event, Model};
 
-use super::Turn;
 use super::page::{Before, Mark, Status};
 use super::rollback::Cause;
 use super::safe::Certainty;
+use super::{Turn, Workspace};
 
 /// Saving a state is allowed to take this much work, in events. Larger states are saved on credit: the
 /// block speculates no more until it has run [`REPAYMENT`] safe events for each one of the excess. So saving takes
 /// a bounded share of the time however long a queue grows.
-pub(super) const FREE_SAVING: usize = 32;
+const FREE_SAVING: usize = 32;
 const REPAYMENT: usize = 8;
 
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.
     pub fn speculate(&mut self) {
-        if self.plan.limit > self.plan.horizon && self.block.saving_debt == 0 {
-            self.promote_passive_events(self.plan.limit);
-        }
         let end = self.worker.work + self.block.quota.work;
         while self.worker.work < end
             && self.block.saving_debt == 0
@@ -30,10 +25,8 @@ impl<M: Model> Turn<'_, M> {
                 self.worker.activity.memory_stalls += 1;
                 return;
             }
-            if !self.run_speculative_streak(end - self.worker.work) {
-                let Some(envelope) = self.pop_unless_ended() else { return };
-                self.run_speculative_event(envelope);
-            }
+            let Some(envelope) = self.pop_unless_ended() else { return };
+            self.run_speculative_event(envelope);
         }
     }
 
@@ -127,8 +120,8 @@ impl<M: Model> Turn<'_, M> {
     #[inline]
     pub(super) fn record(&mut self, envelope: Envelope<M::Event>, status: Status, before: Before) {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
-        block.history.record(&mut block.lps[index], &envelope, status, before, &mut self.worker.effects);
-        block.history.note_sends(&self.worker.effects, self.worker.last_real);
+        let Workspace { effects, last_real, .. } = self.worker;
+        block.history.record(&mut block.lps[index], &envelope, (status, before), effects, *last_real);
         self.confirm_or_cancel(&envelope);
     }
 

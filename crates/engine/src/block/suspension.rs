@@ -37,7 +37,7 @@ impl<M: Model> Turn<'_, M> {
         // An event at time zero has a zero-delay depth, so its key is above all of these.
         let trigger = Key::from_bits(u128::from(lp.0) + 1);
         self.worker.last_real = self.worker.last_real.max(trigger);
-        self.block.failed_start = Some((trigger, diagnostic));
+        self.block.bug = Some((trigger, diagnostic));
     }
 }
 
@@ -45,7 +45,7 @@ impl<M: Model> Block<M> {
     /// The earliest key at which one of its LPs has failed.
     #[inline]
     pub(super) fn first_trigger(&self) -> Key {
-        match self.failed_start {
+        match self.bug {
             Some((trigger, _)) => trigger,
             None => self.suspended.first_key_value().map_or(Key::MAX, |(&(trigger, _), _)| trigger),
         }
@@ -53,7 +53,7 @@ impl<M: Model> Block<M> {
 
     /// Describes the real bug at `trigger`, if its LP is in this block.
     pub fn diagnose(&self, model: &M, trigger: Key) -> Option<Diagnostic> {
-        if let Some((failed, diagnostic)) = &self.failed_start {
+        if let Some((failed, diagnostic)) = &self.bug {
             return (*failed == trigger).then(|| Diagnostic::clone(diagnostic));
         }
         let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;

@@ -1,20 +1,19 @@
 //! The check mode: a sequential run in which every event is run, undone and run again.
 //!
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
-//! event that does not come back, a `start` or a handler that is not deterministic, a state that holds memory which other
-//! workers can't reach, and a breach of the rules on passive events.
+//! event that does not come back, a `start` or a handler that is not deterministic, and a state that holds memory which
+//! other workers can't reach.
 
-mod deferral;
 mod start;
 
 use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
-use deferral::DeferralCheck;
-use warpsim_model::{Context, Effects, Envelope, Event, Impossible, LpId, Model, Time, impossible, snapshot};
+use warpsim_model::kernel::{Call, Effects};
+use warpsim_model::{Envelope, Event, Impossible, LpId, Model, Output, Time, impossible, snapshot};
 
 use crate::execution::{Process, count_lps};
-use crate::panics::{attempt, catch, hook};
+use crate::panics::hook;
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, HookPanic, Ledger};
 
@@ -39,7 +38,8 @@ pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Failure> {
 /// Drives a sequential run in the check mode.
 pub struct Checker<'m, M: Model> {
     model: &'m M,
-    deferral: Option<DeferralCheck<'m, M>>,
+    /// Takes what is observed by the runs that do not count.
+    discarded: Output<M::Statistics>,
     has_checked_starts: bool,
     /// See [`Self::watch_memory`].
     private_frees: fn() -> u64,
@@ -48,8 +48,7 @@ pub struct Checker<'m, M: Model> {
 impl<'m, M: Model> Checker<'m, M> {
     /// A checker of `model`'s handlers.
     pub fn new(model: &'m M) -> Self {
-        let deferral = model.defers_passive_events().then(|| DeferralCheck::new(model));
-        Self { model, deferral, has_checked_starts: false, private_frees: || 0 }
+        Self { model, discarded: Output::default(), has_checked_starts: false, private_frees: || 0 }
     }
 
     /// Also checks that no handler puts memory from before the run into its LP. `private_frees` counts how often
@@ -61,16 +60,19 @@ impl<'m, M: Model> Checker<'m, M> {
     /// As [`Sequential::run`], with every event checked.
     pub fn run(&mut self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
         if !std::mem::replace(&mut self.has_checked_starts, true) {
-            let mut effects = Effects::new(count_lps(&self.model.layout()));
-            for (id, lp) in (0..).map(LpId).zip(run.lps()) {
-                start::check_start(self.model, id, lp, &mut effects).map_err(|reason| {
+            let effects = &mut Effects::new(count_lps(&self.model.layout()));
+            effects.keeps_observations = true;
+            let dry_run = &mut Call { model: self.model, effects, output: &mut self.discarded };
+            let (lps, lookaheads) = run.lps();
+            for (id, lp) in (0..).map(LpId).zip(lps) {
+                start::check_start(id, lp, lookaheads, dry_run).map_err(|reason| {
                     Failure::Handler(Box::new(Diagnostic::of_start(self.model, id, &reason)))
                 })?;
             }
         }
         let mut at_fault = false;
-        let result = run.run_with(until, budget, |lp, envelope, effects| {
-            self.run_twice(lp, envelope, effects).inspect_err(|_| at_fault = true)?
+        let result = run.run_with(until, budget, |lp, envelope, call| {
+            self.run_twice(lp, envelope, call).inspect_err(|_| at_fault = true)?
         });
         result.map_err(if at_fault { Failure::Handler } else { Failure::Impossible })
     }
@@ -80,7 +82,7 @@ impl<'m, M: Model> Checker<'m, M> {
         &mut self,
         lp: &mut Process<M>,
         envelope: &Envelope<M::Event>,
-        effects: &mut Effects<M>,
+        call: &mut Call<M>,
     ) -> Result<Result<(), Impossible>, Impossible> {
         let saved = save(lp)?;
         let mut restored = reload(&saved)?;
@@ -90,11 +92,13 @@ impl<'m, M: Model> Checker<'m, M> {
                 restored.state
             ));
         }
-        let shortcut = self.try_shortcut(&saved, envelope, effects)?;
-        let rerun = self.run_once(&mut restored, envelope, effects)?;
-        effects.clear();
+        call.effects.keeps_observations = true;
+        let dry_run = &mut Call { model: self.model, effects: call.effects, output: &mut self.discarded };
+        let rerun = run_once(&mut restored, envelope, dry_run)?;
+        self.discarded.take_rows();
+        call.effects.clear();
         // The run goes on from the state that was never saved, so what saving loses shows up later.
-        let original = self.run_once(lp, envelope, effects)?;
+        let original = run_once(lp, envelope, call)?;
         if original != rerun {
             return Err(impossible!(
                 "the handler did something else when the event was undone and run again: it is not \
@@ -110,60 +114,30 @@ impl<'m, M: Model> Checker<'m, M> {
                  reach it. Copy what the LP needs, and take nothing out of the model or a `static`"
             ));
         }
-        if shortcut.is_some_and(|shortcut| shortcut != original) {
-            return Err(impossible!("`shortcut` did not do what the handler does"));
-        }
-        effects.sends.iter().try_for_each(|sent| check_travel(&sent.event))?;
-        if let Some(deferral) = &mut self.deferral {
-            effects.sends.iter().try_for_each(|sent| check_passive_form(&sent.event))?;
-            deferral.check(&saved, envelope, &original, &effects.sends)?;
-        }
+        call.effects.sends.iter().try_for_each(|sent| check_travel(&sent.event))?;
         Ok(original.verdict)
-    }
-
-    /// What the model's shortcut does to the LP that was `saved`, if it takes the event.
-    fn try_shortcut(
-        &self,
-        saved: &[u8],
-        envelope: &Envelope<M::Event>,
-        effects: &mut Effects<M>,
-    ) -> Result<Option<Behaviour>, Impossible> {
-        let mut lp: Process<M> = reload(saved)?;
-        let untouched = Behaviour::new(Ok(()), effects, &lp)?;
-        let mut cx = Context::new(envelope.to, envelope.key, &mut lp.counters, effects);
-        let is_taken = catch("`shortcut`", || self.model.shortcut(&mut lp.state, &envelope.event, &mut cx))?;
-        let behaviour = Behaviour::new(Ok(()), effects, &lp)?;
-        effects.clear();
-        if !is_taken && behaviour != untouched {
-            return Err(impossible!("`shortcut` returned false, and yet it did something"));
-        }
-        Ok(is_taken.then_some(behaviour))
-    }
-
-    fn run_once(
-        &self,
-        lp: &mut Process<M>,
-        envelope: &Envelope<M::Event>,
-        effects: &mut Effects<M>,
-    ) -> Result<Behaviour, Impossible> {
-        let verdict = lp.handle(self.model, envelope, effects);
-        Behaviour::new(verdict, effects, lp)
     }
 }
 
-/// Checkpoints hold an event as serde has it, and batches hold it packed, if it can be.
+fn run_once<M: Model>(
+    lp: &mut Process<M>,
+    envelope: &Envelope<M::Event>,
+    call: &mut Call<M>,
+) -> Result<Behaviour, Impossible> {
+    let verdict = lp.handle(envelope, call);
+    Behaviour::new(verdict, call.effects, lp)
+}
+
+/// Checkpoints hold an event as serde has it, batches hold it packed, and a calendar holds it as a credit.
 fn check_travel<E: Event>(event: &E) -> Result<(), Impossible> {
     let serialised = postcard::to_stdvec(event).and_then(|bytes| postcard::from_bytes(&bytes));
     check_comes_back(event, "serialised", serialised.ok())?;
-    event.pack().map_or(Ok(()), |packed| check_comes_back(event, "packed", E::unpack(&packed)))
-}
-
-fn check_passive_form<E: Event>(event: &E) -> Result<(), Impossible> {
-    let Some(word) = event.to_passive() else { return Ok(()) };
+    event.pack().map_or(Ok(()), |packed| check_comes_back(event, "packed", E::unpack(&packed)))?;
+    let Some(credit) = event.as_credit() else { return Ok(()) };
     if event.is_maintenance() {
-        return Err(impossible!("{event:?} is a maintenance event, and so it can't be passive"));
+        return Err(impossible!("{event:?} is a maintenance event, and so it can't be a credit"));
     }
-    check_comes_back(event, "made passive", attempt(|| Some(E::from_passive(word))))
+    check_comes_back(event, "made a credit", E::from_credit(credit))
 }
 
 fn check_comes_back<E: Event>(event: &E, how: &str, back: Option<E>) -> Result<(), Impossible> {

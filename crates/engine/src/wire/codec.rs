@@ -7,6 +7,7 @@
 use std::array::from_fn;
 
 use warpsim_model::{Envelope, Event, Packed};
+use zerocopy::transmute;
 
 use super::bits::{Reader, Writer};
 use super::links::Links;
@@ -17,7 +18,7 @@ use crate::panics::hook;
 
 /// The tables of narrow rows. An event with no packed form has its length for its field.
 const ANTI_MESSAGES: usize = 0;
-const PASSIVE: usize = 1;
+const CREDITS: usize = 1;
 const SERIALISED: usize = 2;
 const NARROW_TABLES: usize = 3;
 /// The tables of wide rows: two for each form. Here as above, only those with odd numbers have links.
@@ -63,7 +64,9 @@ impl Codec {
         let narrow = |field| row::from_fields(key, to, [field]);
         match entry {
             Entry::AntiMessage(_) => self.narrow[ANTI_MESSAGES].rows.push(narrow(0)),
-            Entry::Passive(Envelope { event, .. }) => self.narrow[PASSIVE].rows.push(narrow(event)),
+            Entry::Credit(Envelope { event, .. }) => {
+                self.narrow[CREDITS].rows.push(narrow(transmute!(event)))
+            }
             Entry::Event(Envelope { event, .. }) => match hook(
                 "`pack`",
                 #[inline(always)]
@@ -135,9 +138,9 @@ impl Codec {
             let mut rows = self.narrow[0].read(links, table % 2 == 1, bits)?.map(open);
             match table {
                 ANTI_MESSAGES => rows.try_for_each(|row| visit(Entry::AntiMessage(row.map(drop))))?,
-                PASSIVE => {
+                CREDITS => {
                     for row in rows {
-                        visit(Entry::Passive(row))?;
+                        visit(Entry::Credit(row.map(|word| transmute!(word))))?;
                     }
                 }
                 _ => rows.try_for_each(|Envelope { key, to, event: length }| {

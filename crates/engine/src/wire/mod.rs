@@ -18,15 +18,15 @@ mod table;
 pub use codec::{Codec, Dictionary};
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
-use warpsim_model::{Envelope, Key};
+use warpsim_model::{Credit, Envelope, Key};
 
 /// What one host sends another.
 #[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
 pub enum Entry<E> {
     /// An ordinary event.
     Event(Envelope<E>),
-    /// A [passive](warpsim_model::Event::to_passive) event that will never be cancelled.
-    Passive(Envelope<u32>),
+    /// A credit that will never be cancelled.
+    Credit(Envelope<Credit>),
     /// Cancels the event with this key and receiver.
     AntiMessage(Envelope<()>),
 }
@@ -37,7 +37,7 @@ impl<E: Copy> Entry<E> {
     pub fn address(&self) -> Envelope<()> {
         match *self {
             Self::Event(envelope) => envelope.map(drop),
-            Self::Passive(envelope) => envelope.map(drop),
+            Self::Credit(envelope) => envelope.map(drop),
             Self::AntiMessage(envelope) => envelope,
         }
     }

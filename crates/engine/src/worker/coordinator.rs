@@ -52,7 +52,6 @@ pub(super) struct Coordinator {
     recent_work: u64,
     blocks: u64,
     solo_round: u64,
-    thin_turn: u64,
 }
 
 /// What the worker that closed a round has to know.
@@ -79,7 +78,6 @@ impl Coordinator {
                 limit: Key::ZERO,
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
-                is_thin: false,
                 gvt_rounds: 0,
                 senders: Vec::new(),
                 reports: Vec::new(),
@@ -102,7 +100,6 @@ impl Coordinator {
             recent_work: 0,
             blocks: host.blocks.iter().map(|blocks| blocks.len() as u64).sum(),
             solo_round: options.tuning.solo_round,
-            thin_turn: options.tuning.thin_turn,
         }
     }
 
@@ -139,8 +136,6 @@ impl Coordinator {
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         let is_long = round.processed >= LONG_ROUND * self.workers as u64;
         self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + self.blocks;
-        self.plan.is_thin =
-            self.exchange.is_none() && self.recent_work / RECENT < self.blocks * self.thin_turn;
         self.long_rounds += u64::from(is_long);
         Ok(Closure {
             run,

@@ -110,8 +110,8 @@ impl Link {
             }
             codec.push::<E>(Entry::AntiMessage(Envelope { key, to, event: () }), dictionary, frame);
         }
-        for &envelope in mailbox.passive_events() {
-            codec.push::<E>(Entry::Passive(envelope), dictionary, frame);
+        for &envelope in mailbox.credits() {
+            codec.push::<E>(Entry::Credit(envelope), dictionary, frame);
         }
     }
 
@@ -156,8 +156,6 @@ pub(super) struct Inbound<'a, M: Model> {
     pub link_task: usize,
     pub routes: &'a Routes,
     pub horizon: Key,
-    /// Whether the model sends passive events as such.
-    pub takes_passive: bool,
     pub output: &'a mut RoundOutput<M>,
 }
 
@@ -176,8 +174,10 @@ impl<M: Model> Inbound<'_, M> {
         }
         match entry {
             Entry::Event(envelope) => mailbox.push_event(&envelope),
-            Entry::Passive(envelope) if self.takes_passive => mailbox.push_passive(&envelope),
-            Entry::Passive(_) => return Err(Malformed::Event(key)),
+            Entry::Credit(envelope) if M::Event::from_credit(envelope.event).is_some() => {
+                mailbox.push_credit(&envelope)
+            }
+            Entry::Credit(_) => return Err(Malformed::Event(key)),
             Entry::AntiMessage(_) => mailbox.push_anti_message(AntiMessage { to, key }),
         }
         output.has_mail = true;

@@ -3,7 +3,7 @@
 //! A worker has a mailbox for every task. What it puts there in one round is read in the next, straight
 //! from its memory, by whichever worker runs that task.
 
-use warpsim_model::{Envelope, Key, LpId, prefetch_end, touch};
+use warpsim_model::{Credit, Envelope, Key, LpId, prefetch_end, touch};
 
 /// A mailbox keeps room for so many events however few it had.
 const SPARE_ROOM: usize = 256;
@@ -14,7 +14,7 @@ pub(crate) struct Mailbox<E> {
     /// Each with the number of events that were sent before it.
     anti_messages: Vec<(usize, AntiMessage)>,
     /// These are never cancelled. They must be read last, since one may have the key of an event that is.
-    passive: Vec<Envelope<u32>>,
+    credits: Vec<Envelope<Credit>>,
 }
 
 /// Cancels the event with this key.
@@ -26,7 +26,7 @@ pub(crate) struct AntiMessage {
 
 impl<E> Default for Mailbox<E> {
     fn default() -> Self {
-        Self { events: Vec::new(), anti_messages: Vec::new(), passive: Vec::new() }
+        Self { events: Vec::new(), anti_messages: Vec::new(), credits: Vec::new() }
     }
 }
 
@@ -37,13 +37,13 @@ impl<E: Copy> Mailbox<E> {
     }
 
     #[inline(always)]
-    pub fn push_passive(&mut self, envelope: &Envelope<u32>) {
-        push(&mut self.passive, envelope);
+    pub fn push_credit(&mut self, envelope: &Envelope<Credit>) {
+        push(&mut self.credits, envelope);
     }
 
     #[inline]
-    pub fn passive_events(&self) -> &[Envelope<u32>] {
-        &self.passive
+    pub fn credits(&self) -> &[Envelope<Credit>] {
+        &self.credits
     }
 
     pub fn push_anti_message(&mut self, anti_message: AntiMessage) {
@@ -52,14 +52,14 @@ impl<E: Copy> Mailbox<E> {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.passive.is_empty() && self.anti_messages.is_empty()
+        self.events.is_empty() && self.credits.is_empty() && self.anti_messages.is_empty()
     }
 
     /// Brings it into the cache from wherever its sender left it.
     #[inline]
     pub fn touch(&self) {
         touch(&self.events);
-        touch(&self.passive);
+        touch(&self.credits);
     }
 
     /// The other contents in order: runs of events, each with the anti-message that follows it, if any.
@@ -82,7 +82,7 @@ impl<E: Copy> Mailbox<E> {
         // A write would take the cache line from the workers that only look whether there is mail.
         if !self.is_empty() || self.events.capacity() > SPARE_ROOM {
             clear(&mut self.events);
-            clear(&mut self.passive);
+            clear(&mut self.credits);
             clear(&mut self.anti_messages);
         }
     }

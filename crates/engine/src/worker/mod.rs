@@ -31,6 +31,7 @@ pub use link::{NoPeers, Transport};
 pub(crate) use mail::{AntiMessage, Mailbox};
 pub use options::{Optimism, Options, Tuning};
 pub use pool::Pool;
+pub(crate) use pool::Routes;
 use pool::Task;
 pub(crate) use round::{RoundOutput, RoundPlan};
 pub use scheduler::Demand;
@@ -149,7 +150,7 @@ impl<'p, M: Model> Worker<'p, M> {
             me,
             enter_arena: &|_| {},
             phase: Phase::Claiming,
-            workspace: Workspace::new(model, pool),
+            workspace: Workspace::new(model, pool, me),
             codec: Box::default(),
             origin,
             shards: Vec::new(),
@@ -216,9 +217,8 @@ impl<'p, M: Model> Worker<'p, M> {
             Task::Link(task, link) => {
                 output.report.frame_bytes +=
                     link.export(mail_for(*task), plan, &mut self.codec, transport) as u64;
-                let (routes, takes_passive) = (&pool.routes, model.defers_passive_events());
                 let inbound =
-                    Inbound { link_task: *task, routes, horizon: plan.horizon, takes_passive, output };
+                    Inbound { link_task: *task, routes: &pool.routes, horizon: plan.horizon, output };
                 link.import(inbound, &mut self.codec, transport)?;
                 worker.work += pool.tuning.least_step;
                 return Ok((Work::Messaging, None));

@@ -67,6 +67,8 @@ impl FromStr for Optimism {
 pub struct Tuning {
     /// The weight of a block of LPs.
     pub block_weight: u64,
+    /// A worker's LPs stay in its cache, with what they point to, if they take no more bytes than this.
+    pub cache: usize,
     /// How much safe work to do in one step of a worker at most.
     pub safe_stretch: usize,
     /// How much work of any kind to do in one step at least, if there is that much.
@@ -75,8 +77,6 @@ pub struct Tuning {
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
     pub solo_round: u64,
-    /// With fewer events than this in a block's turn, it is quicker to run passive events like any others.
-    pub thin_turn: u64,
     /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
     pub shortest_period: Duration,
 }
@@ -85,11 +85,11 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             block_weight: 8192,
+            cache: 256 << 10,
             safe_stretch: 16_384,
             least_step: 64,
             speculation: 4096,
             solo_round: 48,
-            thin_turn: 16,
             shortest_period: Duration::from_millis(1),
         }
     }

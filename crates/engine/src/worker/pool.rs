@@ -13,9 +13,6 @@ use crate::gvt::Grid;
 use crate::lookahead::Lookaheads;
 use crate::partition::HostPlan;
 
-/// A worker's LPs stay in its cache, with what they point to, if they take no more than this.
-const CACHE_BYTES: usize = 256 << 10;
-
 /// One host's share of a run.
 ///
 /// Workers that are separate processes must all see it, and everything that they allocate, at the same address.
@@ -104,7 +101,7 @@ impl<M: Model> Pool<M> {
             },
             lookaheads: Lookaheads::new(layout, span),
             tuning: options.tuning,
-            outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > CACHE_BYTES,
+            outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > options.tuning.cache,
         }
     }
 }

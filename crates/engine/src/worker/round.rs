@@ -19,8 +19,6 @@ pub(crate) struct RoundPlan {
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
-    /// Whether a block has lately had only a few events in a round.
-    pub is_thin: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// The workers that sent mail in the round before.

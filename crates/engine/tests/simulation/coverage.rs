@@ -45,12 +45,11 @@ pub enum Situation {
     ParkedRound,
     /// A link had only a part of a frame at the end of its turn.
     PartialFrame,
-    AbsorbedCredit,
-    CaughtUp,
-    /// A credit that was deferred had to run after all, because its LP began to wait.
-    PromotedCredit,
-    /// A handler failed while earlier credits for its LP were deferred.
-    FailureWithCreditsDeferred,
+    /// A handler read a port whose later credits had been counted early.
+    AuditWithCreditsCountedEarly,
+    /// Such a credit had to happen in its turn after all, because its LP began to wait.
+    RecalledCredit,
+    FailureWithCreditsCountedEarly,
     Resume,
 }
 
@@ -75,10 +74,9 @@ impl Coverage {
 
     pub fn note_witness(&mut self, witness: &Witness) {
         self.note(Situation::ReplayedAcknowledgement, witness.replayed_acknowledgement);
-        self.note(Situation::AbsorbedCredit, witness.absorbed);
-        self.note(Situation::CaughtUp, witness.caught_up);
-        self.note(Situation::PromotedCredit, witness.promoted);
-        self.note(Situation::FailureWithCreditsDeferred, witness.absorbed_after_failure);
+        self.note(Situation::AuditWithCreditsCountedEarly, witness.audited_ahead);
+        self.note(Situation::RecalledCredit, witness.recalled);
+        self.note(Situation::FailureWithCreditsCountedEarly, witness.failed_ahead);
     }
 
     pub fn merge(&mut self, other: Self) {

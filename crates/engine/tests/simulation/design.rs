@@ -5,12 +5,15 @@
 
 use warpsim_model::{LpId, Random, Segment, Time};
 
-use crate::dice::{DESIGN_STREAM, Dice};
+use crate::dice::{DESIGN_STREAM, Dice, LANES_STREAM};
 
 #[derive(Debug)]
 pub struct Design {
     pub seed: u64,
     pub layout: Vec<Segment>,
+    /// Between any two LPs. Within it, they may be run lane by lane.
+    pub least_delay: Time,
+    pub lanes: u32,
     /// The segment of each LP.
     homes: Vec<usize>,
     /// Delays exceed the lookahead by a whole number of `grain`s, up to `slack`. Few grains mean many ties.
@@ -57,7 +60,7 @@ pub struct Fuse {
 impl Design {
     pub fn random(seed: u64) -> Self {
         let random = &mut Random::new(seed, DESIGN_STREAM);
-        let unit = Time(random.pick(&[1, 1, 3, 1000, 1 << 24]));
+        let unit = Time(random.pick(&[1, 1, 3, 200, 200, 1000, 1 << 24]));
         let layout = random_layout(unit, random);
         let homes: Vec<_> =
             layout.iter().enumerate().flat_map(|(home, segment)| vec![home; segment.lps as usize]).collect();
@@ -65,7 +68,8 @@ impl Design {
             units if random.chance(0.3) => (Time(1), unit.0 * units),
             units => (unit, units - 1),
         };
-        let longest = layout.iter().map(|segment| segment.lookahead).max().unwrap_or_default();
+        let least_delay = unit * Random::new(seed, LANES_STREAM).pick(&[0, 0, 1, 2, 4]);
+        let longest = layout.iter().map(|segment| segment.lookahead).fold(least_delay, Time::max);
         let stride = (longest + grain * slack).max(unit);
         let hops = random.size(32) + random.index(4);
         let mut fuse_time = || stride * random.below(2 * hops as u64 + 2);
@@ -79,6 +83,8 @@ impl Design {
             seed,
             fuses: fuses.collect(),
             layout,
+            least_delay,
+            lanes: 1 + (seed % 5) as u32,
             homes,
             grain,
             slack,
@@ -99,9 +105,9 @@ impl Design {
             spending: random.pick(&[0.0, 0.2, 1.0]),
             auditing: random.pick(&[0.0, 0.1, 0.5]),
         };
-        // Few events have credits deferred at their LP, so for some of those to fail, many must.
-        let is_brittle = design.earning == 1.0 && random.chance(0.2);
-        Self { fragility: if is_brittle { 0.03 } else { design.fragility }, ..design }
+        // Few events have credits counted early at their LP, so for some of those to fail, many must.
+        let is_brittle = design.earning == 1.0 && random.chance(0.3);
+        Self { fragility: if is_brittle { 0.05 } else { design.fragility }, ..design }
     }
 
     /// Where `from` sends an event.
@@ -124,7 +130,8 @@ impl Design {
 
     fn lookahead(&self, from: LpId, to: LpId) -> Time {
         let crossed = &self.layout[self.homes[from.min(to).index()]..self.homes[from.max(to).index()]];
-        crossed.iter().map(|segment| segment.lookahead).max().unwrap_or_default()
+        let least = if from == to { Time::ZERO } else { self.least_delay };
+        crossed.iter().map(|segment| segment.lookahead).fold(least, Time::max)
     }
 }
 

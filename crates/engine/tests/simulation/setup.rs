@@ -71,7 +71,7 @@ impl Setup {
         Self { shape, grid, profile: None, is_dealt: false, options: random_options(end, random), timing }
     }
 
-    /// Makes most events safe ones, since only those send and defer passive events.
+    /// Makes most events safe ones, since only their credits are counted early.
     pub fn restrain_optimism(&mut self, lookahead: Time, random: &mut Random) {
         let a_little = Optimism::Within(lookahead + Time(random.below(2 * lookahead.0 + 2)));
         self.options.optimism = random.pick(&[Optimism::None, a_little, a_little]);
@@ -106,7 +106,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             least_step: random.size(64) - 1,
             speculation: random.size(64),
             solo_round: random.pick(&[0, 0, 8, 24, u64::MAX]),
-            thin_turn: random.pick(&[0, 0, 0, 2]),
+            cache: random.pick(&[0, 0, 0, usize::MAX]),
             shortest_period: Duration::from_micros(random.pick(&[0, 16, 4096])),
         },
     }

@@ -10,13 +10,13 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
-    Cell, Context, Event, Impossible, LpId, Model, Output, Packed, Portable, Random, Segment, TableId, Time,
-    ensure, impossible, mix,
+    Cell, Context, Credit, Credits, Event, Impossible, LpId, Model, Output, Packed, Portable, Random,
+    Segment, TableId, Time, ensure, impossible, mix,
 };
 
 use crate::design::Design;
 use crate::dice::Dice;
-use crate::wallet::{Credit, LARGEST_CREDIT, WALLETS, Wallet};
+use crate::wallet::{WALLETS, Wallet, random_sum};
 
 /// A row for each event: its time, sender, LP and payload, and the state that it left.
 pub const EVENTS: TableId = TableId(0);
@@ -39,14 +39,11 @@ pub struct Witness {
     pub blown_fuses: BTreeSet<(Time, LpId)>,
     /// When a maintenance event last sent a real one.
     pub latest_revival: Time,
-    /// The credits that the engine was told that it could defer.
-    deferrable: BTreeSet<u32>,
-    /// What befell such credits: the engine absorbed one, a handler caught up on one, one had to run after all
-    /// because its LP began to wait, or the engine absorbed one for an LP whose handler had failed.
-    pub absorbed: bool,
-    pub caught_up: bool,
-    pub promoted: bool,
-    pub absorbed_after_failure: bool,
+    /// What befell a wallet whose credits had been counted early: it was audited, it had to take them back, or its
+    /// LP's handler failed.
+    pub audited_ahead: bool,
+    pub recalled: bool,
+    pub failed_ahead: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
@@ -71,12 +68,12 @@ impl Event for Message {
         }
     }
 
-    fn to_passive(&self) -> Option<u32> {
-        if let Self::Credit(Credit(word)) = *self { Some(word) } else { None }
+    fn as_credit(&self) -> Option<Credit> {
+        if let Self::Credit(credit) = *self { Some(credit) } else { None }
     }
 
-    fn from_passive(word: u32) -> Self {
-        Self::Credit(Credit(word))
+    fn from_credit(credit: Credit) -> Option<Self> {
+        Some(Self::Credit(credit))
     }
 
     /// Odd and even numbers of fields are packed, and the rest is left to serde, so that batches mix them.
@@ -121,7 +118,7 @@ impl From<String> for Padding {
     }
 }
 
-#[derive(Debug, Default, Hash, Serialize, Deserialize, Portable)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Node {
     /// A hash of every event so far, in order.
     stamp: u64,
@@ -133,13 +130,21 @@ pub struct Node {
     served: BTreeMap<LpId, u32>,
     revivals_left: u8,
     wallets: [Wallet; WALLETS],
-    /// Its handler has failed, which only a diagnostic may see.
-    has_failed: bool,
+}
+
+impl Node {
+    fn is_ahead(&self, cx: &Context<Tangle>) -> bool {
+        self.wallets.iter().any(|wallet| wallet.is_ahead(cx))
+    }
 }
 
 impl Tangle {
     pub fn new(seed: u64) -> Self {
         Self { design: Design::random(seed), witness: Mutex::default() }
+    }
+
+    pub fn has_credits(&self) -> bool {
+        self.design.earning > 0.0
     }
 
     pub fn witness(&self) -> MutexGuard<'_, Witness> {
@@ -150,10 +155,8 @@ impl Tangle {
         let mut dice = Random::new(node.stamp, cx.random().bits());
         match message {
             Message::Credit(credit) => {
-                let wallet = &mut node.wallets[credit.wallet()];
-                wallet.deposit(credit);
-                if wallet.waiting.is_some_and(|price| wallet.try_pay(price)) {
-                    wallet.waiting = None;
+                let wallet = &mut node.wallets[usize::from(credit.port())];
+                if wallet.deposit(credit, cx) {
                     self.send_token(node, 0, &mut dice, cx);
                 }
             }
@@ -207,30 +210,20 @@ impl Tangle {
     fn trade(&self, node: &mut Node, message: Message, dice: &mut Random, cx: &mut Context<Self>) {
         // The tokens that purchases start have no hops left, and so earn nothing, or the run might never end.
         if matches!(message, Message::Token { hops: 1.., .. }) && dice.chance(self.design.earning) {
-            for _ in 0..dice.size(4) {
+            for _ in 0..dice.size(8) {
                 let to = self.design.destination(cx.me(), dice);
-                self.send(to, Message::Credit(Credit(dice.bits() as u32)), dice, cx);
+                self.send(to, Message::Credit(random_sum(dice)), dice, cx);
             }
         }
         if dice.chance(self.design.auditing) {
-            self.catch_up(node, cx);
-            node.stamp ^= hash(&node.wallets);
+            self.witness().audited_ahead |= node.is_ahead(cx);
+            node.stamp ^= hash(&node.wallets.each_ref().map(|wallet| wallet.audit(cx)));
         }
-        let (wallet, price) = (dice.index(WALLETS), dice.below(2 * LARGEST_CREDIT));
-        if dice.chance(self.design.spending) && !node.wallets[wallet].try_pay(price) {
-            self.catch_up(node, cx);
-            let wallet = &mut node.wallets[wallet];
-            if !wallet.try_pay(price) {
-                wallet.waiting.get_or_insert(price);
-            }
+        if dice.chance(self.design.spending) {
+            let (purchase, was_ahead) = (random_sum(dice), node.is_ahead(cx));
+            node.wallets[usize::from(purchase.port())].buy(purchase, cx);
+            self.witness().recalled |= was_ahead && !node.is_ahead(cx);
         }
-    }
-
-    fn catch_up(&self, node: &mut Node, cx: &mut Context<Self>) {
-        cx.catch_up(|word| {
-            node.wallets[Credit(word).wallet()].deposit(Credit(word));
-            self.witness().caught_up = true;
-        });
     }
 
     fn request(&self, node: &Node, dice: &mut Random, cx: &mut Context<Self>) {
@@ -274,7 +267,10 @@ impl Model for Tangle {
             ballast: vec![u64::MAX; dice.index(design.ballast + 1)],
             server: design.destination(me, dice),
             revivals_left: dice.pick(&[0, 1, 3]),
-            ..Node::default()
+            stamp: 0,
+            acknowledged: 0,
+            served: BTreeMap::new(),
+            wallets: std::array::from_fn(|_| Wallet::new()),
         };
         for _ in 0..(design.tokens + dice.fraction()) as usize {
             self.send_token(&node, design.hops, dice, cx);
@@ -291,13 +287,7 @@ impl Model for Tangle {
         node
     }
 
-    fn handle(&self, node: &mut Node, message: Message, cx: &mut Context<Self>) -> Result<(), Impossible> {
-        if let Message::Credit(credit) = message
-            && node.wallets[credit.wallet()].waiting.is_none()
-        {
-            node.wallets[credit.wallet()].deposit(credit);
-            return Ok(());
-        }
+    fn handle(&self, node: &mut Node, &message: &Message, cx: &mut Context<Self>) -> Result<(), Impossible> {
         let payload = hash(&message);
         node.stamp = mix(node.stamp ^ payload).wrapping_add(cx.now().0);
         if node.ballast.len() < self.design.ballast && node.stamp.is_multiple_of(2) {
@@ -307,30 +297,21 @@ impl Model for Tangle {
         }
         cx.observe([cx.now().0, cx.sender().0.into(), cx.me().0.into(), payload, node.stamp].map(Cell));
         self.react(node, message, cx).inspect_err(|reason| {
-            node.has_failed = true;
+            self.witness().failed_ahead |= node.is_ahead(cx);
             assert!(!self.design.panics, "{reason}");
         })
     }
 
-    fn defers_passive_events(&self) -> bool {
-        self.design.earning > 0.0
+    fn credits<'lp>(&self, node: &'lp mut Node, port: u16) -> Option<&'lp mut Credits> {
+        Some(&mut node.wallets[usize::from(port)].credits)
     }
 
-    fn can_defer(&self, node: &Node, word: u32) -> bool {
-        let (can_defer, mut witness) =
-            (node.wallets[Credit(word).wallet()].waiting.is_none(), self.witness());
-        match can_defer {
-            true => _ = witness.deferrable.insert(word),
-            false => witness.promoted |= witness.deferrable.contains(&word),
-        }
-        can_defer
+    fn least_delay(&self) -> Time {
+        self.design.least_delay
     }
 
-    fn absorb(&self, node: &mut Node, word: u32) {
-        node.wallets[Credit(word).wallet()].deposit(Credit(word));
-        let mut witness = self.witness();
-        witness.absorbed = true;
-        witness.absorbed_after_failure |= node.has_failed;
+    fn lane(&self, node: &Node) -> u8 {
+        (node.server.0 % self.design.lanes) as u8
     }
 
     fn tally(&self, row: Row, output: &mut Output<()>) {
@@ -338,7 +319,8 @@ impl Model for Tangle {
     }
 
     fn finish(&self, id: LpId, node: &Node, end: Time, output: &mut Output<()>) {
-        let row: Row = [id.0.into(), end.0, node.acknowledged.into(), node.stamp, hash(node)].map(Cell);
+        let row: Row =
+            [id.0.into(), end.0, node.acknowledged.into(), node.stamp, hash(&format!("{node:?}"))].map(Cell);
         output.record(STATES, &row);
     }
 }

@@ -52,7 +52,7 @@ impl Trial {
         let mut planned: Vec<_> = planned.collect();
         let (model, reference_model) = (Tangle::new(self.seed), Tangle::new(self.seed));
         let mut reference = Sequential::new(&reference_model);
-        if model.defers_passive_events() && self.random.chance(0.6) {
+        if model.has_credits() && self.random.chance(0.6) {
             let lookaheads = model.layout().into_iter().map(|segment| segment.lookahead);
             setup.restrain_optimism(lookaheads.max().unwrap_or_default(), &mut self.random);
         }

@@ -1,40 +1,74 @@
-//! Credit, which comes by passive events that the engine may defer.
+//! Purchases on credit, which the engine counts without a call of the handler where it can.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, mix};
+use warpsim_model::{Context, Credit, Credits, Model, Portable, Random};
 
-/// An LP has so many wallets, so that it can wait for one while the other's credits are deferred.
+use crate::dice::Dice;
+
+/// An LP has so many wallets, so that it can wait for one while the other's credits are counted early.
 pub const WALLETS: usize = 2;
-/// The most that a credit is worth.
-pub const LARGEST_CREDIT: u64 = 8;
+const CHANNELS: usize = 2;
+/// The most that a credit is worth, and that a channel may owe.
+const LARGEST_CREDIT: u64 = 8;
+const OVERDRAFT: u32 = 40;
 
-/// A credit is a random word, so that hardly two are alike. Its lowest bits say where it goes and what it is worth.
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
-pub struct Credit(pub u32);
-
-impl Credit {
-    pub fn wallet(self) -> usize {
-        self.0 as usize % WALLETS
-    }
+/// A credit or a purchase.
+pub fn random_sum(dice: &mut Random) -> Credit {
+    let (wallet, channel) = (dice.index(WALLETS), dice.index(CHANNELS));
+    Credit::new(wallet as u16, channel as u8, 1 + dice.below(LARGEST_CREDIT) as u32).unwrap()
 }
 
-#[derive(Debug, Default, Hash, Serialize, Deserialize, Portable)]
+#[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Wallet {
-    balance: u64,
-    /// The sum of a hash of each credit, so that one that is lost or counted twice always shows.
-    receipts: u64,
-    /// The price of a purchase that waits for more credit.
-    pub waiting: Option<u64>,
+    pub credits: Credits,
+    /// A purchase that waits for more credit.
+    waiting: Option<Credit>,
 }
 
 impl Wallet {
-    pub fn deposit(&mut self, Credit(word): Credit) {
-        self.balance += 1 + u64::from(word) / WALLETS as u64 % LARGEST_CREDIT;
-        self.receipts = self.receipts.wrapping_add(mix(word.into()));
+    /// One that is deep in debt.
+    pub fn new() -> Self {
+        let mut credits = Credits::default();
+        (0..CHANNELS as u8).for_each(|channel| credits.spend(channel, OVERDRAFT - LARGEST_CREDIT as u32));
+        Self { credits, waiting: None }
     }
 
-    /// Pays, if there is enough.
-    pub fn try_pay(&mut self, price: u64) -> bool {
-        self.balance.checked_sub(price).map(|rest| self.balance = rest).is_some()
+    /// Pays, or waits until it can.
+    pub fn buy<M: Model>(&mut self, purchase: Credit, cx: &mut Context<M>) {
+        if !self.try_pay(purchase, cx) {
+            self.waiting.get_or_insert(purchase);
+            self.credits.await_credit(cx);
+        }
+    }
+
+    /// Takes a credit that was awaited, or that is more than is owed. Returns whether a purchase has now been paid.
+    pub fn deposit<M: Model>(&mut self, credit: Credit, cx: &mut Context<M>) -> bool {
+        if self.credits.refund(credit.channel(), credit.amount(), cx).is_err() {
+            self.credits.spend(credit.channel(), OVERDRAFT / 2);
+        }
+        let has_paid = self.waiting.is_some_and(|purchase| self.try_pay(purchase, cx));
+        if has_paid {
+            self.waiting = None;
+            self.credits.stop_awaiting();
+        }
+        has_paid
+    }
+
+    /// What each channel owes, and what they all do.
+    pub fn audit<M: Model>(&self, cx: &Context<M>) -> ([u32; Credits::CHANNELS], u32) {
+        (std::array::from_fn(|channel| self.credits.owed(channel as u8, cx)), self.credits.total(cx))
+    }
+
+    /// Whether credits that are not due yet have been counted. Only a witness may ask, since it differs between runs.
+    pub fn is_ahead<M: Model>(&self, cx: &Context<M>) -> bool {
+        format!("{:?}", self.credits) != format!("{:?}", self.audit(cx).0)
+    }
+
+    fn try_pay<M: Model>(&mut self, purchase: Credit, cx: &Context<M>) -> bool {
+        let fits = self.credits.owed(purchase.channel(), cx) + purchase.amount() <= OVERDRAFT;
+        if fits {
+            self.credits.spend(purchase.channel(), purchase.amount());
+        }
+        fits
     }
 }

@@ -79,7 +79,7 @@ impl InFlight {
 
     /// Marks what is overdue for a retry, or gives it up if it has had all its retries.
     pub fn expire(&mut self, now: Time, transport: &Transport, mut give_up: impl FnMut(Piece)) {
-        let overdue = |oldest: &mut Attempt| oldest.transmission + transport.patience(0) <= now;
+        let overdue = |oldest: &mut Attempt| oldest.transmission + transport.rto(0) <= now;
         while let Some(Attempt { transmission, piece }) = self.recent.pop_front_if(overdue) {
             self.forget_acknowledged();
             let recovery = self.recovery.get_or_insert_default();
@@ -123,7 +123,7 @@ impl InFlight {
 
     /// When something next becomes overdue.
     pub fn next_deadline(&self, transport: &Transport) -> Option<Time> {
-        let first = self.recent.front().map(|oldest| oldest.transmission + transport.patience(0));
+        let first = self.recent.front().map(|oldest| oldest.transmission + transport.rto(0));
         let retried = self.recovery.as_ref().and_then(|recovery| recovery.deadlines.first());
         first.into_iter().chain(retried.map(|&(deadline, _)| deadline)).min()
     }
@@ -147,7 +147,7 @@ impl InFlight {
         let sequence = recovery.due.pop_front()?;
         let (_, retries) = recovery.unsettled.get_mut(&sequence)?;
         *retries += 1;
-        let deadline = transmission + transport.patience(*retries);
+        let deadline = transmission + transport.rto(*retries);
         recovery.unanswered.insert(transmission, sequence);
         recovery.deadlines.insert((deadline, sequence));
         Some(deadline)

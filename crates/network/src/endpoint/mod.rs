@@ -1,9 +1,9 @@
-//! An endpoint: a network interface, and the traffic patterns that use it.
+//! An endpoint: a NIC, and the traffic patterns that use it.
 
 mod backlog;
 mod in_flight;
 mod inbox;
-mod interface;
+mod nic;
 mod outbox;
 mod transport;
 mod unanswered;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch};
 
 use self::inbox::{Closed, Inbox};
-pub use self::interface::{Interface, Submission};
+pub use self::nic::{Nic, Submission};
 pub use self::transport::Transport;
 use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
@@ -26,7 +26,7 @@ use crate::{Context, Network};
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
 pub struct Endpoint {
-    pub interface: Interface,
+    pub nic: Nic,
     inbox: Inbox,
     /// Its part in each of the traffic entries that it has one in, in their order.
     roles: Vec<(EntryId, Role)>,
@@ -42,14 +42,14 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
-        let mut interface = Interface::new(id, network);
+        let mut nic = Nic::new(id, network, cx);
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
-            Some((entry, pattern.start(&mut Host { entry, interface: &mut interface, network, cx })?))
+            Some((entry, pattern.start(&mut Host { entry, nic: &mut nic, network, cx })?))
         });
         let roles = roles.collect();
         Self {
-            interface,
+            nic,
             inbox: Inbox::default(),
             roles,
             messages_received: 0,
@@ -60,25 +60,25 @@ impl Endpoint {
         }
     }
 
-    #[inline(always)]
-    pub fn handle(&mut self, event: Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        match event {
+    #[inline(never)]
+    pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        match *event {
             Event::Arrival(ack) if ack.is_ack() => {
-                if let Some(sequence) = self.interface.on_ack(&ack, network, cx)?
+                if let Some(sequence) = self.nic.on_ack(&ack, network, cx)?
                     && network.traffic_awaits_acks
                 {
                     self.on_acknowledged(sequence, network, cx)?;
                 }
             }
             Event::Arrival(packet) => self.on_data(&packet, network, cx)?,
-            Event::Credit { bytes, .. } => self.interface.on_credit(bytes, network, cx)?,
-            Event::Wake(_) => self.interface.on_wake(network, cx),
+            Event::Credit { bytes, .. } => self.nic.on_credit(bytes, network, cx)?,
+            Event::Wake(_) => self.nic.on_wake(network, cx),
             Event::Manifest(Announcement { source, manifest }) => {
                 self.inbox.expect(source, manifest, &network.transport)
             }
             Event::Traffic { entry, tag } => {
                 let role = role(&mut self.roles, entry)?;
-                let host = &mut Host { entry, interface: &mut self.interface, network, cx };
+                let host = &mut Host { entry, nic: &mut self.nic, network, cx };
                 network.traffic[entry.index()].on_timer(role, tag, host)?;
             }
             Event::Loss { source, sequence } => {
@@ -86,7 +86,7 @@ impl Endpoint {
                     self.on_message(source, closed, network, cx)?;
                 }
             }
-            Event::Timeout => self.interface.on_timeout(network, cx),
+            Event::Timeout => self.nic.on_timeout(network, cx),
             Event::Fault(Fault::DuplicateAck) => self.duplicates_next_ack = true,
             _ => return Err(event.unexpected_at("an endpoint")),
         }
@@ -96,9 +96,9 @@ impl Endpoint {
     #[inline]
     fn on_data(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         if network.transport.reliable {
-            self.interface.send_ack(packet.acknowledgement(), network, cx);
+            self.nic.send_ack(packet.acknowledgement(), network, cx);
             if std::mem::take(&mut self.duplicates_next_ack) {
-                self.interface.send_ack(packet.acknowledgement(), network, cx);
+                self.nic.send_ack(packet.acknowledgement(), network, cx);
             }
         }
         let Some(progress) = self.inbox.accept(packet) else {
@@ -127,25 +127,20 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
         if failed {
-            let message = Message::new(source, self.interface.id, manifest, Time::MAX);
+            let message = Message::new(source, self.nic.id, manifest, Time::MAX);
             cx.observe(Observation::Failed { message, tag });
             return Ok(());
         }
         self.messages_received += 1;
         self.total_latency = self.total_latency.saturating_add(cx.now() - created);
         self.worst_latency = self.worst_latency.max(cx.now() - created);
-        cx.observe(Observation::Completed(Message::new(source, self.interface.id, manifest, cx.now())));
+        cx.observe(Observation::Completed(Message::new(source, self.nic.id, manifest, cx.now())));
         let pattern = &network.traffic[entry.index()];
         if !pattern.reacts() {
             return Ok(());
         }
         let role = role(&mut self.roles, entry)?;
-        pattern.on_message(
-            role,
-            source,
-            tag,
-            &mut Host { entry, interface: &mut self.interface, network, cx },
-        )
+        pattern.on_message(role, source, tag, &mut Host { entry, nic: &mut self.nic, network, cx })
     }
 
     #[cold]
@@ -156,7 +151,7 @@ impl Endpoint {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         self.roles.iter_mut().try_for_each(|(entry, role)| {
-            let host = &mut Host { entry: *entry, interface: &mut self.interface, network, cx };
+            let host = &mut Host { entry: *entry, nic: &mut self.nic, network, cx };
             network.traffic[entry.index()].on_acknowledged(role, sequence, host)
         })
     }
@@ -170,9 +165,9 @@ impl Endpoint {
             Event::Manifest(_) => self.inbox.prefetch(),
             Event::Traffic { .. } => {
                 prefetch(&self.roles);
-                self.interface.prefetch();
+                self.nic.prefetch();
             }
-            _ => self.interface.prefetch(),
+            _ => self.nic.prefetch(),
         }
     }
 
@@ -197,9 +192,9 @@ impl Endpoint {
     }
 
     fn incomplete(&self, network: &Network) -> impl Iterator<Item = (EndpointId, EndpointId, Manifest)> {
-        let me = self.interface.id;
+        let me = self.nic.id;
         let unsent =
-            self.interface.unstarted(network).map(move |message| (me, message.destination, message.manifest));
+            self.nic.unstarted(network).map(move |message| (me, message.destination, message.manifest));
         let partial = self.inbox.unfinished().map(move |(source, manifest)| (source, me, manifest));
         unsent.chain(partial)
     }

@@ -49,14 +49,14 @@ impl Outgoing {
 
 /// The messages that have stepped aside.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
-struct Siding {
+struct BlockedFlows {
     /// By destination. No list is empty.
     messages: BTreeMap<EndpointId, Backlog>,
     /// The destinations whose first message has room again. They go first, being older.
     resumed: VecDeque<EndpointId>,
 }
 
-impl Siding {
+impl BlockedFlows {
     fn can_resume(&self, destination: EndpointId, windows: &Windows, transport: &Transport) -> bool {
         self.next_piece(destination, transport).is_some_and(|piece| windows.have_room(piece, transport))
     }
@@ -71,7 +71,7 @@ pub struct Outbox {
     queue: Backlog,
     windows: Windows,
     /// It exists only while messages are in it.
-    siding: Option<Box<Siding>>,
+    blocked: Option<Box<BlockedFlows>>,
 }
 
 impl Outbox {
@@ -84,20 +84,20 @@ impl Outbox {
     #[inline]
     pub fn peek(&mut self, source: EndpointId, network: &Network) -> Option<Piece> {
         let transport = &network.transport;
-        if let Some(siding) = &self.siding
-            && let Some(&destination) = siding.resumed.front()
+        if let Some(blocked) = &self.blocked
+            && let Some(&destination) = blocked.resumed.front()
         {
-            return siding.next_piece(destination, transport);
+            return blocked.next_piece(destination, transport);
         }
         loop {
             let message = self.queue.front()?;
             let destination = message.destination;
             let would_overtake =
-                self.siding.as_ref().is_some_and(|siding| siding.messages.contains_key(&destination));
+                self.blocked.as_ref().is_some_and(|blocked| blocked.messages.contains_key(&destination));
             if !would_overtake && self.windows.have_room(message.next_piece(transport), transport) {
                 return Some(message.next_piece(transport));
             }
-            let blocked = self.siding.get_or_insert_default().messages.entry(destination).or_default();
+            let blocked = self.blocked.get_or_insert_default().messages.entry(destination).or_default();
             blocked.push(self.queue.pop(network)?, Flow { source, destination: Some(destination) }, network);
         }
     }
@@ -120,19 +120,19 @@ impl Outbox {
         if transport.reliable {
             self.windows.take(piece, transport, || in_flight.unsettled());
         }
-        let Some(siding) = self.siding.as_mut().filter(|siding| !siding.resumed.is_empty()) else {
+        let Some(blocked) = self.blocked.as_mut().filter(|blocked| !blocked.resumed.is_empty()) else {
             return advance(&mut self.queue);
         };
-        siding.resumed.pop_front();
-        siding.resumed.release_spare();
-        let messages = siding.messages.get_mut(&destination)?;
+        blocked.resumed.pop_front();
+        blocked.resumed.release_spare();
+        let messages = blocked.messages.get_mut(&destination)?;
         let manifest = advance(messages);
         if messages.is_empty() {
-            siding.messages.remove(&destination);
-        } else if siding.can_resume(destination, &self.windows, transport) {
-            siding.resumed.push_back(destination);
+            blocked.messages.remove(&destination);
+        } else if blocked.can_resume(destination, &self.windows, transport) {
+            blocked.resumed.push_back(destination);
         }
-        self.siding.take_if(|siding| siding.messages.is_empty());
+        self.blocked.take_if(|blocked| blocked.messages.is_empty());
         manifest
     }
 
@@ -140,20 +140,22 @@ impl Outbox {
     #[inline]
     pub fn open_window(&mut self, piece: Piece, transport: &Transport) {
         let destination = piece.destination;
-        let waiting =
-            self.siding.as_mut().filter(|siding| !siding.can_resume(destination, &self.windows, transport));
+        let waiting = self
+            .blocked
+            .as_mut()
+            .filter(|blocked| !blocked.can_resume(destination, &self.windows, transport));
         self.windows.open(piece);
-        if let Some(siding) =
-            waiting.filter(|siding| siding.can_resume(destination, &self.windows, transport))
+        if let Some(blocked) =
+            waiting.filter(|blocked| blocked.can_resume(destination, &self.windows, transport))
         {
-            siding.resumed.push_back(destination);
+            blocked.resumed.push_back(destination);
         }
     }
 
     /// Whether any message has stepped aside for its window.
     #[inline]
     pub fn awaits_room(&self) -> bool {
-        self.siding.is_some()
+        self.blocked.is_some()
     }
 
     #[inline]
@@ -163,7 +165,7 @@ impl Outbox {
 
     /// The messages of which nothing has been sent.
     pub fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
-        let set_aside = self.siding.iter().flat_map(|siding| siding.messages.values());
+        let set_aside = self.blocked.iter().flat_map(|blocked| blocked.messages.values());
         let queues = std::iter::once(&self.queue).chain(set_aside);
         queues.flat_map(|queue| queue.messages(network)).filter(|message| message.packets_sent == 0)
     }

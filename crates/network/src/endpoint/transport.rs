@@ -86,7 +86,7 @@ impl Transport {
 
     /// How long a sender waits for the acknowledgement of a packet that it has retried so often.
     #[inline]
-    pub fn patience(&self, retries: u32) -> Time {
+    pub fn rto(&self, retries: u32) -> Time {
         Time(self.retransmit_after.0.saturating_mul(1 << retries.min(63))).min(LONGEST_DELAY)
     }
 }

@@ -77,7 +77,7 @@ impl BottleneckTally {
     pub fn add(
         &mut self,
         name: LinkName,
-        port: &Port,
+        (port, stalls): (&Port, u32),
         measured_bytes: u64,
         window: Window,
         network: &Network,
@@ -95,7 +95,7 @@ impl BottleneckTally {
             Node::Router(_) => network.transport.largest_packet(),
             Node::Endpoint(_) => network.router.buffer,
         };
-        let stalled = f64::from(port.stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
+        let stalled = f64::from(stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
         if port.far == Far::Router
             && rate < ENOUGH_CREDIT
             && stalled >= LEAST_SHARE_STALLED

@@ -42,9 +42,9 @@ impl WaitTally {
         let mut awaited = BTreeMap::new();
         for blocked in router.blocked() {
             let holder =
-                Buffer { router: router.id, input: blocked.packet.input, channel: blocked.input_channel };
-            if let Some(wire) = far_end(&*network.topology, router.id, blocked.output) {
-                let next = Buffer { router: wire.router, input: wire.port, channel: blocked.channel };
+                Buffer { router: router.id, input: blocked.packet.input, channel: blocked.packet.channel };
+            if let Some(wire) = far_end(&*network.topology, router.id, blocked.hop.output) {
+                let next = Buffer { router: wire.router, input: wire.port, channel: blocked.hop.channel };
                 awaited.entry(holder).or_insert(next);
             }
         }

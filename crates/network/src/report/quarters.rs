@@ -22,7 +22,7 @@ pub struct Quarters {
 impl Quarters {
     pub fn new(load: Option<&OfferedLoad>, window: Window) -> Self {
         let Some(OfferedLoad { period, .. }) = load else { return Self::default() };
-        let start = period.start.max(window.from);
+        let start = period.start.max(window.from());
         let length = period.end.min(window.end()).saturating_sub(start);
         Self { edges: [0, 1, 2, 3, 4].map(|quarters| start + Time((length.0 * quarters).div_ceil(4))) }
     }

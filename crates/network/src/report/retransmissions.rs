@@ -12,7 +12,7 @@ const LEAST_SHARE: f64 = 0.01;
 /// A lost acknowledgement causes a duplicate too. So the timer is blamed only if packets were slow enough to set
 /// it off, and there are far more duplicates than losses.
 pub fn warning(packets: &Sample, duplicates: u64, network: &Network) -> Option<Warning> {
-    let (timer, slowest) = (network.transport.patience(0), Time(packets.latency_max));
+    let (timer, slowest) = (network.transport.rto(0), Time(packets.latency_max));
     let is_common = duplicates as f64 >= LEAST_SHARE * packets.delivered as f64;
     (is_common && duplicates > 3 * packets.dropped && slowest.0 > timer.0 / 2).then(|| Warning {
         code: "spurious_retransmissions",

@@ -72,7 +72,7 @@ impl Stream<'_> {
             Time(if is_saturated { totals.packet_latency.min() } else { messages.latency.quantile(0.5) });
         let (window, warm) = (network.recording.window, period.start + crossing);
         let length = window.length(totals.last_delivery);
-        let has_warm_up = warm.saturating_sub(window.from).0 as f64 > NEGLIGIBLE * length.0 as f64;
+        let has_warm_up = warm.saturating_sub(window.from()).0 as f64 > NEGLIGIBLE * length.0 as f64;
         let flaw = match (has_warm_up, window.end() > period.end) {
             (true, true) => "both the warm-up and the drain",
             (true, false) => "the warm-up",
@@ -151,7 +151,7 @@ impl Stream<'_> {
         let (number, key) = (self.entry.0, self.load.length_key);
         if self.network.recording.seeks_steady_state {
             format!("It is too short to settle: raise `traffic.{number}.{key}`.")
-        } else if Window::steady(&self.network.traffic).from >= warm {
+        } else if Window::steady(&self.network.traffic).from() >= warm {
             "Set `output.measure = \"steady\"`, so that each run finds its own window.".to_owned()
         } else {
             format!(

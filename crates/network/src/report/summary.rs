@@ -141,7 +141,7 @@ impl<'a> Findings<'a> {
             "deadlock_cycle": cycle,
             "credits_owed_bytes": totals.credits_owed,
             "mean_hops": mean_hops,
-            "measuring_window_ps": { "from": window.from.0, "to": window.to().unwrap_or(totals.last_delivery).0 },
+            "measuring_window_ps": { "from": window.from().0, "to": window.to().unwrap_or(totals.last_delivery).0 },
             "accepted_load": accepted_load,
             "packet_latency_ps": distribution(&totals.packet_latency),
             "message_latency_ps": distribution(&messages.latency),
@@ -177,7 +177,7 @@ impl<'a> Findings<'a> {
         }
         if network.recording.seeks_steady_state {
             lines.push(match window.to() {
-                Some(to) => format!("measured         from {} to {to}", window.from),
+                Some(to) => format!("measured         from {} to {to}", window.from()),
                 None => {
                     "measured         the whole run, since it has no stream with a steady load".to_owned()
                 }

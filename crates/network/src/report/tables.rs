@@ -11,9 +11,8 @@ use crate::endpoint::Endpoint;
 use crate::event::Event;
 use crate::ids::PortId;
 use crate::link::{Tier, utilisation};
-use crate::meter::Meter;
 use crate::placement::Node;
-use crate::port::{Far, Port};
+use crate::port::{Far, Port, PortCounters};
 use crate::router::Router;
 
 const LINKS: TableId = TableId(0);
@@ -100,26 +99,28 @@ fn node(lp: LpId, network: &Network) -> [Cell; 2] {
 /// Notes how busy a sender's port was, and returns the bytes that it sent in the measuring window.
 fn measure(
     (from, number): (Node, PortId),
-    (port, meter): (&Port, &Meter),
+    (port, counters): (&Port, &PortCounters),
     network: &Network,
     output: &mut Output<Tally>,
 ) -> u64 {
     let window = network.recording.window.so_far(output.stopped_at());
-    let bytes = meter.measured_bytes(port, window.end(), network);
-    let name = LinkName { from, port: number, to: network.placement.node(port.peer) };
-    output.statistics.bottleneck.add(name, port, bytes, window, network);
+    let bytes = counters.meter.measured_bytes(port, window.end(), network);
+    let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
+    output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
     bytes
 }
 
 pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
-    for (number, (port, meter)) in (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
+    for (number, (port, counters)) in
+        (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {
-        let [_, to] = node(port.peer, network);
-        output.statistics.credits_owed += u64::from(port.reserved);
+        let [_, to] = node(port.peer.lp(), network);
+        output.statistics.credits_owed += u64::from(port.credits.final_total(output));
         let before =
             [router.id.0.into(), Cell(number), Cell(port.tier(network) as u64), to, port.bytes_sent.into()];
-        let after = [port.stalls.into(), port.peak_queue.into()];
-        let bytes = measure((Node::Router(router.id), PortId(number as u16)), (port, meter), network, output);
+        let after = [counters.stalls.into(), counters.peak_queue.into()];
+        let bytes =
+            measure((Node::Router(router.id), PortId(number as u16)), (port, counters), network, output);
         PendingRow::new(LINKS, &before, (port, bytes), &after, network).submit(network, output);
     }
     // While a run goes on, packets in buffers are on their way.
@@ -131,24 +132,27 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
 }
 
 pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Output<Tally>) {
-    let (interface, port) = (&endpoint.interface, &endpoint.interface.port);
+    let (nic, port) = (&endpoint.nic, &endpoint.nic.port);
     let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
-    output.statistics.credits_owed += u64::from(port.used[0]);
+    output.statistics.credits_owed += u64::from(port.credits.final_total(output));
     output.statistics.capacity += u128::from(network.links[port.link].bandwidth.0);
     let before = [
-        interface.id.0.into(),
-        network.placement.home(interface.id).0.0.into(),
-        interface.messages_sent.into(),
+        nic.id.0.into(),
+        network.placement.home(nic.id).0.0.into(),
+        nic.messages_sent.into(),
         endpoint.messages_received.into(),
         endpoint.bytes_received.into(),
-        interface.retransmitted.into(),
+        nic.retransmitted.into(),
         port.bytes_sent.into(),
     ];
-    let after =
-        [port.stalls.into(), mean_latency.into(), mean_latency.map(|_| endpoint.worst_latency.0).into()];
-    let bytes = measure((Node::Endpoint(interface.id), PortId(0)), (port, &interface.meter), network, output);
+    let after = [
+        nic.counters.stalls.into(),
+        mean_latency.into(),
+        mean_latency.map(|_| endpoint.worst_latency.0).into(),
+    ];
+    let bytes = measure((Node::Endpoint(nic.id), PortId(0)), (port, &nic.counters), network, output);
     PendingRow::new(ENDPOINTS, &before, (port, bytes), &after, network).submit(network, output);
-    if let Some(stalls) = &interface.window_stalls {
+    if let Some(stalls) = &nic.window_stalls {
         output.statistics.window_stalls.add_sender(stalls, network);
     }
     // While a run goes on, nobody can tell which messages will fail.

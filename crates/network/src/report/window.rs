@@ -13,20 +13,29 @@ const MINOR_SHARE: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Window {
-    pub from: Time,
-    /// [`Time::MAX`] if it lasts to the last delivery.
-    end: Time,
+    /// Its start; its end, or [`Time::MAX`] if it lasts to the last delivery; and then never.
+    edges: [Time; 4],
 }
 
 impl Window {
-    pub const WHOLE_RUN: Self = Self { from: Time::ZERO, end: Time::MAX };
+    pub const WHOLE_RUN: Self = Self::between(Time::ZERO, Time::MAX);
+
+    const fn between(from: Time, end: Time) -> Self {
+        Self { edges: [from, end, Time::MAX, Time::MAX] }
+    }
 
     pub fn new(Between { from, to }: Between) -> Result<Self, Invalid> {
         if to.is_some_and(|to| to <= from) {
             let fix = format!("make it later than {from}");
             return Err(Keys("output").invalid("measure.to", "the window is empty", fix));
         }
-        Ok(Self { from, end: to.unwrap_or(Time::MAX) })
+        Ok(Self::between(from, to.unwrap_or(Time::MAX)))
+    }
+
+    /// Its start, its end, and then never.
+    #[inline(always)]
+    pub fn edge(&self, number: u8) -> Time {
+        self.edges[usize::from(number % 4)]
     }
 
     /// The later half of the time for which the streams offer their full load. The earlier half is left to the
@@ -36,32 +45,37 @@ impl Window {
         // The edges are round numbers, since people read and copy them.
         let half = (end - start).0 / 2;
         let step = 10u64.pow(half.max(1).ilog10().saturating_sub(2));
-        Self { from: Time((start.0 + half) / step * step), end: Time(end.0 / step * step) }
+        Self::between(Time((start.0 + half) / step * step), Time(end.0 / step * step))
     }
 
     /// The part of it that has passed, if the run was `stopped` before its end.
     pub fn so_far(self, stopped: Option<Time>) -> Self {
-        Self { end: stopped.map_or(self.end, |stopped| stopped.clamp(self.from, self.end)), ..self }
+        stopped.map_or(self, |stopped| Self::between(self.from(), stopped.clamp(self.from(), self.end())))
+    }
+
+    #[inline(always)]
+    pub fn from(self) -> Time {
+        self.edges[0]
     }
 
     /// The time from which nothing is counted.
     #[inline(always)]
     pub fn end(self) -> Time {
-        self.end
+        self.edges[1]
     }
 
     /// Its end, if the scenario gives one. Otherwise that is known only when the run is over.
     pub fn to(self) -> Option<Time> {
-        (self.end != Time::MAX).then_some(self.end)
+        (self.end() != Time::MAX).then_some(self.end())
     }
 
     #[inline]
     pub fn contains(self, time: Time) -> bool {
-        self.from <= time && time < self.end
+        self.from() <= time && time < self.end()
     }
 
     pub fn length(self, last_delivery: Time) -> Time {
-        self.to().unwrap_or(last_delivery).saturating_sub(self.from)
+        self.to().unwrap_or(last_delivery).saturating_sub(self.from())
     }
 }
 

@@ -49,15 +49,15 @@ impl Fifos {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let Buffered { packet, input_channel, output, .. } = buffered;
-        let tail = self.tails.at(packet.input, input_channel);
+        let (Buffered { packet, hop }, output) = (buffered, buffered.hop.output);
+        let tail = self.tails.at(packet.input, packet.channel);
         let free_at = self.crossbar[packet.input.index()].input_free_at.max(ports[output].free_at);
         let unopposed = !tail.has_head && self.crossbar[output.index()].heads.is_empty();
-        if unopposed && free_at <= cx.now() && ports.has_credit(&buffered, network) {
-            self.crossbar[packet.input.index()].input_free_at = ports.forward(&buffered, network, cx);
+        if unopposed && free_at <= cx.now() && ports.has_credit(hop, network, cx) {
+            self.crossbar[packet.input.index()].input_free_at = ports.forward(&packet, hop, network, cx);
             return Ok(());
         }
-        ports.hold(&buffered, network, cx.now())?;
+        ports.hold(&buffered, network, cx)?;
         if std::mem::replace(&mut tail.has_head, true) {
             tail.packets.push_back(buffered);
         } else {
@@ -74,7 +74,7 @@ impl Fifos {
 
     /// Gives an output to a head if one can go now, and sees to it that the others get their turn.
     pub fn arbitrate(&mut self, output: PortId, ports: &mut Ports, network: &Network, cx: &mut Context) {
-        let Some((place, ready_at)) = self.next_in_line(output, ports, network, cx.now()) else { return };
+        let Some((place, ready_at)) = self.next_in_line(output, ports, network, cx) else { return };
         if ready_at > cx.now() {
             return self.wake(output, ready_at, cx);
         }
@@ -82,11 +82,11 @@ impl Fifos {
         self.crossbar[output.index()].heads.release_spare();
         let gone_at = ports.release(&head, network, cx);
         self.crossbar[head.packet.input.index()].input_free_at = gone_at;
-        let tail = self.tails.at(head.packet.input, head.input_channel);
+        let tail = self.tails.at(head.packet.input, head.packet.channel);
         if let Some(next) = tail.packets.pop_front() {
             tail.packets.release_spare();
-            self.crossbar[next.output.index()].heads.push_back(next);
-            self.wake(next.output, gone_at.max(ports[next.output].free_at), cx);
+            self.crossbar[next.hop.output.index()].heads.push_back(next);
+            self.wake(next.hop.output, gone_at.max(ports[next.hop.output].free_at), cx);
         } else {
             *tail = Tail::default();
         }
@@ -102,15 +102,15 @@ impl Fifos {
         output: PortId,
         ports: &mut Ports,
         network: &Network,
-        now: Time,
+        cx: &Context,
     ) -> Option<(usize, Time)> {
-        let earliest = ports[output].free_at.max(now);
+        let earliest = ports[output].free_at.max(cx.now());
         let mut starved = [false; 1 << u8::BITS];
         let mut best: Option<(usize, Time)> = None;
         for (place, head) in self.crossbar[output.index()].heads.iter().enumerate() {
-            starved[head.channel.index()] |= !ports.has_credit(head, network);
+            starved[head.hop.channel.index()] |= !ports.has_credit(head.hop, network, cx);
             let ready_at = self.crossbar[head.packet.input.index()].input_free_at.max(earliest);
-            if !starved[head.channel.index()] && best.is_none_or(|(_, best)| ready_at < best) {
+            if !starved[head.hop.channel.index()] && best.is_none_or(|(_, best)| ready_at < best) {
                 best = Some((place, ready_at));
                 if ready_at == earliest {
                     break;

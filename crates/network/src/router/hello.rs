@@ -85,14 +85,14 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
 
 /// One router's side of the protocol.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Greeter {
+pub struct HelloState {
     round: u64,
     /// The last greeting heard, by port.
     #[serde(with = "warpsim_model::in_bulk")]
     heard: Vec<u64>,
 }
 
-impl Greeter {
+impl HelloState {
     pub fn start(ports: u16, network: &Network, cx: &mut Context) -> Self {
         let Some(hello) = network.hello else { return Self::default() };
         cx.schedule(hello.every - hello.lead, Event::HelloTimer);
@@ -119,7 +119,7 @@ impl Greeter {
             is_any_silent |= self.round > heard + hello.dead_after;
             if !port.is_down(time, network) {
                 let delay = hello.lead + network.links[port.link].latency;
-                cx.send(port.peer, delay, Event::Greeting(Greeting { port: port.peer_port, sequence }));
+                cx.send_over(port.peer, delay, Event::Greeting(Greeting { port: port.peer_port, sequence }));
             }
         }
         if is_any_silent {

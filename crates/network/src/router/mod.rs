@@ -12,27 +12,23 @@ mod ports;
 mod route_view;
 mod voq;
 
-use std::hint::select_unpredictable;
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Invalid, Portable, Time, prefetch_one};
 
 use self::fifo::Fifos;
-use self::hello::Greeter;
 pub use self::hello::Hello;
+use self::hello::HelloState;
 pub use self::ports::Buffered;
 use self::ports::Ports;
 use self::route_view::RouteView;
 use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
-use crate::express::Express;
 use crate::ids::{Channel, PortId, RouterId};
 use crate::keys::Keys;
-use crate::link::Links;
+use crate::link::{Link, Links, Tier};
 use crate::loss::drop_packet;
-use crate::meter::Meter;
 use crate::packet::Packet;
-use crate::port::{Far, Port};
+use crate::port::{Far, Hop, Port, PortCounters};
 use crate::scenario::{self, Queueing};
 use crate::state::AnyState;
 use crate::topology::Previous;
@@ -73,9 +69,20 @@ impl RouterDesign {
     /// The least time that anything takes from one router to the next, beyond the link's latency. A packet has
     /// the router's delay to go through, and a credit waits for its packet's last bit and then for the credit delay.
     pub fn least_overhead(&self, links: &Links, smallest_packet: u32) -> Time {
-        let serialisation = links.kinds().iter().map(|link| link.time_for(smallest_packet)).min();
-        self.delay.min(serialisation.unwrap_or_default() + self.credit_delay)
+        self.delay.min(least_time_on_wire(links, smallest_packet) + self.credit_delay)
     }
+
+    /// The least time that any event takes from one device to another, where routers add the `overhead` between them.
+    pub fn least_delay(&self, links: &Links, smallest_packet: u32, overhead: Time) -> Time {
+        let on_wire = least_time_on_wire(links, smallest_packet);
+        let over = |link: &Link| link.latency + if link.tier == Tier::Endpoint { on_wire } else { overhead };
+        // Endpoints of one router send each other word in its delay.
+        links.kinds().iter().map(over).fold(self.delay, Time::min)
+    }
+}
+
+fn least_time_on_wire(links: &Links, bytes: u32) -> Time {
+    links.kinds().iter().map(|link| link.time_for(bytes)).min().unwrap_or_default()
 }
 
 /// What every packet looks at comes first.
@@ -84,9 +91,11 @@ impl RouterDesign {
 pub struct Router {
     pub id: RouterId,
     first_endpoint_port: u16,
+    /// Whether nothing but a lack of credit, its own or that of a packet ahead, can keep a packet from its output.
+    cuts_through: bool,
     pub ports: Ports,
     queues: Queues,
-    greeter: Greeter,
+    hello: HelloState,
     /// What the routing rule remembers.
     routing: AnyState,
 }
@@ -102,14 +111,18 @@ impl Router {
         let Network { topology, placement, .. } = network;
         let first_endpoint_port = topology.ports(id);
         let to_routers = (0..first_endpoint_port).map(|port| match topology.wire(id, PortId(port)) {
-            Some(wire) => {
-                Port::new(network, Far::Router, placement.router_lp(wire.router), wire.port, wire.link)
-            }
+            Some(wire) => Port::new(
+                network,
+                Far::Router,
+                cx.link_to(placement.router_lp(wire.router)),
+                wire.port,
+                wire.link,
+            ),
             None => Port::default(),
         });
         let to_endpoints = placement.endpoints_at(id).map(|endpoint| {
             let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link(endpoint));
-            Port::new(network, Far::Endpoint, lp, PortId(0), link)
+            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(0), link)
         });
         let ports = Ports::new(to_routers.chain(to_endpoints).collect());
         let queues = match network.router.queueing {
@@ -119,19 +132,28 @@ impl Router {
         Self {
             id,
             first_endpoint_port,
+            cuts_through: network.router.queueing == Queueing::Voq && !network.links.mixed,
             ports,
             queues,
-            greeter: Greeter::start(first_endpoint_port, network, cx),
+            hello: HelloState::start(first_endpoint_port, network, cx),
             routing: network.routing.start(),
         }
     }
 
     #[inline(always)]
-    pub fn handle(&mut self, event: Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+    pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match event {
-            Event::Arrival(packet) => return self.on_arrival(packet, network, cx),
+            Event::Arrival(packet) => self.on_arrival(packet, network, cx),
+            _ => self.handle_other(event, network, cx),
+        }
+    }
+
+    /// Out of line, so that the engine's loop keeps its registers for packets.
+    #[inline(never)]
+    fn handle_other(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        match *event {
             Event::Credit { port, channel, bytes } => {
-                self.ports.refund(port, channel, bytes)?;
+                self.ports.refund(port, channel, bytes, cx)?;
                 if self.ports[port].waiting > 0 {
                     match &mut self.queues {
                         Queues::Voq(queues) => queues.drain(port, channel, &mut self.ports, network, cx),
@@ -142,9 +164,9 @@ impl Router {
             Event::Wake(port) if let Queues::Fifo(fifos) = &mut self.queues => {
                 fifos.on_wake(port, &mut self.ports, network, cx);
             }
-            Event::HelloTimer => self.greeter.on_timer(self.id, &mut self.ports.all, network, cx),
+            Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports.all, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
-                self.greeter.on_greeting(port, sequence, &mut self.ports[port])?
+                self.hello.on_greeting(port, sequence, &mut self.ports[port])?
             }
             Event::Fault(Fault::DuplicateCredit) => self.ports.duplicates_next_credit = true,
             Event::Fault(Fault::Failure | Fault::Repair | Fault::StaleHello) => {}
@@ -153,69 +175,93 @@ impl Router {
         Ok(())
     }
 
-    /// See [`Express::forward`].
     #[inline(always)]
-    pub fn forward_quickly(
-        &mut self,
-        express: &Express,
-        packet: &Packet,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Option<()> {
-        express.forward((self.id, self.first_endpoint_port), &mut self.ports.all, packet, network, cx)
+    fn on_arrival(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let (goal, place) = network.placement.home(packet.destination);
+        let (output, class, channel) = if goal == self.id {
+            (PortId(self.first_endpoint_port + place as u16), packet.class, Channel(0))
+        } else {
+            let from_router = packet.input.0 < self.first_endpoint_port;
+            let view = RouteView { ports: &self.ports.all, network, cx };
+            let Some((output, class)) =
+                network.routing.only_way(&*network.topology, view, (self.id, goal), packet, from_router)
+            else {
+                return self.route(packet, goal, network, cx);
+            };
+            (output, class, network.routing.channels.of(packet, class))
+        };
+        self.admit([packet, packet], (output, class, channel), network, cx)
     }
 
-    #[inline(always)]
-    fn on_arrival(&mut self, arrived: Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        let channels = &network.routing.channels;
-        let from_router = arrived.input.0 < self.first_endpoint_port;
-        let input_channel = select_unpredictable(from_router, channels.of(&arrived), Channel(0));
-        let bytes = network.transport.wire_bytes(arrived.payload());
-        let mut packet = arrived;
-        packet.hops = packet.hops.saturating_add(1);
-        let (goal, place) = network.placement.home(packet.destination);
-        let (output, channel) = if goal == self.id {
-            (PortId(self.first_endpoint_port + place as u16), Channel(0))
-        } else {
-            let (view, state) = (RouteView { ports: &mut self.ports.all, network, cx }, &mut self.routing);
-            let Some(output) = network.routing.route(
-                &*network.topology,
-                view,
-                state,
-                (self.id, goal),
-                &mut packet,
-                from_router,
-            ) else {
-                self.discard(packet, input_channel, bytes, network, cx);
-                return Ok(());
-            };
-            (output, channels.of(&packet))
+    /// Takes a packet for which the routing rule has a choice to make.
+    #[inline(never)]
+    fn route(
+        &mut self,
+        arrived: &Packet,
+        goal: RouterId,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let (mut packet, from_router) = (*arrived, arrived.input.0 < self.first_endpoint_port);
+        let (view, state) = (&mut RouteView { ports: &self.ports.all, network, cx }, &mut self.routing);
+        let Some(output) =
+            network.routing.route(&*network.topology, view, state, (self.id, goal), &mut packet, from_router)
+        else {
+            self.discard(arrived, network, cx);
+            return Ok(());
         };
+        let channel = network.routing.channels.of(&packet, packet.class);
+        self.admit([arrived, &packet], (output, packet.class, channel), network, cx)
+    }
+
+    /// Takes a packet, as it arrived and as routing has left it, with its way out.
+    #[inline(always)]
+    fn admit(
+        &mut self,
+        [arrived, packet]: [&Packet; 2],
+        (output, class, channel): (PortId, u8, Channel),
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let (bytes, hops) = (network.transport.wire_bytes(packet.payload()), packet.hops.saturating_add(1));
+        let hop = Hop { bytes, output, hops, class, channel };
+        if self.cuts_through && self.ports.try_forward(packet, hop, network, cx) {
+            return Ok(());
+        }
+        std::hint::cold_path();
+        self.buffer([arrived, packet], hop, network, cx)
+    }
+
+    /// Takes a packet that may have to wait.
+    #[inline(never)]
+    fn buffer(
+        &mut self,
+        [arrived, packet]: [&Packet; 2],
+        hop: Hop,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let buffered = Buffered { packet: *packet, hop };
         if network.links.mixed {
-            let lag = self.ports.lag(packet.input, output, bytes, network, cx);
+            let lag = self.ports.lag(arrived.input, buffered.hop.output, buffered.hop.bytes, network, cx);
             if lag > Time::ZERO {
-                cx.schedule(lag, Event::Arrival(arrived));
+                cx.schedule(lag, Event::Arrival(*arrived));
                 return Ok(());
             }
         }
-        // Made anew for each use, so that the usual way need not store it.
-        let buffered = || Buffered { packet, bytes, input_channel, output, channel };
         match &mut self.queues {
-            Queues::Voq(queues) if queues.let_through(&buffered(), &mut self.ports, network) => {
-                self.ports.forward(&buffered(), network, cx);
-                Ok(())
-            }
-            Queues::Voq(queues) => queues.admit(buffered(), &mut self.ports, network, cx),
-            Queues::Fifo(fifos) => fifos.admit(buffered(), &mut self.ports, network, cx),
+            Queues::Voq(queues) => queues.admit(buffered, &mut self.ports, network, cx),
+            Queues::Fifo(fifos) => fifos.admit(buffered, &mut self.ports, network, cx),
         }
     }
 
     /// Drops a packet that has no path, as it comes in.
     #[cold]
-    fn discard(&mut self, packet: Packet, channel: Channel, bytes: u32, network: &Network, cx: &mut Context) {
-        drop_packet(packet, cx.now(), network, cx);
+    fn discard(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
+        drop_packet(*packet, cx.now(), network, cx);
+        let bytes = network.transport.wire_bytes(packet.payload());
         let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
-        self.ports.return_credit(packet.input, channel, bytes, gone_at, network, cx);
+        self.ports.return_credit(packet, bytes, gone_at, network, cx);
     }
 
     /// Prefetches the ports that an event will probably use.
@@ -238,8 +284,8 @@ impl Router {
         }
     }
 
-    pub fn ports(&self) -> impl Iterator<Item = (&Port, &Meter)> {
-        self.ports.all.iter().zip(&self.ports.meters)
+    pub fn ports(&self) -> impl Iterator<Item = (&Port, &PortCounters)> {
+        self.ports.all.iter().zip(&self.ports.counters)
     }
 
     /// The packets that are waiting in its buffers.

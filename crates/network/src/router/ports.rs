@@ -4,25 +4,20 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure};
+use warpsim_model::{Credits, Impossible, Portable, Time, ensure};
 
 use super::per_channel::PerChannel;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::meter::Meter;
 use crate::packet::Packet;
-use crate::port::{Far, Port, refund};
+use crate::port::{Hop, Port, PortCounters, excess_credit};
 use crate::{Context, Network};
 
 /// A packet in an input's buffer, with the way out that it was given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub struct Buffered {
     pub packet: Packet,
-    /// Its size on the wire.
-    pub bytes: u32,
-    pub input_channel: Channel,
-    pub output: PortId,
-    pub channel: Channel,
+    pub hop: Hop,
 }
 
 #[derive(Serialize, Deserialize, Portable)]
@@ -32,48 +27,57 @@ pub struct Ports {
     pub all: Vec<Port>,
     /// A planted bug.
     pub duplicates_next_credit: bool,
-    /// [`Port::used`], for the channels beyond those that a port counts itself.
-    more_used: PerChannel<u32>,
+    /// The credits that are owed to the channels beyond those that a port counts itself.
+    more_owed: PerChannel<u32>,
     /// The bytes in each input's buffer that are not yet booked on an output.
     held: PerChannel<u32>,
     /// By input: when the head came of the last packet to [lag](Self::lag). The next can't come before it is done.
     head_at: Vec<Time>,
-    /// By output. They are kept apart from the ports, because each is used only twice in a run.
     #[serde(with = "warpsim_model::in_bulk")]
-    pub meters: Vec<Meter>,
+    pub counters: Vec<PortCounters>,
 }
 
 impl Ports {
     pub fn new(all: Vec<Port>) -> Self {
         Self {
-            meters: vec![Meter::default(); all.len()],
+            counters: vec![PortCounters::default(); all.len()],
             all,
             duplicates_next_credit: false,
-            more_used: PerChannel::default(),
+            more_owed: PerChannel::default(),
             held: PerChannel::default(),
             head_at: Vec::new(),
         }
     }
 
-    #[inline(always)]
-    fn used(&mut self, port: PortId, channel: Channel) -> &mut u32 {
-        match self.all[port.index()].used.get_mut(channel.index()) {
-            Some(used) => used,
-            None => self.more_used.at(port, channel),
-        }
-    }
-
     /// Whether the buffer that a packet is bound for has room for all of it.
     #[inline(always)]
-    pub fn has_credit(&mut self, buffered: &Buffered, network: &Network) -> bool {
-        *self.used(buffered.output, buffered.channel) + buffered.bytes <= network.router.buffer
+    pub fn has_credit(
+        &mut self,
+        Hop { output, channel, bytes, .. }: Hop,
+        network: &Network,
+        cx: &Context,
+    ) -> bool {
+        let owed = match channel.index() < Credits::CHANNELS {
+            true => self[output].credits.owed(channel.0, cx),
+            false => *self.more_owed.at(output, channel),
+        };
+        owed + bytes <= network.router.buffer
     }
 
-    #[inline(always)]
-    pub fn refund(&mut self, port: PortId, channel: Channel, bytes: u32) -> Result<(), Impossible> {
-        refund(self.used(port, channel), bytes, port, channel)?;
-        self[port].reserved = self[port].reserved.wrapping_sub(bytes);
-        Ok(())
+    #[inline]
+    pub fn refund(
+        &mut self,
+        port: PortId,
+        channel: Channel,
+        bytes: u32,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let excess = |owed| excess_credit(owed, bytes, port, channel);
+        if channel.index() >= Credits::CHANNELS {
+            let owed = self.more_owed.at(port, channel);
+            *owed = owed.checked_sub(bytes).ok_or_else(|| excess(*owed))?;
+        }
+        self[port].credits.refund(channel.0, bytes, cx).map_err(excess)
     }
 
     /// How much longer a packet must wait before it leaves by a faster link, for its tail to keep up with
@@ -102,46 +106,63 @@ impl Ports {
 
     /// Books a packet that has its credit on its output, and says when its last bit will have left.
     #[inline(always)]
-    pub fn forward(&mut self, buffered: &Buffered, network: &Network, cx: &mut Context) -> Time {
-        let &Buffered { packet, bytes, input_channel, output, channel } = buffered;
-        if self[output].far == Far::Router {
-            *self.used(output, channel) += bytes;
-            self[output].reserved = self[output].reserved.wrapping_add(bytes);
+    pub fn forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> Time {
+        if hop.channel.index() >= Credits::CHANNELS {
+            *self.more_owed.at(hop.output, hop.channel) += hop.bytes;
         }
-        let port = &mut self.all[output.index()];
-        let was_free_at = port.free_at;
-        let gone_at = port.transmit(output, channel, packet, network, cx);
-        if Meter::is_due(port, was_free_at, network) {
-            self.meters[output.index()].read(port, was_free_at, bytes, network);
-        }
-        self.return_credit(packet.input, input_channel, bytes, gone_at, network, cx);
+        let (port, counters) = (&mut self.all[hop.output.index()], &mut self.counters[hop.output.index()]);
+        let gone_at = port.transmit(packet, hop, counters, network, cx);
+        self.return_credit(packet, hop.bytes, gone_at, network, cx);
         gone_at
     }
 
-    /// Tells an input's sender that a packet leaves its buffer at `gone_at`.
+    /// Does the same if the packet has its credit and its slot is [uneventful](Port::is_uneventful), and says whether it did.
+    #[inline(always)]
+    pub fn try_forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> bool {
+        if hop.channel.index() >= Credits::CHANNELS || !self.has_credit(hop, network, cx) {
+            return false;
+        }
+        let port = &mut self[hop.output];
+        let slot = port.next_slot(hop.bytes, cx.now(), network);
+        if !port.is_uneventful(slot, cx.now(), network) {
+            return false;
+        }
+        port.book(slot, hop);
+        port.send(packet, slot, hop, network, cx);
+        self.return_credit(packet, hop.bytes, slot.end, network, cx);
+        true
+    }
+
+    /// Tells a packet's sender that it leaves its buffer at `gone_at`.
     #[inline(always)]
     pub fn return_credit(
         &mut self,
-        input: PortId,
-        channel: Channel,
+        packet: &Packet,
         bytes: u32,
         gone_at: Time,
         network: &Network,
         cx: &mut Context,
     ) {
-        let Port { peer, peer_port, link, .. } = self[input];
+        let Port { peer, peer_port, link, .. } = self[packet.input];
         let delay = gone_at - cx.now() + network.router.credit_delay + network.links[link].latency;
-        let credit = Event::Credit { port: peer_port, channel, bytes };
-        cx.send(peer, delay, credit);
+        let credit = Event::Credit { port: peer_port, channel: packet.channel, bytes };
+        cx.send_over(peer, delay, credit);
         if self.duplicates_next_credit {
+            std::hint::cold_path();
             self.duplicates_next_credit = false;
-            cx.send(peer, delay, credit);
+            cx.send_over(peer, delay, credit);
         }
     }
 
     /// Counts a packet that has to wait.
-    pub fn hold(&mut self, buffered: &Buffered, network: &Network, now: Time) -> Result<(), Impossible> {
-        let &Buffered { packet, bytes, input_channel, output, .. } = buffered;
+    pub fn hold(
+        &mut self,
+        buffered: &Buffered,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        let &Buffered { packet, hop: hop @ Hop { bytes, output, .. } } = buffered;
+        let input_channel = packet.channel;
         let (held, buffer) = (self.held.at(packet.input, input_channel), network.router.buffer);
         ensure!(
             *held + bytes <= buffer,
@@ -149,19 +170,35 @@ impl Ports {
             packet.input
         );
         *held += bytes;
-        let stalled = !self.has_credit(buffered, network);
-        let port = &mut self[output];
-        port.stalls = port.stalls.saturating_add(stalled.into());
-        port.waiting += u64::from(bytes);
-        port.note_queue(now, network);
+        let is_stalled = !self.has_credit(hop, network, cx);
+        let (port, counters) = self.add_waiting(output, bytes.into());
+        counters.stalls = counters.stalls.saturating_add(is_stalled.into());
+        port.credits.await_credit(cx);
+        port.note_queue(counters, port.free_at.saturating_sub(cx.now()), network);
         Ok(())
     }
 
     /// [Forwards](Self::forward) a packet that was [held](Self::hold).
-    pub fn release(&mut self, buffered: &Buffered, network: &Network, cx: &mut Context) -> Time {
-        *self.held.at(buffered.packet.input, buffered.input_channel) -= buffered.bytes;
-        self[buffered.output].waiting -= u64::from(buffered.bytes);
-        self.forward(buffered, network, cx)
+    pub fn release(
+        &mut self,
+        Buffered { packet, hop }: &Buffered,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Time {
+        *self.held.at(packet.input, packet.channel) -= hop.bytes;
+        let (port, _) = self.add_waiting(hop.output, -i64::from(hop.bytes));
+        if port.waiting == 0 {
+            port.credits.stop_awaiting();
+        }
+        self.forward(packet, *hop, network, cx)
+    }
+
+    #[inline]
+    fn add_waiting(&mut self, output: PortId, bytes: i64) -> (&mut Port, &mut PortCounters) {
+        let (port, counters) = (&mut self.all[output.index()], &mut self.counters[output.index()]);
+        counters.waiting = counters.waiting.wrapping_add_signed(bytes);
+        port.waiting = counters.waiting.try_into().unwrap_or(u32::MAX);
+        (port, counters)
     }
 }
 
@@ -185,12 +222,11 @@ impl IndexMut<PortId> for Ports {
 impl fmt::Debug for Ports {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let ports = (0..).map(PortId).zip(&self.all);
-        let busy: Vec<_> =
-            ports.filter(|(_, port)| port.dead || port.reserved > 0 || port.waiting > 0).collect();
+        let busy: Vec<_> = ports.filter(|(_, port)| !port.is_idle(f)).collect();
         let mut fields = f.debug_struct("Ports");
         fields
             .field("busy", &busy)
-            .field("more_credits_owed", &self.more_used)
+            .field("more_credits_owed", &self.more_owed)
             .field("held", &self.held)
             .finish()
     }

@@ -3,12 +3,12 @@
 use warpsim_model::{Random, Time};
 
 use crate::ids::PortId;
-use crate::port::{Port, catch_up};
+use crate::port::Port;
 use crate::routing::Switch;
 use crate::{Context, Network};
 
 pub struct RouteView<'a, 'cx> {
-    pub ports: &'a mut [Port],
+    pub ports: &'a [Port],
     pub network: &'a Network,
     pub cx: &'a mut Context<'cx>,
 }
@@ -29,11 +29,6 @@ impl Switch for RouteView<'_, '_> {
 
     #[inline(always)]
     fn load(&mut self, port: PortId) -> u64 {
-        self.ports[port.index()].load(self.network)
-    }
-
-    #[inline(always)]
-    fn catch_up(&mut self) {
-        catch_up(self.ports, self.cx);
+        self.ports[port.index()].load(self.network, self.cx)
     }
 }

@@ -11,7 +11,6 @@ use warpsim_model::{Impossible, Portable};
 use super::ports::{Buffered, Ports};
 use crate::capacity::ReleaseSpare;
 use crate::ids::{Channel, PortId};
-use crate::port::catch_up;
 use crate::small_map::SmallMap;
 use crate::{Context, Network};
 
@@ -20,16 +19,8 @@ use crate::{Context, Network};
 pub struct OutputQueues(SmallMap<(Channel, PortId), VecDeque<Buffered>>);
 
 impl OutputQueues {
-    /// Whether a packet that has just come can be forwarded at once.
-    #[inline(always)]
-    pub fn let_through(&self, buffered: &Buffered, ports: &mut Ports, network: &Network) -> bool {
-        let &Buffered { output, channel, .. } = buffered;
-        let is_first = ports[output].waiting == 0 || self.0.get((channel, output)).is_none();
-        is_first && ports.has_credit(buffered, network)
-    }
-
-    /// Takes a packet that was not let through. It may only have lacked a credit that is deferred.
-    #[inline(never)]
+    /// Forwards a packet that has just come if it can go at once, and else queues it.
+    #[inline]
     pub fn admit(
         &mut self,
         buffered: Buffered,
@@ -37,13 +28,14 @@ impl OutputQueues {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        catch_up(&mut ports.all, cx);
-        if self.let_through(&buffered, ports, network) {
-            ports.forward(&buffered, network, cx);
+        let Buffered { packet, hop } = &buffered;
+        let queue = (hop.channel, hop.output);
+        if ports.has_credit(*hop, network, cx) && self.0.get(queue).is_none() {
+            ports.forward(packet, *hop, network, cx);
             return Ok(());
         }
-        ports.hold(&buffered, network, cx.now())?;
-        self.0.entry((buffered.channel, buffered.output), VecDeque::new).push_back(buffered);
+        ports.hold(&buffered, network, cx)?;
+        self.0.entry(queue, VecDeque::new).push_back(buffered);
         Ok(())
     }
 
@@ -57,7 +49,7 @@ impl OutputQueues {
         cx: &mut Context,
     ) {
         let Some(queue) = self.0.get_mut((channel, output)) else { return };
-        while let Some(buffered) = queue.pop_front_if(|first| ports.has_credit(first, network)) {
+        while let Some(buffered) = queue.pop_front_if(|first| ports.has_credit(first.hop, network, cx)) {
             ports.release(&buffered, network, cx);
         }
         if queue.is_empty() {

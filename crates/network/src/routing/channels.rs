@@ -43,20 +43,16 @@ impl Channels {
         Ok(Self { classes, count, copies: (count.saturating_sub(spare) / classes).max(1), last: count - 1 })
     }
 
-    /// The highest channel, if each class up to that has just one, with the same number.
-    pub fn last_if_one_per_class(&self) -> Option<u8> {
-        (self.copies == 1).then_some(self.last)
-    }
-
     /// The channel that a packet takes between two routers.
     #[inline(always)]
-    pub fn of(&self, packet: &Packet) -> Channel {
+    pub fn of(&self, packet: &Packet, class: u8) -> Channel {
         if self.copies == 1 {
-            return Channel(packet.class.min(self.last));
+            return Channel(class.min(self.last));
         }
-        let channel = match packet.class.checked_sub(self.classes) {
+        std::hint::cold_path();
+        let channel = match class.checked_sub(self.classes) {
             Some(detour) => detour.saturating_add(self.classes * self.copies),
-            None => packet.class * self.copies + (mix(packet.flow()) as u32 % u32::from(self.copies)) as u8,
+            None => class * self.copies + (mix(packet.flow()) as u32 % u32::from(self.copies)) as u8,
         };
         Channel(channel.min(self.last))
     }

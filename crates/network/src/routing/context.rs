@@ -17,11 +17,8 @@ pub trait Switch {
     /// Whether the hello protocol still trusts the port's link.
     fn is_live(&self, port: PortId) -> bool;
 
-    /// How congested a port is, in bytes. It can seem higher than it is until [`Self::catch_up`].
+    /// How congested a port is, in bytes.
     fn load(&mut self, port: PortId) -> u64;
-
-    /// Counts the credits that the engine has deferred.
-    fn catch_up(&mut self);
 
     /// The same as [`Self::load`], or `u64::MAX` for a dead port.
     #[inline(always)]

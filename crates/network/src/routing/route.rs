@@ -69,53 +69,39 @@ impl Routing {
         self.waypoints_from == 0
     }
 
-    /// The port by which a packet goes on from the router `at` towards another, if there is any path to it. The
-    /// packet's leg and class become those of that link.
+    /// The port and the class with which a packet goes on from the router `at` towards another, if the rule has no
+    /// choice to make. Most hops ask nothing more.
     #[inline(always)]
-    pub fn route(
+    pub fn only_way(
         &self,
         topology: &dyn Topology,
         mut switch: impl Switch,
+        (at, goal): (RouterId, RouterId),
+        packet: &Packet,
+        from_router: bool,
+    ) -> Option<(PortId, u8)> {
+        if packet.leg != Leg::Direct {
+            return None;
+        }
+        let (output, class) =
+            topology.sole_hop(at, goal, Previous { input: packet.input, class: packet.class })?;
+        (switch.is_live(output) && (from_router || switch.load(output) < self.waypoints_from))
+            .then_some((output, class))
+    }
+
+    /// The port by which it goes on otherwise, if there is any path. The packet's leg and class become those of that link.
+    #[inline]
+    pub fn route(
+        &self,
+        topology: &dyn Topology,
+        switch: &mut dyn Switch,
         state: &mut AnyState,
         (at, goal): (RouterId, RouterId),
         packet: &mut Packet,
         from_router: bool,
     ) -> Option<PortId> {
-        let previous = Previous { input: packet.input, class: packet.class };
-        let sole_hop = if packet.leg == Leg::Direct { topology.sole_hop(at, goal, previous) } else { None };
-        let is_clear = |switch: &mut _, port| {
-            Switch::is_live(switch, port) & (from_router | (Switch::load(switch, port) < self.waypoints_from))
-        };
-        if let Some((output, class)) = sole_hop.filter(|&(output, _)| is_clear(&mut switch, output)) {
-            packet.class = class;
-            return Some(output);
-        }
-        if self.traits.reads_load {
-            switch.catch_up();
-            if let Some((output, class)) = sole_hop.filter(|&(output, _)| is_clear(&mut switch, output)) {
-                packet.class = class;
-                return Some(output);
-            }
-        }
-        // With copies for the slow way, the quick way can keep the packet and the switch in registers.
-        let (mut copy, mut switch) = (*packet, switch);
-        let cx =
-            &mut RouteContext { topology, switch: &mut switch, at, flow: (copy.source, copy.destination) };
-        let output = self.ask_rule(state, &mut copy, from_router.then_some(previous), goal, cx);
-        packet.begin(copy.leg, copy.waypoint());
-        packet.class = copy.class;
-        output
-    }
-
-    #[inline(never)]
-    fn ask_rule(
-        &self,
-        state: &mut AnyState,
-        packet: &mut Packet,
-        mut previous: Option<Previous>,
-        goal: RouterId,
-        cx: &mut RouteContext,
-    ) -> Option<PortId> {
+        let cx = &mut RouteContext { topology, switch, at, flow: (packet.source, packet.destination) };
+        let mut previous = from_router.then_some(Previous { input: packet.input, class: packet.class });
         let mut trip = Trip { at: cx.at, to: goal, salt: self.salt(packet) };
         if previous.is_none()
             && self.traits.waypoints_from.is_some()

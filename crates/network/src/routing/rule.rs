@@ -23,11 +23,6 @@ pub trait Rule: Send + Sync {
         false
     }
 
-    /// For speed only: whether it ever looks at a port's load. Credits must then be counted before it chooses.
-    fn reads_load(&self) -> bool {
-        true
-    }
-
     /// One of the live ports that [begin a shortest path](RouteContext::next_hops), if there are any. Where the
     /// topology has [only one way on](crate::topology::Topology::sole_hop), the rule may not be asked.
     fn choose(&self, _state: &mut Self::State, trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
@@ -58,7 +53,6 @@ pub struct Blueprint {
 pub struct Traits {
     pub paths: Paths,
     pub keeps_flows_together: bool,
-    pub reads_load: bool,
     pub waypoints_from: Option<u64>,
 }
 
@@ -75,7 +69,6 @@ impl<R: Rule> AnyRule for R {
         Traits {
             paths: self.paths(),
             keeps_flows_together: self.keeps_flows_together(),
-            reads_load: self.reads_load(),
             waypoints_from: self.waypoints_from(),
         }
     }

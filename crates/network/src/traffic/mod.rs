@@ -18,7 +18,7 @@ use warpsim_model::{
 
 use self::members::Members;
 use self::sizes::{Cost, Sizes};
-use crate::endpoint::{Interface, Submission};
+use crate::endpoint::{Nic, Submission};
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::keys::{HORIZON, Keys};
@@ -166,14 +166,14 @@ pub struct Volume {
 /// What a pattern can do at an endpoint.
 pub struct Host<'a, 'cx> {
     pub entry: EntryId,
-    pub interface: &'a mut Interface,
+    pub nic: &'a mut Nic,
     pub network: &'a Network,
     pub cx: &'a mut Context<'cx>,
 }
 
 impl Host<'_, '_> {
     fn me(&self) -> EndpointId {
-        self.interface.id
+        self.nic.id
     }
 
     /// Sends a message. Its `tag` is for the pattern at the other end.
@@ -183,7 +183,7 @@ impl Host<'_, '_> {
     }
 
     fn submit(&mut self, message: Submission) -> Result<(), Impossible> {
-        self.interface.submit(message, self.network, self.cx)
+        self.nic.submit(message, self.network, self.cx)
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
@@ -192,7 +192,7 @@ impl Host<'_, '_> {
 
     /// Sets off the pattern's timer at another endpoint, as soon as word can get there.
     fn tell(&mut self, to: EndpointId, tag: u32) {
-        self.interface.send_word(to, Event::Traffic { entry: self.entry, tag }, self.network, self.cx);
+        self.nic.send_word(to, Event::Traffic { entry: self.entry, tag }, self.network, self.cx);
     }
 }
 

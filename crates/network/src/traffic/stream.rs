@@ -182,7 +182,7 @@ impl Stream {
 
     /// The timer's tag is the endpoint's rank.
     fn await_next(&self, after: Time, rank: u32, host: &mut Host) {
-        let gap = self.gap(host.interface.port.link, host.network, host.cx.random());
+        let gap = self.gap(host.nic.port.link, host.network, host.cx.random());
         let delay = after.saturating_add(gap);
         if host.cx.now().saturating_add(delay) < self.period.end {
             host.set_timer(delay, rank);

@@ -20,7 +20,7 @@ pub(crate) use futex::{Futex, Sleep};
 pub(crate) use heap::SharedHeap;
 use mapping::Mapping;
 pub(crate) use ring::Ring;
-use warpsim_engine::breadcrumb::Breadcrumb;
+use warpsim_engine::current_event::CurrentEvent;
 
 /// Words in a pair of cache lines, which is what processors fetch together.
 const LINE: usize = 16;
@@ -122,8 +122,8 @@ impl Region {
     }
 
     /// Where a worker marks the event in hand.
-    pub fn breadcrumb(&self, worker: usize) -> Breadcrumb<'_> {
-        Breadcrumb(self.line(Line::FirstWorker as usize + worker).first_chunk().expect("a line is longer"))
+    pub fn current_event(&self, worker: usize) -> CurrentEvent<'_> {
+        CurrentEvent(self.line(Line::FirstWorker as usize + worker).first_chunk().expect("a line is longer"))
     }
 
     /// The time that a worker has spent on safe events.

@@ -1,91 +1,96 @@
 //! A block's pending events: a calendar queue that tunes itself.
 //!
-//! The coming stretch of time is cut into [`RING`] equal buckets. An event is dropped unsorted into its
-//! bucket, and a bucket is sorted, in about linear time, when it becomes the *current* one. Whatever falls outside the
-//! calendar, far ahead or in the past after a rollback, goes to a B-tree, so no pattern of times costs
-//! more than a logarithm.
+//! The coming stretch of time is cut into [`RING`] equal buckets, and an event is dropped unsorted into its bucket.
+//! Credits have buckets of their own. Whatever falls outside the ring, far ahead or in the past after a rollback, goes
+//! to a B-tree, so no pattern of times costs more than a logarithm.
+//!
+//! Events leave in one of two ways. A [quantum](super::quantum) takes a bucket as it is. Otherwise the bucket is *opened*:
+//! it is sorted into the *current* list, from which events are taken one by one.
 
-mod buckets;
-mod sorting;
+mod census;
+pub(super) mod sorting;
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
-pub(super) use buckets::{Buckets, RING, SparePages};
-use warpsim_model::{Envelope, Key, Time};
+use census::Census;
+use sorting::{Sorter, time_digits};
+use warpsim_model::kernel::{Buckets, Quantum, RING, SparePages, as_event};
+use warpsim_model::{Credit, Envelope, Event, Key, Time};
 
 /// The most events that one insertion may move, and that one removal may move or look through.
 const MOST_MOVED: usize = 64;
 const MOST_SEARCHED: usize = 1024;
-
-/// A block keeps its own list of current events if that is longer than this.
-const MOST_COPIED: usize = 512;
+/// Quanta take part of one bucket so often at most. After that it is quicker to open it.
+const MOST_CUTS: u32 = 4;
 
 /// A worker's memory for the calendar of the block in hand. It stays in the cache, where a block's own would not.
 pub(super) struct Room<E> {
-    pages: SparePages<E>,
-    /// It is empty, unless it is lent.
-    list: Vec<Envelope<E>>,
-    is_list_lent: bool,
+    events: SparePages<E>,
+    credits: SparePages<Credit>,
+    sorting: Box<(Sorter, Vec<Envelope<E>>)>,
 }
 
 impl<E> Default for Room<E> {
     fn default() -> Self {
-        Self { pages: Vec::new(), list: Vec::new(), is_list_lent: false }
+        Self { events: SparePages::default(), credits: SparePages::default(), sorting: Box::default() }
     }
 }
 
-pub(super) struct Calendar<E> {
+pub(super) struct Calendar<E: Copy> {
     /// Events before `next_bucket`, sorted, with the earliest last.
     current: Vec<Envelope<E>>,
-    /// The first bucket that `buckets` holds.
+    /// The first bucket of the ring.
     next_bucket: u64,
+    /// How often quanta have taken part of that bucket.
+    cuts: u32,
     /// A bucket is `1 << shift` picoseconds long.
     shift: u32,
-    buckets: Buckets<E>,
+    events: Buckets<E>,
+    credits: Buckets<Credit>,
     outliers: BTreeMap<Key, Envelope<E>>,
     first_outlier: Key,
-    /// The time of the last event taken.
+    /// About the time of the last event taken.
     now: u64,
     census: Census,
+    /// The model's, which a bucket had better not exceed.
+    pub least_delay: Time,
+    sorting: Box<(Sorter, Vec<Envelope<E>>)>,
 }
 
-/// How far ahead events have lately been scheduled.
-struct Census {
-    /// By the number of bits in the delay.
-    delays: [u32; 65],
-    /// How many fell before the next bucket.
-    early: u32,
-    /// How many more to count before the length of a bucket is reconsidered.
-    remaining: usize,
+/// What [`Calendar::take_quantum`] found.
+pub(super) enum Taken {
+    /// All the events before this key, which are of one bucket.
+    Quantum(Key),
+    /// No event is due.
+    Nothing,
+    /// The next events must be taken one by one.
+    Open,
 }
 
-impl Census {
-    /// A census long enough to pay for refiling `events`.
-    fn new(events: usize) -> Self {
-        Self { delays: [0; 65], early: 0, remaining: 1024 + 2 * events }
-    }
-}
-
-impl<E: Copy + 'static> Calendar<E> {
+impl<E: Event> Calendar<E> {
     pub fn new(now: Time) -> Self {
         let shift = 10;
         Self {
             current: Vec::new(),
             next_bucket: now.0 >> shift,
+            cuts: 0,
             shift,
-            buckets: Buckets::new(),
+            events: Buckets::default(),
+            credits: Buckets::default(),
             outliers: BTreeMap::new(),
             first_outlier: Key::MAX,
             now: now.0,
             census: Census::new(0),
+            least_delay: Time::ZERO,
+            sorting: Box::default(),
         }
     }
 
     #[inline]
     pub fn push(&mut self, envelope: Envelope<E>) {
-        self.count_delay(&envelope, 1);
-        self.census.remaining = self.census.remaining.saturating_sub(1);
+        self.count_delay(envelope.key, 1);
         self.file(&[envelope]);
     }
 
@@ -93,26 +98,40 @@ impl<E: Copy + 'static> Calendar<E> {
     pub fn extend(&mut self, envelopes: &[Envelope<E>]) {
         // Of many, a sample will do. A prime step does not fall in with what handlers send by turns.
         let step = if envelopes.len() < 32 { 1 } else { 13 };
-        envelopes.iter().step_by(step).for_each(|envelope| self.count_delay(envelope, step as u32));
-        self.census.remaining = self.census.remaining.saturating_sub(envelopes.len());
+        envelopes.iter().step_by(step).for_each(|envelope| self.count_delay(envelope.key, step as u32));
         self.file(envelopes);
     }
 
+    /// Tells the census of an event that stands for so many.
     #[inline(always)]
-    fn count_delay(&mut self, envelope: &Envelope<E>, weight: u32) {
-        let delay = envelope.key.time().0.saturating_sub(self.now);
-        self.census.delays[(u64::BITS - delay.leading_zeros()) as usize] += weight;
+    pub fn count_delay(&mut self, key: Key, events: u32) {
+        self.census.count(key.time().0.saturating_sub(self.now), events);
     }
 
+    /// Adds events, and leaves it to the caller to [count](Self::count_delay) them.
     #[inline(always)]
-    fn file(&mut self, envelopes: &[Envelope<E>]) {
+    pub fn file(&mut self, envelopes: &[Envelope<E>]) {
         let (shift, first) = (self.shift, self.next_bucket);
         for envelope in envelopes {
             let bucket = envelope.key.time().0 >> shift;
             if bucket >= first && bucket - first < RING {
-                self.buckets.push(bucket, envelope);
+                self.events.push(bucket, envelope);
             } else {
                 self.file_outside(*envelope);
+            }
+        }
+    }
+
+    /// The same for credits that will never be cancelled.
+    #[inline(always)]
+    pub fn file_credits(&mut self, credits: &[Envelope<Credit>]) {
+        let (shift, first) = (self.shift, self.next_bucket);
+        for credit in credits {
+            let bucket = credit.key.time().0 >> shift;
+            if bucket >= first && bucket - first < RING {
+                self.credits.push(bucket, credit);
+            } else {
+                self.file_outside(as_event(credit));
             }
         }
     }
@@ -131,6 +150,54 @@ impl<E: Copy + 'static> Calendar<E> {
         self.outliers.insert(envelope.key, envelope);
     }
 
+    /// Moves what the first bucket has before `horizon` to two empty lists, in no order.
+    #[inline]
+    pub fn take_quantum(
+        &mut self,
+        horizon: Key,
+        events: &mut Vec<Envelope<E>>,
+        credits: &mut Vec<Envelope<Credit>>,
+    ) -> Taken {
+        if !self.current.is_empty() || self.cuts >= MOST_CUTS {
+            return Taken::Open;
+        }
+        self.tune_if_due();
+        let first =
+            self.first_filed().map_or(Key::MAX, |bucket| self.start_of(bucket)).min(self.first_outlier);
+        if first >= horizon {
+            return Taken::Nothing;
+        }
+        let bucket = self.bucket_of(first);
+        let end = Key::at(self.start_of(bucket).time().saturating_add(Time(1 << self.shift)));
+        let limit = end.min(horizon);
+        if bucket >= self.next_bucket {
+            self.cuts = if bucket == self.next_bucket && limit < end { self.cuts + 1 } else { 0 };
+            self.next_bucket = bucket + u64::from(limit == end);
+            take_before(&mut self.events, bucket, (limit < end).then_some(limit), events);
+            take_before(&mut self.credits, bucket, (limit < end).then_some(limit), credits);
+        }
+        while self.first_outlier < limit {
+            events.extend(self.remove_outlier(self.first_outlier));
+        }
+        self.now = self.start_of(bucket).time().0.midpoint(limit.time().0);
+        Taken::Quantum(limit)
+    }
+
+    /// Lends the buckets to the quantum that was just taken, or takes them back. Returns when the ring ends.
+    #[inline]
+    pub fn swap_buckets(&mut self, quantum: &mut Quantum<E>) -> Time {
+        std::mem::swap(&mut self.events, &mut quantum.events);
+        std::mem::swap(&mut self.credits, &mut quantum.credits);
+        quantum.shift = self.shift;
+        Time(self.held().end.saturating_mul(1 << self.shift))
+    }
+
+    /// Whether handlers may file what is due after `limit` straight into the ring.
+    #[inline]
+    pub fn is_filed_after(&self, limit: Key) -> bool {
+        self.bucket_of(limit) >= self.next_bucket
+    }
+
     /// Takes the earliest event, if it is before `limit`.
     #[inline]
     pub fn pop_before(&mut self, limit: Key) -> Option<Envelope<E>> {
@@ -146,24 +213,11 @@ impl<E: Copy + 'static> Calendar<E> {
         self.is_ready(limit) || self.make_ready(limit)
     }
 
-    /// The next few events before `limit`, the earliest last. There is one at least, if
-    /// [`Self::has_before`] has just said so.
+    /// Some of the next events, the earliest last. They begin with the very next, if [`Self::has_before`] has just
+    /// said that there is one.
     #[inline]
-    pub fn due(&self, limit: Key) -> &[Envelope<E>] {
-        let limit = limit.min(self.first_outlier);
-        match self.current.first() {
-            Some(last) if last.key < limit => &self.current,
-            _ => &self.current[self.current.partition_point(|envelope| envelope.key >= limit)..],
-        }
-    }
-
-    /// Takes so many of the events that are [due](Self::due).
-    #[inline]
-    pub fn consume(&mut self, events: usize) {
-        let left = self.current.len() - events;
-        // What they sent is yet to be pushed, and the census measures its delays from here.
-        self.now = self.current.get(left + events / 2).map_or(self.now, |middle| middle.key.time().0);
-        self.current.truncate(left);
+    pub fn upcoming(&self) -> &[Envelope<E>] {
+        &self.current
     }
 
     /// Whether the current list's first event is the earliest of all, and before `limit`.
@@ -176,10 +230,11 @@ impl<E: Copy + 'static> Calendar<E> {
     #[inline(never)]
     fn make_ready(&mut self, limit: Key) -> bool {
         self.tune_if_due();
+        self.cuts = 0;
         // A bucket is opened only when it is needed, since what arrives for it later is slower to file.
         if self.current.is_empty()
-            && let Some(bucket) = self.buckets.first_from(self.next_bucket)
-            && Key::at(Time(bucket << self.shift)) < limit.min(self.first_outlier.next())
+            && let Some(bucket) = self.first_filed()
+            && self.start_of(bucket) < limit.min(self.first_outlier.next())
         {
             self.open(bucket);
         }
@@ -195,62 +250,45 @@ impl<E: Copy + 'static> Calendar<E> {
     /// Makes `bucket` the current one.
     fn open(&mut self, bucket: u64) {
         self.next_bucket = bucket + 1;
-        sorting::sort(&mut self.buckets, bucket, self.shift, &mut self.current);
+        let (sorter, unsorted) = &mut *self.sorting;
+        self.events.take(bucket, |page| unsorted.extend_from_slice(page));
+        self.credits.take(bucket, |page| unsorted.extend(page.iter().map(as_event)));
+        let tickets = sorter.sort(unsorted, |envelope, bits| time_digits(envelope, self.shift, 2 * bits));
+        self.current.extend(tickets.iter().rev().map(|ticket| unsorted[ticket.place as usize]));
+        unsorted.clear();
     }
 
-    /// Where the first bucket ends that has an event, if it has one before `limit`. It opens no bucket.
+    /// The first bucket of the ring that has anything.
     #[inline]
-    pub fn first_bucket(&self, limit: Key) -> Option<Key> {
-        let filed = match self.current.last() {
-            Some(first) => (first.key < limit).then(|| self.bucket_of(first.key)),
-            None => self.buckets.first_from(self.next_bucket).filter(|&bucket| {
-                let is_due = || self.buckets.events(bucket).any(|envelope| envelope.key < limit);
-                end_of(bucket, self.shift) <= limit
-                    || (Key::at(Time(bucket << self.shift)) < limit && is_due())
-            }),
-        };
-        let outlier = (self.first_outlier < limit).then(|| self.bucket_of(self.first_outlier));
-        filed.into_iter().chain(outlier).min().map(|bucket| end_of(bucket, self.shift))
-    }
-
-    /// Borrows a worker's room at the start of a turn.
-    #[inline]
-    pub fn borrow_room(&mut self, room: &mut Room<E>) {
-        self.buckets.swap_spare_pages(&mut room.pages);
-        room.is_list_lent = self.current.len() <= MOST_COPIED;
-        if room.is_list_lent {
-            room.list.append(&mut self.current);
-            std::mem::swap(&mut self.current, &mut room.list);
+    fn first_filed(&self) -> Option<u64> {
+        match (self.events.first_from(self.next_bucket), self.credits.first_from(self.next_bucket)) {
+            (Some(events), Some(credits)) => Some(events.min(credits)),
+            (events, credits) => events.or(credits),
         }
     }
 
-    /// Gives it back at the end.
+    /// Borrows a worker's room at the start of a turn, or gives it back at the end.
     #[inline]
-    pub fn return_room(&mut self, room: &mut Room<E>) {
-        self.buckets.swap_spare_pages(&mut room.pages);
-        if room.is_list_lent && self.current.len() <= MOST_COPIED {
-            room.list.append(&mut self.current);
-            std::mem::swap(&mut self.current, &mut room.list);
-        }
+    pub fn swap_room(&mut self, room: &mut Room<E>) {
+        self.events.swap_spare_pages(&mut room.events);
+        self.credits.swap_spare_pages(&mut room.credits);
+        std::mem::swap(&mut self.sorting, &mut room.sorting);
     }
 
     /// A bucket is `1 << shift` picoseconds long.
+    #[inline]
     pub fn shift(&self) -> u32 {
         self.shift
     }
 
-    #[inline]
-    pub fn tune_if_due(&mut self) {
-        if self.census.remaining == 0 {
-            self.tune();
-        }
-    }
-
     /// The key of the earliest event.
     pub fn earliest(&self) -> Key {
+        fn least<E: Copy>(buckets: &Buckets<E>, bucket: u64) -> Key {
+            let of_page = |least, page: &[Envelope<E>]| page.iter().fold(least, |least, e| e.key.min(least));
+            buckets.pages(bucket).fold(Key::MAX, of_page)
+        }
         let filed = self.current.last().map(|envelope| envelope.key).or_else(|| {
-            let bucket = self.buckets.first_from(self.next_bucket)?;
-            self.buckets.events(bucket).map(|envelope| envelope.key).min()
+            self.first_filed().map(|bucket| least(&self.events, bucket).min(least(&self.credits, bucket)))
         });
         filed.unwrap_or(Key::MAX).min(self.first_outlier)
     }
@@ -260,9 +298,9 @@ impl<E: Copy + 'static> Calendar<E> {
         let bucket = self.bucket_of(key);
         let mut crowd = Vec::new();
         if self.held().contains(&bucket) {
-            if self.buckets.size(bucket) > MOST_SEARCHED {
-                self.buckets.take(bucket, |_, page| crowd.extend_from_slice(page));
-            } else if self.buckets.remove(bucket, key) {
+            if self.events.pages(bucket).flatten().nth(MOST_SEARCHED).is_some() {
+                self.events.take(bucket, |page| crowd.extend_from_slice(page));
+            } else if self.events.remove(bucket, key) {
                 return true;
             }
         } else if let Ok(place) = self.current.binary_search_by(|other| key.cmp(&other.key)) {
@@ -284,38 +322,48 @@ impl<E: Copy + 'static> Calendar<E> {
     }
 
     /// All the events, in no order.
-    pub fn events(&self) -> impl Iterator<Item = &Envelope<E>> {
-        self.current
-            .iter()
-            .chain((0..RING).flat_map(|bucket| self.buckets.events(bucket)))
-            .chain(self.outliers.values())
+    pub fn events(&self) -> Vec<Envelope<E>> {
+        let mut all = Vec::with_capacity(self.len());
+        all.extend(self.current.iter().chain(self.outliers.values()));
+        for bucket in 0..RING {
+            self.events.pages(bucket).for_each(|page| all.extend_from_slice(page));
+            self.credits.pages(bucket).for_each(|page| all.extend(page.iter().map(as_event)));
+        }
+        all
     }
 
-    /// Chooses the longest bucket with which nearly as many delays as possible land in the calendar.
+    fn len(&self) -> usize {
+        let filed = (0..RING).map(|bucket| {
+            self.events.pages(bucket).flatten().count() + self.credits.pages(bucket).flatten().count()
+        });
+        self.current.len() + filed.sum::<usize>() + self.outliers.len()
+    }
+
+    #[inline]
+    fn tune_if_due(&mut self) {
+        if self.census.is_complete() {
+            self.tune();
+        }
+    }
+
+    /// Refiles everything if another length of bucket would do better, or if the ring has run ahead of the events.
     #[cold]
     fn tune(&mut self) {
-        let events = self.current.len()
-            + (0..RING).map(|bucket| self.buckets.size(bucket)).sum::<usize>()
-            + self.outliers.len();
-        let Census { delays, early, .. } = std::mem::replace(&mut self.census, Census::new(events));
-        let hits = |shift: u32| delays[shift as usize + 1..][..RING.ilog2() as usize].iter().sum::<u32>();
-        let shifts = 0..=u64::BITS - RING.ilog2();
-        let (all, most) = (delays.iter().sum::<u32>(), shifts.clone().map(hits).max().unwrap_or(0));
-        let best =
-            shifts.rev().find(|&shift| most > 0 && hits(shift) + all / 32 >= most).unwrap_or(self.shift);
-
-        let good_enough = self.shift.abs_diff(best) <= 1 && hits(self.shift) + all / 16 >= most;
-        let left_behind = early > all / 4 && self.next_bucket > (self.now >> self.shift) + 1;
-        if good_enough && !left_behind {
+        let events = self.len();
+        let census = std::mem::replace(&mut self.census, Census::new(events));
+        let shift = census.best_shift(self.shift, self.least_delay);
+        let has_run_ahead = census.has_many_early() && self.next_bucket > (self.now >> self.shift) + 1;
+        if shift == self.shift && !has_run_ahead {
             return;
         }
-        let events: Vec<_> = self.events().copied().collect();
-        let now = Time(self.now).min(self.earliest().time());
-        (0..RING).for_each(|bucket| self.buckets.take(bucket, |_, _| {}));
+        let (events, now) = (self.events(), Time(self.now).min(self.earliest().time()));
+        for bucket in 0..RING {
+            self.events.take(bucket, |_| {});
+            self.credits.take(bucket, |_| {});
+        }
         self.current.clear();
         (self.outliers, self.first_outlier) = (BTreeMap::new(), Key::MAX);
-        (self.shift, self.next_bucket, self.now, self.census) =
-            (best, now.0 >> best, now.0, Census::new(events.len()));
+        (self.shift, self.next_bucket, self.now) = (shift, now.0 >> shift, now.0);
         self.file(&events);
     }
 
@@ -325,24 +373,52 @@ impl<E: Copy + 'static> Calendar<E> {
     }
 
     #[inline]
+    fn start_of(&self, bucket: u64) -> Key {
+        Key::at(Time(bucket << self.shift))
+    }
+
+    #[inline]
     fn held(&self) -> Range<u64> {
         self.next_bucket..self.next_bucket.saturating_add(RING)
     }
 }
 
-/// The first key after a bucket.
+/// Moves a bucket's events to the empty list `taken`, but for those at or after the `limit`, if there is one.
 #[inline]
-pub(super) fn end_of(bucket: u64, shift: u32) -> Key {
-    Key::at(Time((bucket << shift).saturating_add(1 << shift)))
+fn take_before<E: Copy>(
+    buckets: &mut Buckets<E>,
+    bucket: u64,
+    limit: Option<Key>,
+    taken: &mut Vec<Envelope<E>>,
+) {
+    buckets.take(bucket, |page| taken.extend(page));
+    if let Some(limit) = limit {
+        // With no branch for each event: those that are due gather at the front, and the others after them all.
+        let size = taken.len();
+        taken.extend_from_within(..);
+        let (mut due, mut later) = (0, size);
+        for place in 0..size {
+            let envelope = taken[place];
+            let is_due = envelope.key < limit;
+            taken[select_unpredictable(is_due, due, later)] = envelope;
+            (due, later) = (due + usize::from(is_due), later + usize::from(!is_due));
+        }
+        taken[size..later].iter().for_each(|envelope| buckets.push(bucket, envelope));
+        taken.truncate(due);
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
-    use warpsim_model::{LpId, Random};
+    use warpsim_model::{LpId, Portable, Random};
 
     use super::*;
+
+    #[derive(Clone, Copy, Debug, Hash, serde::Serialize, serde::Deserialize, Portable)]
+    struct Tick;
+    impl Event for Tick {}
 
     #[test]
     fn behaves_as_a_sorted_set_whatever_the_pattern_of_times() {
@@ -358,7 +434,7 @@ mod tests {
                 let time = (now + random.below(spread)).saturating_sub(random.below(spread / 8 + 1));
                 let key = Key::from_bits(u128::from(time) << 64 | u128::from(random.bits()));
                 if random.chance(pushes) {
-                    calendar.push(Envelope { key, to: LpId(0), event: () });
+                    calendar.push(Envelope { key, to: LpId(0), event: Tick });
                     expected.insert(key);
                     recent.push(key);
                 } else if random.chance(0.1) && !recent.is_empty() {
@@ -379,7 +455,7 @@ mod tests {
                     }
                 }
             }
-            assert_eq!(calendar.events().count(), expected.len());
+            assert_eq!(calendar.events().len(), expected.len());
         }
     }
 }

@@ -1,92 +1,106 @@
 //! Sorting a bucket's events in linear time, with next to no branches that could be mispredicted.
-
-use std::cell::RefCell;
-use std::cmp::Reverse;
+//!
+//! The events stay where they are. What is sorted is a [`Ticket`] for each.
 
 use warpsim_model::Envelope;
-
-use super::buckets::{Buckets, PAGE};
+use zerocopy::transmute;
 
 /// So few events are sorted by comparison.
-const FEW: usize = 8;
+const FEW: usize = 12;
 
-thread_local! {
-    /// One for each worker, and not for each block, so that they stay in the cache.
-    static TICKETS: RefCell<[Vec<Ticket>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
-}
+/// A *rank* is a coarse guide to an event's place in the order, and has so many bits.
+pub(in crate::block) const RANK_BITS: u32 = 20;
 
-/// Stands for an event, being smaller: the leading bits of its time within the bucket, and its place among the pages.
+/// Stands for an event, being smaller.
 #[derive(Clone, Copy, Default)]
-struct Ticket {
-    rank: u32,
-    place: u32,
+#[repr(C, align(8))]
+pub(in crate::block) struct Ticket {
+    pub rank: u32,
+    pub place: u32,
 }
 
-/// Moves a bucket that is `1 << shift` picoseconds long to the empty list `sorted`, the earliest last.
-///
-/// A radix sort by two digits of the time leaves few ties, which comparison settles.
+/// A worker's memory for sorting.
+#[derive(Default)]
+pub(in crate::block) struct Sorter {
+    tickets: Vec<Ticket>,
+    dealt: Vec<Ticket>,
+}
+
+/// The bits of each of the two digits by which so many events are sorted.
 #[inline]
-pub(super) fn sort<E: Copy>(
-    buckets: &mut Buckets<E>,
-    bucket: u64,
-    shift: u32,
-    sorted: &mut Vec<Envelope<E>>,
-) {
-    match buckets.size(bucket) {
-        ..=FEW => {
-            buckets.take(bucket, |_, page| sorted.extend_from_slice(page));
-            by_comparison(sorted);
-        }
-        size if size <= 64 => by_digits::<E, 32>(buckets, bucket, shift, sorted),
-        size if size <= 1024 => by_digits::<E, 128>(buckets, bucket, shift, sorted),
-        _ => by_digits::<E, 1024>(buckets, bucket, shift, sorted),
+pub(in crate::block) fn digit_bits(events: usize) -> u32 {
+    match events {
+        ..=48 => 5,
+        49..=768 => 7,
+        _ => RANK_BITS / 2,
     }
 }
 
-#[inline(never)]
-#[expect(unsafe_code)]
-fn by_digits<E: Copy, const BASE: usize>(
-    buckets: &mut Buckets<E>,
-    bucket: u64,
-    shift: u32,
-    sorted: &mut Vec<Envelope<E>>,
-) {
-    let (size, dropped) = (buckets.size(bucket), shift.saturating_sub(2 * BASE.ilog2()));
-    let digits = |ticket: &Ticket| [ticket.rank as usize % BASE, ticket.rank as usize / BASE % BASE];
-    TICKETS.with_borrow_mut(|[tickets, dealt]| {
+/// The leading `bits` of a time within its bucket, which is `1 << shift` picoseconds long.
+#[inline(always)]
+pub(in crate::block) fn time_digits<E>(envelope: &Envelope<E>, shift: u32, bits: u32) -> u32 {
+    envelope.key.time().0.rotate_right(shift.wrapping_sub(bits)) as u32 % (1 << bits)
+}
+
+impl Sorter {
+    /// The tickets of `events`, by their ranks and then by their keys. A rank has two [digits](digit_bits), whose
+    /// width `rank` is told.
+    #[inline(always)]
+    pub fn sort<E>(&mut self, events: &[Envelope<E>], rank: impl Fn(&Envelope<E>, u32) -> u32) -> &[Ticket] {
+        if self.tickets.len() < events.len() {
+            self.tickets.resize(events.len(), Ticket::default());
+            self.dealt.resize(events.len(), Ticket::default());
+        }
+        match (events.len(), digit_bits(events.len())) {
+            (..=FEW, bits) => {
+                for (event, place) in events.iter().zip(0..) {
+                    let (ticket, mut hole) = (Ticket { rank: rank(event, bits), place }, place as usize);
+                    while hole > 0 && self.tickets[hole - 1].rank > ticket.rank {
+                        (self.tickets[hole], hole) = (self.tickets[hole - 1], hole - 1);
+                    }
+                    self.tickets[hole] = ticket;
+                }
+            }
+            (_, 5) => self.by_digits::<E, { 1 << 5 }>(events, rank),
+            (_, 7) => self.by_digits::<E, { 1 << 7 }>(events, rank),
+            _ => self.by_digits::<E, { 1 << (RANK_BITS / 2) }>(events, rank),
+        }
+        let tickets = &mut self.tickets[..events.len()];
+        if tickets.len() > 1 {
+            settle_ties(tickets, events);
+        }
+        tickets
+    }
+
+    #[inline(never)]
+    fn by_digits<E, const BASE: usize>(
+        &mut self,
+        events: &[Envelope<E>],
+        rank: impl Fn(&Envelope<E>, u32) -> u32,
+    ) {
+        let digits = |ticket: &Ticket| [ticket.rank as usize % BASE, ticket.rank as usize / BASE % BASE];
+        let (tickets, dealt) = (&mut self.tickets[..events.len()], &mut self.dealt[..events.len()]);
         // For each digit, how many tickets have each value, and then where they go.
         let mut places = [[0_u32; 2]; BASE];
-        tickets.clear();
-        buckets.take(bucket, |page, events| {
-            tickets.extend(events.iter().zip((page * PAGE) as u32..).map(|(envelope, place)| {
-                let ticket = Ticket { rank: !(envelope.key.time().0 >> dropped) as u32, place };
-                let [low, high] = digits(&ticket);
-                places[low][0] += 1;
-                places[high][1] += 1;
-                ticket
-            }));
-        });
-        let mut totals = [0, 0];
-        for counts in &mut places {
-            let before = std::mem::replace(counts, totals);
-            totals = [totals[0] + before[0], totals[1] + before[1]];
+        for (place, (ticket, event)) in tickets.iter_mut().zip(events).enumerate() {
+            *ticket = Ticket { rank: rank(event, BASE.ilog2()), place: place as u32 };
+            let [low, high] = digits(ticket);
+            places[low][0] += 1;
+            places[high][1] += 1;
         }
-        dealt.resize(dealt.len().max(size), Ticket::default());
-        let dealt = &mut dealt[..size];
+        // Both digits' sums are taken in one word.
+        let mut totals = 0_u64;
+        for counts in &mut places {
+            let before: u64 = transmute!(std::mem::replace(counts, transmute!(totals)));
+            totals += before;
+        }
         for ticket in tickets.iter() {
             dealt[next(&mut places[digits(ticket)[0]][0])] = *ticket;
         }
-        sorted.reserve(size);
-        let (pages, room) = (buckets.spare_pages(), &mut sorted.spare_capacity_mut()[..size]);
         for ticket in dealt.iter() {
-            let envelope = &pages[ticket.place as usize / PAGE].events[ticket.place as usize % PAGE];
-            room[next(&mut places[digits(ticket)[1]][1])].write(*envelope);
+            tickets[next(&mut places[digits(ticket)[1]][1])] = *ticket;
         }
-        assert!(sorted.is_empty() && tickets.len() == size);
-        // SAFETY: a counting sort of so many tickets gives each of the first `size` places to one of them.
-        unsafe { sorted.set_len(size) };
-    });
-    settle_ties(sorted, dropped);
+    }
 }
 
 #[inline(always)]
@@ -94,22 +108,21 @@ fn next(place: &mut u32) -> usize {
     std::mem::replace(place, *place + 1) as usize
 }
 
-/// Finishes sorting events that are in order but for the `dropped` low bits of their times.
-#[inline]
-fn settle_ties<E: Copy>(mut rest: &mut [Envelope<E>], dropped: u32) {
-    let rank = |envelope: &Envelope<E>| envelope.key.time().0 >> dropped;
-    while let Some(place) =
-        rest.array_windows().position(|[first, second]| first.key.time() <= second.key.time())
-    {
-        let is_tied = |envelope: &&Envelope<E>| rank(envelope) == rank(&rest[place]);
-        let start = place - rest[..place].iter().rev().take_while(is_tied).count();
-        let end = place + 2 + rest[place + 2..].iter().take_while(is_tied).count();
-        by_comparison(&mut rest[start..end]);
-        rest = &mut rest[end..];
+/// Puts the tickets of each rank in the order of their events' keys.
+#[inline(never)]
+fn settle_ties<E>(mut rest: &mut [Ticket], events: &[Envelope<E>]) {
+    let key = |ticket: &Ticket| events[ticket.place as usize].key;
+    while let Some(start) = rest.array_windows().position(|[first, second]| first.rank == second.rank) {
+        let more = rest[start + 2..].iter().take_while(|ticket| ticket.rank == rest[start].rank).count();
+        let tied;
+        (tied, rest) = rest[start..].split_at_mut(2 + more);
+        match tied {
+            [first, second] => {
+                let is_in_order = key(first) < key(second);
+                (*first, *second) =
+                    std::hint::select_unpredictable(is_in_order, (*first, *second), (*second, *first));
+            }
+            _ => tied.sort_unstable_by_key(key),
+        }
     }
-}
-
-#[inline]
-fn by_comparison<E: Copy>(events: &mut [Envelope<E>]) {
-    events.sort_unstable_by_key(|envelope| Reverse(envelope.key));
 }

@@ -19,10 +19,6 @@ impl Minimal {
 impl Rule for Minimal {
     type State = ();
 
-    fn reads_load(&self) -> bool {
-        false
-    }
-
     fn keeps_flows_together(&self) -> bool {
         true
     }

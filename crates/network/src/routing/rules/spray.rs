@@ -19,10 +19,6 @@ impl Spray {
 impl Rule for Spray {
     type State = ();
 
-    fn reads_load(&self) -> bool {
-        false
-    }
-
     fn paths(&self) -> Paths {
         Paths::Any
     }

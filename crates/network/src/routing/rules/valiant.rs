@@ -21,10 +21,6 @@ impl Valiant {
 impl Rule for Valiant {
     type State = ();
 
-    fn reads_load(&self) -> bool {
-        false
-    }
-
     fn waypoints_from(&self) -> Option<u64> {
         Some(0)
     }

@@ -270,9 +270,9 @@ impl Surroundings for Seat<'_, '_, '_> {
     }
 
     fn wire_time(&self, size: Bytes) -> Time {
-        let Host { network, interface, .. } = &self.host;
+        let Host { network, nic, .. } = &self.host;
         let bytes = size.0 + network.transport.packets(size) * u64::from(network.transport.header);
-        network.links[interface.port.link].bandwidth.time_for(Bytes(bytes)).min(LONGEST)
+        network.links[nic.port.link].bandwidth.time_for(Bytes(bytes)).min(LONGEST)
     }
 
     fn acknowledges(&self) -> bool {
@@ -280,9 +280,9 @@ impl Surroundings for Seat<'_, '_, '_> {
     }
 
     fn send(&mut self, op: OpId, to: u32, size: Bytes) -> Result<Range<u32>, Impossible> {
-        let first = self.host.interface.next_sequence;
+        let first = self.host.nic.next_sequence;
         self.host.send(self.trace.members.at(to), size, op.0)?;
-        Ok(first..self.host.interface.next_sequence)
+        Ok(first..self.host.nic.next_sequence)
     }
 
     fn set_timer(&mut self, delay: Time, signal: Signal) {

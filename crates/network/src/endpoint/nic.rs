@@ -10,9 +10,8 @@ use super::outbox::{Outbox, Outgoing, Piece};
 use crate::capacity::ReleaseSpare;
 use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
-use crate::meter::Meter;
 use crate::packet::Packet;
-use crate::port::{Far, Port, catch_up, refund};
+use crate::port::{Far, Hop, Port, PortCounters, excess_credit};
 use crate::report::{Observation, SenderStalls, WindowStall};
 use crate::{Context, Network};
 
@@ -22,11 +21,11 @@ const CHANNEL: Channel = Channel(0);
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
-pub struct Interface {
+pub struct Nic {
     pub port: Port,
     pub id: EndpointId,
     status: Status,
-    pub meter: Meter,
+    pub counters: PortCounters,
     /// When the last data packet will have left. The next is not booked before then, so that
     /// acknowledgements can get in ahead of it.
     data_gone_at: Time,
@@ -66,14 +65,14 @@ enum Status {
     Stalled,
 }
 
-impl Interface {
-    pub fn new(id: EndpointId, network: &Network) -> Self {
+impl Nic {
+    pub fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
         let (router, port) = network.placement.attachment(id, &*network.topology);
         let (lp, link) = (network.placement.router_lp(router), network.topology.endpoint_link(id));
         Self {
             id,
-            port: Port::new(network, Far::Router, lp, port, link),
-            meter: Meter::default(),
+            port: Port::new(network, Far::Router, cx.link_to(lp), port, link),
+            counters: PortCounters::default(),
             data_gone_at: Time::ZERO,
             status: Status::Idle,
             acks: VecDeque::new(),
@@ -116,11 +115,11 @@ impl Interface {
 
     #[inline]
     pub fn on_credit(&mut self, bytes: u32, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        refund(&mut self.port.used[0], bytes, PORT, CHANNEL)?;
-        self.port.reserved = self.port.reserved.wrapping_sub(bytes);
-        if !std::mem::take(&mut self.port.awaits_credit) {
-            return Ok(());
-        }
+        self.port
+            .credits
+            .refund(CHANNEL.0, bytes, cx)
+            .map_err(|owed| excess_credit(owed, bytes, PORT, CHANNEL))?;
+        self.port.credits.stop_awaiting();
         while !self.acks.is_empty()
             && self.has_credit(0, network, cx)
             && let Some(ack) = self.acks.pop_front()
@@ -194,7 +193,8 @@ impl Interface {
             } else if self.acks.is_empty() && self.has_credit(piece.payload, network, cx) {
                 self.send_piece(piece, retry.is_some(), network, cx);
             } else {
-                self.port.stalls = self.port.stalls.saturating_add((self.status != Status::Stalled).into());
+                self.counters.stalls =
+                    self.counters.stalls.saturating_add((self.status != Status::Stalled).into());
                 self.status = Status::Stalled;
                 return;
             }
@@ -215,7 +215,7 @@ impl Interface {
             }
             transport.reliable.then(|| {
                 self.in_flight.push(start, piece);
-                start + transport.patience(0)
+                start + transport.rto(0)
             })
         };
         if let Some(deadline) = deadline {
@@ -238,27 +238,19 @@ impl Interface {
     /// Whether the router has room for a packet. If not, the next credit is awaited.
     #[inline(always)]
     fn has_credit(&mut self, payload: u32, network: &Network, cx: &mut Context) -> bool {
-        let fits =
-            |port: &Port| port.used[0] + network.transport.wire_bytes(payload) <= network.router.buffer;
-        if fits(&self.port) {
-            return true;
+        let fits = self.port.credits.owed(CHANNEL.0, cx) + network.transport.wire_bytes(payload)
+            <= network.router.buffer;
+        if !fits {
+            self.port.credits.await_credit(cx);
         }
-        catch_up(std::slice::from_mut(&mut self.port), cx);
-        self.port.awaits_credit |= !fits(&self.port);
-        fits(&self.port)
+        fits
     }
 
     #[inline(always)]
     fn transmit(&mut self, packet: Packet, network: &Network, cx: &mut Context) -> Time {
         let bytes = network.transport.wire_bytes(packet.payload());
-        self.port.used[0] += bytes;
-        self.port.reserved = self.port.reserved.wrapping_add(bytes);
-        let was_free_at = self.port.free_at;
-        self.port.transmit(PORT, CHANNEL, packet, network, cx);
-        if Meter::is_due(&self.port, was_free_at, network) {
-            self.meter.read(&self.port, was_free_at, bytes, network);
-        }
-        self.port.free_at
+        let hop = Hop { bytes, output: PORT, hops: 0, class: 0, channel: CHANNEL };
+        self.port.transmit(&packet, hop, &mut self.counters, network, cx)
     }
 
     #[inline]

@@ -10,7 +10,7 @@ use warpsim_model::{Key, LpId, Model};
 /// The two halves of an event's key, and then a count of calls beside one more than the event's LP.
 /// Between calls, that LP is zero. A reading is sound only if the writer is stuck or dead.
 #[derive(Clone, Copy)]
-pub struct Breadcrumb<'w>(pub &'w [AtomicU64; 3]);
+pub struct CurrentEvent<'w>(pub &'w [AtomicU64; 3]);
 
 /// One call of a handler.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,19 +35,19 @@ impl Call {
 }
 
 thread_local! {
-    static TRAIL: Cell<Option<Breadcrumb<'static>>> = const { Cell::new(None) };
+    static INSTALLED: Cell<Option<CurrentEvent<'static>>> = const { Cell::new(None) };
 }
 
-impl Breadcrumb<'static> {
+impl CurrentEvent<'static> {
     /// Has every handler that this thread calls from now on leave its mark here.
     pub fn install(self) {
-        TRAIL.set(Some(self));
+        INSTALLED.set(Some(self));
     }
 
     /// That of this thread. One that has installed none gets one that nobody reads.
     #[inline]
     pub(crate) fn installed() -> Self {
-        TRAIL.get().unwrap_or_else(|| {
+        INSTALLED.get().unwrap_or_else(|| {
             let unread = Self(Box::leak(Box::default()));
             unread.install();
             unread
@@ -56,20 +56,23 @@ impl Breadcrumb<'static> {
 
     #[inline(always)]
     pub(crate) fn around<T>(key: Key, lp: LpId, call: impl FnOnce() -> T) -> T {
-        let breadcrumb = Self::installed();
-        breadcrumb.mark(key, lp);
+        let current_event = Self::installed();
+        current_event.marker()(key, lp);
         let value = call();
-        breadcrumb.clear();
+        current_event.clear();
         value
     }
 
-    /// Notes that a call begins.
+    /// What notes that a call begins. Calls for different events may share one.
     #[inline(always)]
-    pub(crate) fn mark(self, key: Key, lp: LpId) {
+    pub(crate) fn marker(self) -> impl Fn(Key, LpId) {
         let [high, low, mark] = self.0;
-        high.store((key.to_bits() >> 64) as u64, Relaxed);
-        low.store(key.to_bits() as u64, Relaxed);
-        mark.store((mark.load(Relaxed) | u64::from(u32::MAX)).wrapping_add(2 + u64::from(lp.0)), Relaxed);
+        let serial = (mark.load(Relaxed) | u64::from(u32::MAX)).wrapping_add(2);
+        move |key, lp| {
+            high.store((key.to_bits() >> 64) as u64, Relaxed);
+            low.store(key.to_bits() as u64, Relaxed);
+            mark.store(serial + u64::from(lp.0), Relaxed);
+        }
     }
 
     /// Notes that the last call is over.
@@ -80,7 +83,7 @@ impl Breadcrumb<'static> {
     }
 }
 
-impl Breadcrumb<'_> {
+impl CurrentEvent<'_> {
     /// The call in hand, if any.
     pub fn read(self) -> Option<Call> {
         let [high, low, mark] = self.0.each_ref().map(|word| word.load(Relaxed));

@@ -1,0 +1,52 @@
+//! Choosing the length of a calendar's buckets from how far ahead events have lately been scheduled.
+
+use warpsim_model::Time;
+use warpsim_model::kernel::RING;
+
+pub(super) struct Census {
+    /// By the number of bits in the delay.
+    delays: [u32; 65],
+    /// How many fell before the first bucket of the ring.
+    pub early: u32,
+    /// How many more to count before the length of a bucket is reconsidered.
+    remaining: usize,
+}
+
+impl Census {
+    /// A census long enough to pay for refiling so many `events`.
+    pub fn new(events: usize) -> Self {
+        Self { delays: [0; 65], early: 0, remaining: 1024 + 2 * events }
+    }
+
+    /// Counts a delay that stands for so many `events`.
+    #[inline(always)]
+    pub fn count(&mut self, delay: u64, events: u32) {
+        self.delays[(u64::BITS - delay.leading_zeros()) as usize] += events;
+        self.remaining = self.remaining.saturating_sub(events as usize);
+    }
+
+    #[inline]
+    pub fn is_complete(&self) -> bool {
+        self.remaining == 0
+    }
+
+    /// Whether many events came before the ring.
+    pub fn has_many_early(&self) -> bool {
+        self.early > self.delays.iter().sum::<u32>() / 4
+    }
+
+    /// The longest bucket with which nearly as many delays as possible land in the ring, as a power of two. It
+    /// prefers one within the model's `least_delay`, and keeps the `current` one if that is nearly as good.
+    pub fn best_shift(&self, current: u32, least_delay: Time) -> u32 {
+        let hits =
+            |shift: u32| self.delays[shift as usize + 1..][..RING.ilog2() as usize].iter().sum::<u32>();
+        let shifts = 0..=u64::BITS - RING.ilog2();
+        let (all, most) = (self.delays.iter().sum::<u32>(), shifts.clone().map(hits).max().unwrap_or(0));
+        let best = shifts.rev().find(|&shift| most > 0 && hits(shift) + all / 32 >= most).unwrap_or(current);
+        match least_delay.0.checked_ilog2() {
+            Some(shift) if shift <= best && hits(shift) + all / 8 >= most => shift,
+            _ if current.abs_diff(best) <= 1 && hits(current) + all / 16 >= most => current,
+            _ => best,
+        }
+    }
+}

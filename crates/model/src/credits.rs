@@ -1,0 +1,239 @@
+//! Credit-based flow control, which the engine knows about because credits are nearly half of a network's events.
+//!
+//! A credit that nobody waits for only lowers a count, and sums do not depend on order. So the engine neither sorts
+//! such credits nor calls the handler for them: it counts all those of a few nanoseconds at once, ahead of time. A
+//! handler can't tell, since every way to read [`Credits`] adds back those that are not due yet.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::kernel::{EarlyCredits, Quantum};
+use crate::{Context, Event, Impossible, Key, Model, Output, Portable};
+
+/// Gives back part of what one channel of one of the receiver's ports has [spent](Credits::spend).
+#[derive(
+    Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, IntoBytes, FromBytes, Immutable, Portable,
+)]
+#[repr(transparent)]
+pub struct Credit(u32);
+
+impl Credit {
+    const PORT_BITS: u32 = 10;
+    const AMOUNT_SHIFT: u32 = Self::PORT_BITS + Credits::CHANNELS.ilog2();
+
+    /// There is none for a port from 1,024 on, a channel from [`Credits::CHANNELS`] on, or an amount from 2²⁰ on.
+    /// Send an ordinary event for those.
+    #[inline(always)]
+    pub fn new(port: u16, channel: u8, amount: u32) -> Option<Self> {
+        let (port, channel) = (u32::from(port), u32::from(channel));
+        let excess = (port >> Self::PORT_BITS)
+            | (channel / Credits::CHANNELS as u32)
+            | (amount >> (u32::BITS - Self::AMOUNT_SHIFT));
+        (excess == 0).then_some(Self(amount << Self::AMOUNT_SHIFT | channel << Self::PORT_BITS | port))
+    }
+
+    /// The receiver's port.
+    #[inline(always)]
+    pub fn port(self) -> u16 {
+        (self.0 % (1 << Self::PORT_BITS)) as u16
+    }
+
+    /// The port's channel.
+    #[inline(always)]
+    pub fn channel(self) -> u8 {
+        ((self.0 >> Self::PORT_BITS) % Credits::CHANNELS as u32) as u8
+    }
+
+    /// How much it gives back.
+    #[inline(always)]
+    pub fn amount(self) -> u32 {
+        self.0 >> Self::AMOUNT_SHIFT
+    }
+}
+
+impl fmt::Debug for Credit {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "a credit of {} for channel {} of port {}", self.amount(), self.channel(), self.port())
+    }
+}
+
+/// What one port has spent and is still owed, for each of its channels. It belongs in an LP's state, where
+/// [`Model::credits`] finds it, and must stay in its place.
+///
+/// A [`Credit`] is taken off it with no call of the handler, unless it is [awaited](Self::await_credit) or is more
+/// than is owed. Then the handler gets the event, and should [`refund`](Self::refund) it.
+#[derive(Default, Serialize, Deserialize, IntoBytes, FromBytes, Immutable, Portable)]
+#[repr(C)]
+pub struct Credits {
+    owed: [u32; Self::CHANNELS],
+    total: u32,
+    mark: Mark,
+}
+
+/// [`Mark::AWAITED`], or else the mark of the last credit that was [counted early](crate::kernel::EarlyCredits).
+#[derive(
+    Clone, Copy, Default, PartialEq, Serialize, Deserialize, IntoBytes, FromBytes, Immutable, Portable,
+)]
+#[serde(from = "bool", into = "bool")]
+#[repr(C, packed(4))]
+struct Mark(u64);
+
+impl Mark {
+    const NONE: Self = Self(0);
+    const AWAITED: Self = Self(u64::MAX);
+}
+
+impl From<bool> for Mark {
+    fn from(is_awaited: bool) -> Self {
+        if is_awaited { Self::AWAITED } else { Self::NONE }
+    }
+}
+
+impl From<Mark> for bool {
+    fn from(mark: Mark) -> Self {
+        mark == Mark::AWAITED
+    }
+}
+
+impl Credits {
+    /// So many channels are counted one by one. What a higher one spends counts only towards the total.
+    pub const CHANNELS: usize = 4;
+
+    /// What a channel is owed now.
+    #[inline(always)]
+    pub fn owed<M: Model>(&self, channel: u8, cx: &Context<M>) -> u32 {
+        self.owed[usize::from(channel)] + self.not_yet_due(Some(channel), cx)
+    }
+
+    /// What all channels are owed now. It wraps round.
+    #[inline(always)]
+    pub fn total<M: Model>(&self, cx: &Context<M>) -> u32 {
+        self.total.wrapping_add(self.not_yet_due(None, cx))
+    }
+
+    /// The same in [`Model::finish`], which has no context.
+    pub fn final_total<S>(&self, _: &Output<S>) -> u32 {
+        self.total
+    }
+
+    /// Whether nothing is owed, for the `Debug` form of an LP.
+    pub fn is_settled(&self, _: &fmt::Formatter) -> bool {
+        self.total == 0 && self.owed == [0; Self::CHANNELS]
+    }
+
+    /// Adds to what a channel is owed.
+    #[inline(always)]
+    pub fn spend(&mut self, channel: u8, amount: u32) {
+        if let Some(owed) = self.owed.get_mut(usize::from(channel)) {
+            *owed += amount;
+        }
+        self.total = self.total.wrapping_add(amount);
+    }
+
+    /// Takes a credit off what a channel is owed. If that is too little, it changes nothing and returns what is.
+    #[inline]
+    pub fn refund<M: Model>(&mut self, channel: u8, amount: u32, cx: &mut Context<M>) -> Result<(), u32> {
+        recall(self, cx.key, &mut cx.effects.quantum);
+        self.subtract(channel, amount)
+    }
+
+    /// Has every credit from now on go to the handler, because something waits for one.
+    #[inline]
+    pub fn await_credit<M: Model>(&mut self, cx: &mut Context<M>) {
+        recall(self, cx.key, &mut cx.effects.quantum);
+        self.mark = Mark::AWAITED;
+    }
+
+    /// Undoes [`Self::await_credit`].
+    #[inline]
+    pub fn stop_awaiting(&mut self) {
+        if self.mark == Mark::AWAITED {
+            self.mark = Mark::NONE;
+        }
+    }
+
+    #[inline(always)]
+    fn subtract(&mut self, channel: u8, amount: u32) -> Result<(), u32> {
+        if let Some(owed) = self.owed.get_mut(usize::from(channel)) {
+            *owed = owed.checked_sub(amount).ok_or(*owed)?;
+        }
+        self.total = self.total.wrapping_sub(amount);
+        Ok(())
+    }
+
+    /// Counts a credit, unless it is for the handler.
+    #[inline(always)]
+    fn count(&mut self, credit: Credit) -> bool {
+        self.mark != Mark::AWAITED && self.subtract(credit.channel(), credit.amount()).is_ok()
+    }
+
+    /// The sum of the credits that were counted early for a channel, or for all, and come after the event in hand.
+    #[inline(always)]
+    fn not_yet_due<M: Model>(&self, channel: Option<u8>, cx: &Context<M>) -> u32 {
+        #[inline(never)]
+        fn sum(early: &EarlyCredits, mark: u64, channel: Option<u8>, now: &Key) -> u32 {
+            let amount = |place: usize| {
+                let envelope = &early.credits[place];
+                let counts =
+                    (envelope.key > *now) & channel.is_none_or(|own| own == envelope.event.channel());
+                envelope.event.amount() * u32::from(counts)
+            };
+            early.chain(mark).map(amount).fold(0, u32::wrapping_add)
+        }
+
+        let early = &cx.effects.quantum.early;
+        if early.has(self.mark.0) { sum(early, self.mark.0, channel, &cx.key) } else { 0 }
+    }
+}
+
+/// It is exact in the state that a diagnostic shows, and after the run. A handler must not go by it.
+impl fmt::Debug for Credits {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.owed.fmt(f)
+    }
+}
+
+/// Makes an event happen, as every engine does: a credit is counted if it can be, and all else goes to the handler.
+#[inline(always)]
+pub fn deliver<M: Model>(lp: &mut M::Lp, event: &M::Event, cx: &mut Context<M>) -> Result<(), Impossible> {
+    let model = cx.model;
+    if let Some(credit) = event.as_credit()
+        && let Some(credits) = model.credits(lp, credit.port())
+    {
+        recall(credits, cx.key, &mut cx.effects.quantum);
+        if credits.count(credit) {
+            return Ok(());
+        }
+    }
+    model.handle(lp, event, cx)
+}
+
+/// Counts a credit before it is due, and gives the port its `mark`. Returns the mark that the port had, or `None`
+/// if the credit must happen in its turn.
+#[inline(always)]
+pub fn count_early(credits: &mut Credits, credit: Credit, mark: u64) -> Option<u64> {
+    credits.count(credit).then(|| std::mem::replace(&mut credits.mark, Mark(mark)).0)
+}
+
+/// Takes back the credits that were counted early and come after `now`, so that they happen in their turn.
+#[inline(always)]
+pub fn recall<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>) {
+    #[inline(never)]
+    fn take_back<E: Copy>(credits: &mut Credits, now: Key, quantum: &mut Quantum<E>) {
+        let mut recalled = std::mem::take(&mut quantum.early.recalled);
+        let chain = quantum.early.chain(std::mem::take(&mut credits.mark).0);
+        for envelope in chain.map(|place| quantum.early.credits[place]).filter(|envelope| envelope.key > now)
+        {
+            credits.spend(envelope.event.channel(), envelope.event.amount());
+            recalled.push(envelope);
+            quantum.needs_attention = true;
+        }
+        quantum.early.recalled = recalled;
+    }
+
+    if quantum.early.has(credits.mark.0) {
+        take_back(credits, now, quantum);
+    }
+}

@@ -1,0 +1,324 @@
+//! The buckets of a block's calendar: a ring of unsorted lists, each a chain of pages.
+//!
+//! Empty pages belong to the worker, which [lends](Buckets::swap_spare_pages) them to each block for its turn. A
+//! page that has just been emptied is the next to be filled, so writes hit the cache, and memory follows the number
+//! of events and not the number of buckets or blocks.
+//!
+//! Every list has a cursor that always points to room for one more event, so adding one takes no test until it has
+//! been written. That keeps calls out of the middle of a handler, which then stays in its registers. The cursor of a
+//! list with no page points to a *landing place* that all such lists share, which is one event long.
+#![allow(unsafe_code)]
+
+use std::mem::{MaybeUninit, offset_of};
+use std::num::NonZero;
+use std::ptr::NonNull;
+
+use crate::{Envelope, Key, prefetch_one};
+
+/// How many buckets the ring holds. Bucket `b` shares its place with bucket `b + RING`.
+pub const RING: u64 = 1024;
+/// After the buckets come two more lists: of a quantum's sends that go elsewhere, and one that never gets a page.
+pub(super) const UNFILED: usize = RING as usize;
+pub(super) const TRAP: usize = UNFILED + 1;
+
+const PAGE: usize = 16;
+const WORDS: usize = RING as usize / 64;
+const _: () = assert!(WORDS == u16::BITS as usize);
+/// A worker keeps no more empty pages than this from turn to turn.
+const MOST_SPARE: usize = 4096;
+
+/// The ring, and the empty pages that it may fill.
+pub struct Buckets<E: Copy> {
+    /// It is owned like a `Box`. The cursors point into it.
+    ring: NonNull<Ring<E>>,
+    spare: SparePages<E>,
+}
+
+// SAFETY: it owns its ring and its pages, and shares them with nothing.
+unsafe impl<E: Copy + Send> Send for Buckets<E> {}
+
+#[repr(C)]
+struct Ring<E> {
+    cursors: [Cursor<E>; TRAP + 1],
+    /// A bit for each word of `occupied` that is not zero.
+    occupied_words: u16,
+    /// A bit for each bucket that has a page.
+    occupied: [u64; WORDS],
+    landing: MaybeUninit<Envelope<E>>,
+}
+
+/// The room that is left in a list's last page, or else the landing place. All before `next` in that page is filled,
+/// and so are the pages before it.
+struct Cursor<E> {
+    next: *mut Envelope<E>,
+    end: *mut Envelope<E>,
+}
+
+#[repr(C)]
+struct Page<E> {
+    /// The page that was filled before it, which it owns.
+    previous: Option<NonNull<Page<E>>>,
+    events: [MaybeUninit<Envelope<E>>; PAGE],
+}
+
+/// Pages that hold no events. The last is the most likely to be in the cache.
+pub struct SparePages<E>(Vec<Box<MaybeUninit<Page<E>>>>);
+
+// SAFETY: the pages hold nothing.
+unsafe impl<E> Send for SparePages<E> {}
+
+impl<E> Default for SparePages<E> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<E: Copy> Default for Buckets<E> {
+    fn default() -> Self {
+        let cursors =
+            std::array::from_fn(|_| Cursor { next: std::ptr::null_mut(), end: std::ptr::null_mut() });
+        let ring = Box::new(Ring {
+            cursors,
+            occupied_words: 0,
+            occupied: [0; WORDS],
+            landing: MaybeUninit::uninit(),
+        });
+        let mut buckets = Self { ring: Box::leak(ring).into(), spare: SparePages::default() };
+        (0..=TRAP).for_each(|list| buckets.reset(list));
+        buckets
+    }
+}
+
+impl<E: Copy> Drop for Buckets<E> {
+    fn drop(&mut self) {
+        (0..TRAP).for_each(|list| self.take_list(list, |_| {}));
+        // SAFETY: it came from a `Box`, and is not used again.
+        drop(unsafe { Box::from_raw(self.ring.as_ptr()) });
+    }
+}
+
+impl<E: Copy> Buckets<E> {
+    /// Takes a worker's empty pages at the start of a turn, or gives them back at its end.
+    #[inline]
+    pub fn swap_spare_pages(&mut self, pages: &mut SparePages<E>) {
+        self.spare.0.truncate(MOST_SPARE);
+        std::mem::swap(&mut self.spare, pages);
+    }
+
+    /// Adds an event to a bucket.
+    #[inline(always)]
+    pub fn push(&mut self, bucket: u64, envelope: &Envelope<E>) {
+        let list = (bucket % RING) as usize;
+        if self.write(list, *envelope) {
+            self.make_room(list);
+        }
+    }
+
+    /// Adds an event to a list. If it returns true, [`Self::make_room`] must be called before anything else.
+    #[inline(always)]
+    pub(crate) fn write(&mut self, list: usize, envelope: Envelope<E>) -> bool {
+        let cursor = self.cursor_mut(list);
+        // SAFETY: a cursor always points to room for an event.
+        unsafe {
+            let (slot, next) = (cursor.next, cursor.next.add(1));
+            let is_full = next == cursor.end;
+            cursor.next = next;
+            slot.write(envelope);
+            is_full
+        }
+    }
+
+    /// Gives a list whose cursor has run out a new page. For the [`TRAP`], it returns the event in place of that.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn make_room(&mut self, list: usize) -> Option<Envelope<E>> {
+        let previous = self.last_page(list);
+        // SAFETY: a list with no page has run out by a write to the landing place.
+        let landed = previous.is_none().then(|| unsafe { self.landing().read() });
+        if list == TRAP {
+            self.reset(list);
+            return landed;
+        }
+        let page = Box::into_raw(self.spare.0.pop().unwrap_or_else(Box::new_uninit)).cast::<Page<E>>();
+        // SAFETY: the page is allocated, and belongs to the list from now on.
+        *self.cursor_mut(list) = unsafe {
+            (&raw mut (*page).previous).write(previous);
+            let next = (&raw mut (*page).events).cast::<Envelope<E>>();
+            Cursor { next, end: next.add(PAGE) }
+        };
+        if let Some(first) = landed {
+            self.write(list, first);
+            self.set_occupied(list, true);
+        }
+        None
+    }
+
+    #[inline(always)]
+    fn landing(&self) -> *mut Envelope<E> {
+        self.ring.as_ptr().wrapping_byte_add(offset_of!(Ring<E>, landing)).cast()
+    }
+
+    #[inline(always)]
+    fn cursor(&self, list: usize) -> &Cursor<E> {
+        // SAFETY: the ring lives as long as `self`, and nothing else points to its cursors.
+        unsafe { &(*self.ring.as_ptr()).cursors[list] }
+    }
+
+    #[inline(always)]
+    fn cursor_mut(&mut self, list: usize) -> &mut Cursor<E> {
+        // SAFETY: likewise.
+        unsafe { &mut (*self.ring.as_ptr()).cursors[list] }
+    }
+
+    #[inline]
+    fn reset(&mut self, list: usize) {
+        let next = self.landing();
+        *self.cursor_mut(list) = Cursor { next, end: next.wrapping_add(1) };
+    }
+
+    #[inline]
+    fn last_page(&self, list: usize) -> Option<NonNull<Page<E>>> {
+        let end = self.cursor(list).end;
+        let page = end.wrapping_sub(PAGE).wrapping_byte_sub(offset_of!(Page<E>, events));
+        NonNull::new(page.cast()).filter(|_| end != self.landing().wrapping_add(1))
+    }
+
+    #[inline]
+    fn set_occupied(&mut self, list: usize, is_occupied: bool) {
+        // SAFETY: as in `cursor`.
+        let (words, summary) =
+            unsafe { (&mut (*self.ring.as_ptr()).occupied, &mut (*self.ring.as_ptr()).occupied_words) };
+        if let Some(word) = words.get_mut(list / 64) {
+            *word = *word & !(1 << (list % 64)) | u64::from(is_occupied) << (list % 64);
+            *summary = *summary & !(1 << (list / 64)) | u16::from(*word != 0) << (list / 64);
+        }
+    }
+
+    /// The first bucket with events among the [`RING`] that begin with `start`.
+    #[inline]
+    pub fn first_from(&self, start: u64) -> Option<u64> {
+        // SAFETY: as in `cursor`.
+        let (words, summary) =
+            unsafe { (&(*self.ring.as_ptr()).occupied, (*self.ring.as_ptr()).occupied_words) };
+        let word = (start / 64) as usize % WORDS;
+        let ahead = words[word] >> (start % 64);
+        if ahead != 0 {
+            return Some(start + u64::from(ahead.trailing_zeros()));
+        }
+        let skipped = NonZero::new(summary.rotate_right(word as u32 + 1))?.trailing_zeros();
+        let within = words[(word + 1 + skipped as usize) % WORDS].trailing_zeros();
+        (start | 63).checked_add(u64::from(1 + 64 * skipped + within))
+    }
+
+    /// A list's pages, the last first, each with the events that it holds.
+    #[inline]
+    fn chain(&self, list: usize) -> impl Iterator<Item = (NonNull<Page<E>>, *mut [Envelope<E>])> + use<E> {
+        let (mut next, Cursor { next: free, end }) = (self.last_page(list), self.cursor(list));
+        let mut length = PAGE - (end.addr() - free.addr()) / size_of::<Envelope<E>>();
+        std::iter::from_fn(move || {
+            let page = next?;
+            // SAFETY: the page is in the list. Callers free none before they have been given it.
+            let events = unsafe {
+                next = (*page.as_ptr()).previous;
+                (&raw mut (*page.as_ptr()).events).cast()
+            };
+            Some((page, std::ptr::slice_from_raw_parts_mut(events, std::mem::replace(&mut length, PAGE))))
+        })
+    }
+
+    /// A bucket's events, page by page.
+    #[inline]
+    pub fn pages(&self, bucket: u64) -> impl Iterator<Item = &[Envelope<E>]> {
+        // SAFETY: that part of the page is filled, and can't change while `self` is borrowed.
+        self.chain((bucket % RING) as usize).map(|(_, events)| unsafe { &*events })
+    }
+
+    /// Empties a bucket, and shows `read` the events of each page.
+    #[inline]
+    pub fn take(&mut self, bucket: u64, read: impl FnMut(&[Envelope<E>])) {
+        self.take_list((bucket % RING) as usize, read);
+    }
+
+    /// The same for the events that a quantum has sent elsewhere.
+    #[inline]
+    pub fn take_unfiled(&mut self, read: impl FnMut(&[Envelope<E>])) {
+        self.take_list(UNFILED, read);
+    }
+
+    #[inline]
+    fn take_list(&mut self, list: usize, mut read: impl FnMut(&[Envelope<E>])) {
+        if self.last_page(list).is_none() {
+            return;
+        }
+        let chain = self.chain(list);
+        self.reset(list);
+        self.set_occupied(list, false);
+        for (page, events) in chain {
+            // SAFETY: the list no longer has these pages, each of which came from a `Box`.
+            unsafe {
+                page.as_ref().previous.inspect(|previous| prefetch_one(previous.as_ref()));
+                read(&*events);
+                self.spare.0.push(Box::from_raw(page.as_ptr().cast()));
+            }
+        }
+    }
+
+    /// Removes the event at `key` from a bucket, and says whether there was one.
+    pub fn remove(&mut self, bucket: u64, key: Key) -> bool {
+        let list = (bucket % RING) as usize;
+        // SAFETY: those parts of the pages are filled, and `self` is borrowed mutably.
+        let mut events = self.chain(list).flat_map(|(_, events)| unsafe { &mut *events }.iter_mut().rev());
+        let Some(newest) = events.next() else { return false };
+        if newest.key != key {
+            let Some(found) = events.find(|envelope| envelope.key == key) else { return false };
+            *found = *newest;
+        }
+        self.drop_last_page_if_empty(list);
+        self.cursor_mut(list).next = self.cursor(list).next.wrapping_sub(1);
+        if self.pages(bucket).all(<[_]>::is_empty) {
+            self.take_list(list, |_| {});
+        }
+        true
+    }
+
+    /// Only for a list that has events, and whose cursor is about to be moved back.
+    fn drop_last_page_if_empty(&mut self, list: usize) {
+        let mut chain = self.chain(list);
+        if let (Some((last, events)), Some((_, full))) = (chain.next(), chain.next())
+            && events.is_empty()
+        {
+            let end = full.cast::<Envelope<E>>().wrapping_add(PAGE);
+            *self.cursor_mut(list) = Cursor { next: end, end };
+            // SAFETY: the list no longer has the page, which came from a `Box`.
+            self.spare.0.push(unsafe { Box::from_raw(last.as_ptr().cast()) });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::{LpId, Random};
+
+    #[test]
+    fn each_bucket_holds_what_was_added_and_not_removed_across_the_ends_of_pages() {
+        let (mut random, mut buckets) = (Random::new(1, 0), Buckets::default());
+        let mut expected: [BTreeSet<Key>; 3] = Default::default();
+        for _ in 0..50_000 {
+            let (bucket, key) = (random.below(3), Key::from_bits(random.below(4 * PAGE as u64).into()));
+            let set = &mut expected[bucket as usize];
+            if random.chance(0.002) {
+                buckets.take(bucket, |page| assert!(page.iter().all(|envelope| set.remove(&envelope.key))));
+                assert!(set.is_empty());
+            } else if random.chance(0.5) {
+                assert_eq!(buckets.remove(bucket, key), set.remove(&key));
+            } else if set.insert(key) {
+                buckets.push(bucket, &Envelope { key, to: LpId(0), event: 0_u8 });
+            }
+            assert_eq!(buckets.pages(bucket).flatten().count(), set.len());
+            assert_eq!(buckets.first_from(0), (0..3).find(|&bucket| !expected[bucket as usize].is_empty()));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a handler changes besides its LP's state.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Neighbours, Quantum};
+use crate::{Envelope, Key, LpId, Model, Portable, Random, Time};
+
+/// What a handler did besides changing its state.
+pub struct Effects<M: Model> {
+    /// The events that it sent, in order, but for those that went straight into the lanes of a [`Quantum`].
+    pub sends: Vec<Envelope<M::Event>>,
+    /// What it observed, in order, if that is to be kept.
+    pub observations: Vec<M::Observation>,
+    /// Whether observations are kept, besides being tallied at once.
+    pub keeps_observations: bool,
+    /// It takes no sends unless the engine opens it.
+    pub quantum: Quantum<M::Event>,
+    pub(crate) lps: u32,
+}
+
+impl<M: Model> Effects<M> {
+    /// No effects yet, in a model of `lps` LPs.
+    pub fn new(lps: u32) -> Self {
+        let (sends, observations) = (Vec::new(), Vec::new());
+        Self { sends, observations, keeps_observations: false, quantum: Quantum::default(), lps }
+    }
+
+    /// Forgets them all.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.sends.clear();
+        self.observations.clear();
+    }
+}
+
+/// The part of an LP's state that its [`Context`](crate::Context) keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+pub struct Counters {
+    pub(crate) random: Random,
+    /// The count of the LP's sends.
+    pub(crate) issued: u64,
+    pub(crate) neighbours: Neighbours,
+    planned: u32,
+}
+
+impl Counters {
+    /// The counters of an LP that has yet to start.
+    pub fn new(seed: u64, lp: LpId, neighbours: Neighbours) -> Self {
+        Self { random: Random::new(seed, lp.0.into()), issued: 0, neighbours, planned: 0 }
+    }
+
+    /// The key of the event that `sender` has just sent, `delay` after its `cause`.
+    #[inline]
+    pub(crate) fn last_key(&self, cause: Key, delay: Time, sender: LpId) -> Key {
+        cause.successor(delay, sender, self.issued - 1)
+    }
+
+    /// The key of the next event that it plans.
+    pub(crate) fn issue_planned_key(&mut self, cause: Key, delay: Time, sender: LpId) -> Key {
+        assert!(self.planned < 1 << 24, "an LP may plan 16 million events at most: schedule the rest");
+        self.planned += 1;
+        cause.planned_successor(delay, sender, (self.planned - 1).into())
+    }
+
+    /// How many events the LP has sent. The count wraps round.
+    pub fn sent(&self) -> u32 {
+        self.issued as u32
+    }
+}

@@ -1,0 +1,17 @@
+//! What the engines need in order to call a model. None of it is for a model's author.
+//!
+//! It is in this crate only because a handler's [`Context`](crate::Context) works on it directly.
+
+mod buckets;
+mod effects;
+mod quantum;
+mod span;
+
+pub use buckets::{Buckets, RING, SparePages};
+pub use effects::{Counters, Effects};
+pub(crate) use quantum::Lane;
+pub use quantum::{EarlyCredits, Quantum, as_event};
+pub use span::{LpSpan, Neighbours};
+
+pub use crate::context::{Call, context};
+pub use crate::credits::{count_early, deliver, recall};
