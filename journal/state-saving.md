@@ -77,3 +77,19 @@ speculated. So it includes saving, committing and undoing. These are the means o
 
 **The target of twice a safe event is met on the torus only.** Saving is no longer the main cost: in instructions on the dragonfly it is about a fifth, and the streak's own bookkeeping and committing are a third.
 A speculative credit is also an ordinary event, where a safe one is passive. `corvane-1k` is the worst case, since few LPs run enough speculative events in a row to share a snapshot, and each one's next safe event leaves the fast loop.
+
+## A format of our own for snapshots
+
+`bincode` is no longer maintained. We looked for a library first, and timed each on up to 200 real states from the middle of a run: the best of 1,500 passes, in one program, on a busy machine.
+
+| ns to take / to restore | `corvane-1k` router | its endpoint | torus router | its endpoint |
+| --- | --- | --- | --- | --- |
+| `bincode` 1.3 | 39 / 168 | 89 / 202 | 56 / 210 | 133 / 362 |
+| `postcard` | 65 / 263 | 304 / 391 | 171 / 312 | 459 / 567 |
+| `serde-wincode` | 43 / 194 | 209 / 199 | 127 / 252 | 348 / 432 |
+| `bincode-next` | 94 / 163 | 164 / 297 | 131 / 262 | 244 / 483 |
+| ours | 35 / 136 | 64 / 165 | 48 / 156 | 101 / 330 |
+
+Each library took about twice as long or more to save an endpoint. `postcard` is the one to prefer, since checkpoints use it, and its snapshots are smaller, but it codes every number by its size. `bitcode` was not tried.
+A snapshot never leaves its machine, so its format can be trivial: every number at full width, and nothing else. That is two small files in `crates/model/src/snapshot`.
+Its sizes are those of `bincode`, so the rules for sharing a snapshot, which go by its size, are unchanged.

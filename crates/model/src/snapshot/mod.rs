@@ -3,13 +3,42 @@
 //! A snapshot never leaves its machine, so it is made for speed. Numbers have a fixed width, and a list that the
 //! model marks with [`in_bulk`] is copied as it lies in memory.
 
-use std::cell::Cell;
+mod reader;
+mod writer;
 
+use std::cell::Cell;
+use std::fmt;
+
+use reader::Reader;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use writer::Writer;
 
 /// Why a state can't be saved, or does not come back.
-pub type Error = bincode::Error;
+#[derive(Debug)]
+#[expect(clippy::box_collection, reason = "a result of one word is returned in a register")]
+pub struct Error(Box<String>);
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl serde::ser::Error for Error {
+    #[cold]
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        Self(Box::new(message.to_string()))
+    }
+}
+
+impl serde::de::Error for Error {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        serde::ser::Error::custom(message)
+    }
+}
 
 thread_local! {
     /// Whether serde is at work on a snapshot. It has no way to tell one binary format from another.
@@ -20,14 +49,14 @@ thread_local! {
 #[inline]
 pub fn take(state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), Error> {
     let _scope = Scope::enter();
-    bincode::serialize_into(bytes, state)
+    state.serialize(Writer(bytes))
 }
 
 /// The state of which `bytes` begin with a snapshot.
 #[inline]
 pub fn restore<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     let _scope = Scope::enter();
-    bincode::deserialize(bytes)
+    T::deserialize(&mut Reader(bytes))
 }
 
 /// Sets [`IS_SNAPSHOT`] until it is dropped, also by a panic.
@@ -94,6 +123,8 @@ pub mod in_bulk {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use serde::Deserialize;
 
     use super::*;
@@ -101,6 +132,40 @@ mod tests {
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Timers(#[serde(with = "in_bulk")] Vec<Time>, u8);
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Unit;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Shape {
+        Empty,
+        Nested(Option<Box<Shape>>),
+        Numbers(u8, u16, u32, u64, u128, i8, i16, i32, i64, i128, f32, f64),
+        Named {
+            flags: [bool; 2],
+            letter: char,
+            text: String,
+            map: BTreeMap<Time, Timers>,
+            nothing: ((), Unit),
+        },
+    }
+
+    #[test]
+    fn every_shape_of_data_comes_back_and_a_snapshot_that_is_cut_short_does_not() {
+        let map = BTreeMap::from([(Time(3), Timers(vec![Time(4)], 5)), (Time(6), Timers(Vec::new(), 7))]);
+        let shapes = vec![
+            Shape::Nested(Some(Box::new(Shape::Nested(None)))),
+            Shape::Numbers(1, 2, 3, 4, 5 << 100, -1, -2, -3, -4, -5 << 100, 0.5, -0.25),
+            Shape::Named {
+                flags: [true, false], letter: 'µ', text: "5 µs".into(), map, nothing: ((), Unit)
+            },
+            Shape::Empty,
+        ];
+        let mut bytes = Vec::new();
+        take(&shapes, &mut bytes).unwrap();
+        assert_eq!(restore::<Vec<Shape>>(&bytes).unwrap(), shapes);
+        assert!((0..bytes.len()).all(|length| restore::<Vec<Shape>>(&bytes[..length]).is_err()));
+    }
 
     #[test]
     fn a_list_in_bulk_comes_back_from_a_snapshot_and_is_an_ordinary_list_elsewhere() {
