@@ -1,5 +1,6 @@
 //! How a model is built from a scenario file.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use serde::Serialize;
@@ -62,6 +63,11 @@ pub type SharedBytes = bytes::Bytes;
 pub trait Inputs {
     /// Reads a text file that the scenario names. It becomes part of the scenario's identity.
     fn read(&mut self, path: &str) -> std::io::Result<String>;
+
+    /// The same, but without a copy of the text if that can be avoided. It is for large files.
+    fn read_in_place(&mut self, path: &str) -> std::io::Result<Cow<'_, str>> {
+        self.read(path).map(Cow::Owned)
+    }
 
     /// Takes what the model has compiled from the large file at `path`, which `key` names, and gives it back.
     /// The host's workers then get it from [`Self::compiled`], and can't [read](Self::read) the file. All share

@@ -83,8 +83,8 @@ impl<'a> Footprint<'a> {
 
     fn traffic(&self) -> f64 {
         let endpoints = f64::from(self.network.topology.shape().endpoints);
-        // A trace is there twice while it is compiled.
-        let traces: u64 = self.network.traffic.iter().map(|pattern| 2 * pattern.footprint().0).sum();
+        // While a trace is compiled it takes a little more than afterwards, or much more if it must be sorted.
+        let traces: u64 = self.network.traffic.iter().map(|pattern| pattern.footprint().0 * 3 / 2).sum();
         endpoints.min(self.sum(|volume| volume.messages)) * BUSY_ENDPOINT_BYTES
             + self.packets_in_flight() * PACKET_BYTES
             + self.sum(|volume| volume.at_once) * WAITING_MESSAGE_BYTES

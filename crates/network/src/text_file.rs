@@ -1,18 +1,25 @@
 //! The files that a scenario names: wirings, traces and distributions.
 
+use std::borrow::Cow;
+
 use warpsim_model::{Inputs, Invalid};
 
 use crate::keys::Keys;
 
 /// The text of the file that `key` names.
-pub fn read(keys: Keys, key: &str, path: &str, inputs: &mut dyn Inputs) -> Result<String, Invalid> {
-    let mut text = inputs.read(path).map_err(|error| {
+pub fn read<'a>(
+    keys: Keys,
+    key: &str,
+    path: &str,
+    inputs: &'a mut dyn Inputs,
+) -> Result<Cow<'a, str>, Invalid> {
+    let mut text = inputs.read_in_place(path).map_err(|error| {
         let fix = "give the path of a text file, relative to the scenario";
         keys.invalid(key, format!("can't read {path}: {error}"), fix)
     })?;
     // Spreadsheets begin their files with a byte order mark.
     if text.starts_with('\u{feff}') {
-        text.remove(0);
+        text.to_mut().remove(0);
     }
     Ok(text)
 }

@@ -12,6 +12,7 @@ mod serde_errors;
 pub(crate) mod settings;
 mod table_check;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::fs::FileTypeExt;
@@ -252,11 +253,15 @@ struct Files {
 
 impl Inputs for Files {
     fn read(&mut self, path: &str) -> io::Result<String> {
+        self.read_in_place(path).map(Cow::into_owned)
+    }
+
+    fn read_in_place(&mut self, path: &str) -> io::Result<Cow<'_, str>> {
         if !self.read.contains_key(path) {
             let folder = self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?;
             Arc::make_mut(&mut self.read).insert(path.to_owned(), read_text(&folder.join(path))?);
         }
-        Ok(self.read[path].clone())
+        Ok(Cow::Borrowed(&self.read[path]))
     }
 
     fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {

@@ -1,112 +1,139 @@
 //! A trace while its file is read, and how it is then compiled into a [schedule](super::schedule).
+//!
+//! A trace may have millions of operations, so they go straight into the schedule's tables, and nothing but
+//! one table at a time is ever there twice.
 
-use super::layout::{self, Header, Origin, Record, Tables, Waiter};
+use super::layout::{self, Header, Origin, Tables, Waiter};
 use super::operation::{Action, Dependency, Milestone, OpId, Selector};
 use crate::traffic::Volume;
-
-pub struct Operation {
-    pub action: Action,
-    pub rank: u32,
-    pub line: u32,
-    label_end: usize,
-}
 
 /// Here, operations are numbered in the order of the file.
 #[derive(Default)]
 pub struct Draft {
     pub ranks: u32,
-    pub operations: Vec<Operation>,
+    /// The rank of each operation.
+    pub homes: Vec<u32>,
     pub dependencies: Vec<Dependency>,
-    labels: String,
+    /// As yet, only what has an entry for each operation.
+    tables: Tables,
 }
 
 impl Draft {
     pub fn add(&mut self, action: Action, rank: u32, line: u32, label: &str) -> Result<OpId, String> {
-        let id = OpId(self.operations.len() as u32);
+        let id = OpId(self.homes.len() as u32);
         if id.0 >> OpId::BITS != 0 {
             return Err(format!("a trace can have {} operations at most", id.0));
         }
-        self.labels.push_str(label);
-        self.operations.push(Operation { action, rank, line, label_end: self.labels.len() });
+        let (tables, (envelope, record)) = (&mut self.tables, layout::encode(action));
+        tables.envelopes.push(envelope);
+        tables.records.push(record);
+        tables.labels.extend_from_slice(label.as_bytes());
+        tables.origins.push(Origin { line, label_end: tables.labels.len() as u64 });
+        self.homes.push(rank);
         Ok(id)
+    }
+
+    pub fn operations(&self) -> impl Iterator<Item = OpId> + use<> {
+        (0..self.homes.len() as u32).map(OpId)
+    }
+
+    pub fn action(&self, op: OpId) -> Action {
+        layout::decode(self.tables.envelopes[op.index()], self.tables.records[op.index()])
+    }
+
+    pub fn line(&self, op: OpId) -> u32 {
+        self.tables.origins[op.index()].line
     }
 
     /// The bytes of the schedule.
     pub fn compile(mut self, volume: Volume) -> Vec<u8> {
         let header = self.header(volume);
-        let mut tables = Tables::default();
-        let order = self.renumber_by_rank(&mut tables.first_operations);
-        self.fill_operations(&order, &mut tables);
-        self.fill_roots(&order, &mut tables);
-        drop(self);
-        tables.into_bytes(&header)
+        self.tables.first_operations = starts(self.ranks, self.homes.iter().copied());
+        if !self.homes.is_sorted() {
+            self.sort_by_rank();
+        }
+        self.fill_waiters();
+        self.fill_roots();
+        drop(self.homes);
+        self.tables.into_bytes(&header)
     }
 
     fn header(&self, volume: Volume) -> Header {
-        let action = |op: OpId| self.operations[op.index()].action;
-        let has_wildcard = |op: &Operation| match op.action {
+        let has_wildcard = |op| match self.action(op) {
             Action::Receive { selector, .. } => selector.source.max(selector.tag) == Selector::ANY,
             _ => false,
         };
         let signals_trigger = |milestone| {
             self.dependencies
                 .iter()
-                .any(|each| each.milestone == milestone && action(each.waiter).is_trigger())
+                .any(|each| each.milestone == milestone && self.action(each.waiter).is_trigger())
         };
         Header {
             ranks: self.ranks,
-            has_wildcards: self.operations.iter().any(has_wildcard),
+            has_wildcards: self.operations().any(has_wildcard),
             awaits_flows: signals_trigger(Milestone::Finished),
             awaits_arrivals: signals_trigger(Milestone::Arrived),
             volume,
         }
     }
 
-    /// Gives the dependencies the schedule's numbers, and sorts them by what they are on. Returns the place
-    /// in the file of each of the schedule's operations.
-    fn renumber_by_rank(&mut self, first_operations: &mut Vec<u32>) -> Vec<u32> {
-        *first_operations = starts(self.ranks, self.operations.iter().map(|op| op.rank));
-        let (mut next, mut order) = (first_operations.clone(), vec![0; self.operations.len()]);
-        let mut numbers = Vec::with_capacity(order.len());
-        for (place, operation) in (0..).zip(&self.operations) {
-            let number = &mut next[operation.rank as usize];
-            order[*number as usize] = place;
-            numbers.push(OpId(*number));
-            *number += 1;
+    /// Gives the operations the schedule's numbers, and moves them there.
+    fn sort_by_rank(&mut self) {
+        // Each operation's new number is the next free one of its rank.
+        let (mut next, mut numbers) = (self.tables.first_operations.clone(), std::mem::take(&mut self.homes));
+        let mut order = vec![0; numbers.len()];
+        for (place, number) in (0..).zip(&mut numbers) {
+            let free = &mut next[*number as usize];
+            (*number, order[*free as usize]) = (*free, place);
+            *free += 1;
         }
-        for dependency in &mut self.dependencies {
-            (dependency.on, dependency.waiter) =
-                (numbers[dependency.on.index()], numbers[dependency.waiter.index()]);
+        for Dependency { on, waiter, .. } in &mut self.dependencies {
+            (on.0, waiter.0) = (numbers[on.index()], numbers[waiter.index()]);
         }
-        self.dependencies.sort_by_key(|dependency| dependency.on);
-        order
+        self.homes = numbers;
+        for (rank, span) in (0..).zip(self.tables.first_operations.windows(2)) {
+            self.homes[span[0] as usize..span[1] as usize].fill(rank);
+        }
+        let Tables { envelopes, records, origins, labels, .. } = &mut self.tables;
+        let mut sorted_labels = Vec::with_capacity(labels.len());
+        let sorted_origins = order.iter().map(|&place: &u32| {
+            let start = place.checked_sub(1).map_or(0, |before| origins[before as usize].label_end);
+            let Origin { line, label_end } = origins[place as usize];
+            sorted_labels.extend_from_slice(&labels[start as usize..label_end as usize]);
+            Origin { line, label_end: sorted_labels.len() as u64 }
+        });
+        *origins = sorted_origins.collect();
+        *labels = sorted_labels;
+        *envelopes = order.iter().map(|&place| envelopes[place as usize]).collect();
+        *records = order.iter().map(|&place| records[place as usize]).collect();
     }
 
-    fn fill_operations(&self, order: &[u32], tables: &mut Tables) {
-        let mut waiters = 0;
-        for (number, &place) in (0..).map(OpId).zip(order) {
-            let Operation { action, line, label_end, .. } = self.operations[place as usize];
-            let label_start =
-                place.checked_sub(1).map_or(0, |before| self.operations[before as usize].label_end);
-            tables.labels.extend_from_slice(&self.labels.as_bytes()[label_start..label_end]);
-            tables.origins.push(Origin { line, label_end: tables.labels.len() as u64 });
-            waiters += self.dependencies[waiters..].iter().take_while(|each| each.on == number).count();
-            let (envelope, record) = layout::encode(action);
-            tables.envelopes.push(envelope);
-            tables.records.push(Record { waiters_end: waiters as u32, ..record });
+    /// Lists the dependencies by what they are on, with a counting sort.
+    fn fill_waiters(&mut self) {
+        let dependencies = std::mem::take(&mut self.dependencies);
+        let Tables { records, waiters, .. } = &mut self.tables;
+        for Dependency { on, waiter, .. } in &dependencies {
+            records[on.index()].waiters_end += 1;
+            records[waiter.index()].inputs += 1;
         }
-        for &Dependency { waiter, milestone, .. } in &self.dependencies {
-            tables.records[waiter.index()].inputs += 1;
-            tables.waiters.push(Waiter::new(waiter, milestone));
+        let mut start = 0;
+        for record in records.iter_mut() {
+            start += std::mem::replace(&mut record.waiters_end, start);
+        }
+        *waiters = vec![Waiter::new(OpId(0), Milestone::Started); dependencies.len()];
+        for Dependency { on, milestone, waiter } in dependencies {
+            let end = &mut records[on.index()].waiters_end;
+            waiters[*end as usize] = Waiter::new(waiter, milestone);
+            *end += 1;
         }
     }
 
-    fn fill_roots(&self, order: &[u32], tables: &mut Tables) {
-        let operation = |number: u32| &self.operations[order[number as usize] as usize];
-        let is_root =
-            |&op: &u32| tables.records[op as usize].inputs == 0 && !operation(op).action.is_trigger();
-        tables.roots = (0..order.len() as u32).filter(is_root).collect();
-        tables.first_roots = starts(self.ranks, tables.roots.iter().map(|&op| operation(op).rank));
+    fn fill_roots(&mut self) {
+        let is_root = |&op: &OpId| self.tables.records[op.index()].inputs == 0 && !self.action(op).is_trigger();
+        let roots = self.operations().filter(is_root).map(|op| op.0).collect();
+        let tables = &mut self.tables;
+        tables.roots = roots;
+        tables.first_roots = starts(self.ranks, tables.roots.iter().map(|&op| self.homes[op as usize]));
         for rank in tables.first_roots.windows(2) {
             tables.roots[rank[0] as usize..rank[1] as usize]
                 .sort_by_key(|&op| tables.records[op as usize].not_before);

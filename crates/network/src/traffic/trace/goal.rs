@@ -128,7 +128,7 @@ impl<'a> Reader<'a> {
             let action = self.action(verb).map_err(self.blame(FORM))?;
             let op = self.draft.add(action, rank, line, label).map_err(self.blame("split it"))?;
             if let Some(other) = labels.insert(label, op).filter(|_| !label.is_empty()) {
-                let other = self.draft.operations[other.index()].line;
+                let other = self.draft.line(other);
                 return Err(at(line, LABEL)(format!("line {other} already has the label `{label:.40}`")));
             }
         }

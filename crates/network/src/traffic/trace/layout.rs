@@ -145,6 +145,19 @@ impl<T: TryFromBytes> Table<T> {
     }
 }
 
+/// Moves a table to the front of `space`, which then begins after it. The table is freed as it is copied.
+fn move_table<T: IntoBytes + Immutable>(mut table: Vec<T>, space: &mut &mut [u8]) {
+    const ENTRIES_AT_ONCE: usize = 1 << 18;
+    let place = space.split_off_mut(..table.as_bytes().len()).expect("there is room for every table");
+    while !table.is_empty() {
+        let kept = table.len().saturating_sub(ENTRIES_AT_ONCE);
+        let moved = table[kept..].as_bytes();
+        place[kept * size_of::<T>()..][..moved.len()].copy_from_slice(moved);
+        table.truncate(kept);
+        table.shrink_to_fit();
+    }
+}
+
 /// Declares [`Tables`] and [`Compiled`], which have the same tables in the same order.
 macro_rules! tables {
     ($($(#[$doc:meta])* $name:ident: $entry:ty,)*) => {
@@ -157,9 +170,12 @@ macro_rules! tables {
         impl Tables {
             pub fn into_bytes(self, header: &Header) -> Vec<u8> {
                 let lengths = [$(self.$name.as_bytes().len()),*];
-                let mut bytes = postcard::to_stdvec(&(header, lengths)).expect("it is plain data");
-                bytes.reserve_exact(lengths.iter().sum());
-                $(bytes.extend_from_slice({ self.$name }.as_bytes());)*
+                let head = postcard::to_stdvec(&(header, lengths)).expect("it is plain data");
+                // Its pages take no memory until they are written.
+                let mut bytes = vec![0; head.len() + lengths.iter().sum::<usize>()];
+                let mut rest = &mut bytes[..];
+                move_table(head, &mut rest);
+                $(move_table(self.$name, &mut rest);)*
                 bytes
             }
         }

@@ -135,30 +135,31 @@ impl Reader {
         let number = number.ok_or_else(|| unexpected(None, "`id`"))?;
         let op = self.draft.add(action, 0, line, &format!("trigger {number}"))?;
         self.triggers.insert(number, op).map_or(Ok(()), |other| {
-            Err(format!("line {} already has trigger {number}", self.draft.operations[other.index()].line))
+            Err(format!("line {} already has trigger {number}", self.draft.line(other)))
         })
     }
 
     /// Joins flows to their triggers. A trigger lives at the source of the first flow that waits for it.
     fn wire(mut self) -> Result<Draft, Flaw> {
-        let Draft { operations, dependencies, .. } = &mut self.draft;
+        let (draft, mut dependencies) = (&mut self.draft, Vec::new());
         for &(flow, milestone, id) in &self.mentions {
-            let unknown = || at(operations[flow.index()].line, TRIGGER)(format!("there is no trigger {id}"));
+            let unknown = || at(draft.line(flow), TRIGGER)(format!("there is no trigger {id}"));
             let trigger = *self.triggers.get(&id).ok_or_else(unknown)?;
             dependencies.push(match milestone {
                 Some(milestone) => Dependency { on: flow, milestone, waiter: trigger },
                 None => Dependency { on: trigger, milestone: Milestone::Finished, waiter: flow },
             });
         }
-        let mut is_awaited = vec![false; operations.len()];
-        for &Dependency { on, waiter, .. } in dependencies.iter() {
-            if operations[on.index()].action.is_trigger()
+        let mut is_awaited = vec![false; draft.homes.len()];
+        for &Dependency { on, waiter, .. } in &dependencies {
+            if draft.action(on).is_trigger()
                 && !std::mem::replace(&mut is_awaited[on.index()], true)
             {
-                operations[on.index()].rank = operations[waiter.index()].rank;
+                draft.homes[on.index()] = draft.homes[waiter.index()];
             }
         }
         dependencies.retain(|each| is_awaited[each.on.index()] || is_awaited[each.waiter.index()]);
+        draft.dependencies = dependencies;
         Ok(self.draft)
     }
 }

@@ -119,7 +119,6 @@ fn compile(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<SharedB
 
 fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Draft, Invalid> {
     let Entry { given, keys, .. } = entry;
-    let text = text_file::read(*keys, "file", path, inputs)?;
     let time_unit = given.time_unit.as_ref().map(|unit| {
         // A bare unit is one of it.
         let one = if unit.starts_with(char::is_alphabetic) { "1" } else { "" };
@@ -141,18 +140,17 @@ fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Draft, Inv
     if given.eager_limit.is_some() && extension != Some("goal") {
         inputs.ignore(&format!("{}.eager_limit", keys.0), &format!("{path} is not a GOAL schedule"));
     }
+    if time_unit.is_some() && !matches!(extension, Some("goal" | "cm")) {
+        inputs.ignore(&format!("{}.time_unit", keys.0), "the times of CSV are in picoseconds");
+    }
+    let text = text_file::read(*keys, "file", path, inputs)?;
     let draft = match extension {
         Some("goal") => goal::parse(&text, &terms(time_unit.unwrap_or(Time::from_ns(1)))),
         Some("cm") => matrix::parse(&text, &terms(time_unit.unwrap_or(Time(1)))).map(|(draft, warning)| {
             warning.into_iter().for_each(|warning| inputs.warn(blame(warning)));
             draft
         }),
-        _ => {
-            if time_unit.is_some() {
-                inputs.ignore(&format!("{}.time_unit", keys.0), "the times of CSV are in picoseconds");
-            }
-            csv::parse(&text, &terms(Time(1)))
-        }
+        _ => csv::parse(&text, &terms(Time(1))),
     };
     draft.map_err(blame)
 }
@@ -168,15 +166,15 @@ fn volume(draft: &Draft, entry: &Entry) -> Result<Volume, Invalid> {
     }
     let (mut volume, mut ranks) =
         (Volume { start: entry.start, ..Volume::default() }, vec![Work::default(); draft.ranks as usize]);
-    for operation in &draft.operations {
-        let work = &mut ranks[operation.rank as usize];
-        if let Some((_, size)) = operation.action.message() {
+    for op in draft.operations() {
+        let (action, work) = (draft.action(op), &mut ranks[draft.homes[op.index()] as usize]);
+        if let Some((_, size)) = action.message() {
             let cost = entry.cost(size);
             volume.messages += 1.0;
             work.packets += cost.packets;
             work.sending += cost.wire_time;
-            work.last_start = work.last_start.max(operation.action.not_before().0 as f64);
-        } else if let Action::Compute { time, cpu: 0 } = operation.action {
+            work.last_start = work.last_start.max(action.not_before().0 as f64);
+        } else if let Action::Compute { time, cpu: 0 } = action {
             work.computing += time.0 as f64;
         }
     }
