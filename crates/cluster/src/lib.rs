@@ -29,7 +29,7 @@ pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
 pub use host::{Host, StopHandle};
 pub use installation::{Installation, TableChunks};
-pub use publication::{Publication, draft_of, write_atomically};
+pub use publication::{Publication, draft_of, write_atomically, write_atomically_with};
 pub use results::{Outcome, Publisher, RunStatistics};
 pub use settings::{Place, Settings};
 pub use tether::tether;

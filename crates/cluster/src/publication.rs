@@ -79,10 +79,19 @@ pub fn draft_of(folder: &Path, name: &str) -> PathBuf {
 
 /// Writes a file that appears whole or not at all, and is synced.
 pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    write_atomically_with(folder, name, |file| file.write_all(contents))
+}
+
+/// The same, for contents that are too large to gather in memory first.
+pub fn write_atomically_with(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     let draft = draft_of(folder, name);
     let write = || {
         let mut file = File::create(&draft)?;
-        file.write_all(contents)?;
+        fill(&mut file)?;
         file.sync_all()?;
         fs::rename(&draft, folder.join(name))?;
         File::open(folder)?.sync_all()

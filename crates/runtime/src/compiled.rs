@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::SharedBytes;
 
 const IMMUTABLE: SealFlags = SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW);
+const BYTES_AT_ONCE: usize = 8 << 20;
 
 /// A job's compiled files, by the scenario's key that names each. Clones share one list.
 #[derive(Clone, Debug, Default)]
@@ -26,15 +28,15 @@ pub struct CompiledFiles(Arc<Mutex<BTreeMap<String, Entry>>>);
 enum Entry {
     /// This process compiled the file at `source`. The memory is freed when the model is.
     Own { source: String, memory: Weak<SealedMemory> },
-    /// The host did, and it can be opened here.
-    Host(PathBuf),
+    /// Another process on this machine did.
+    Elsewhere(Location),
 }
 
-/// Where a worker finds one of its host's compiled files.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Location {
+/// Where other processes on this machine find a compiled file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Location {
     key: String,
-    pub source: String,
+    pub(crate) source: String,
     path: PathBuf,
 }
 
@@ -43,30 +45,35 @@ impl CompiledFiles {
     pub fn get(&self, key: &str) -> io::Result<Option<SharedBytes>> {
         let memory = match self.entries().get(key) {
             Some(Entry::Own { memory, .. }) => memory.upgrade(),
-            Some(Entry::Host(path)) => Some(Arc::new(SealedMemory::open(path)?)),
+            Some(Entry::Elsewhere(location)) => Some(Arc::new(SealedMemory::open(&location.path)?)),
             None => None,
         };
         Ok(memory.map(|memory| SharedBytes::from_owner(Owner(memory))))
     }
 
     /// Shares the compiled form of the file at `source`. If that fails, workers will compile their own.
-    pub fn insert(&self, key: &str, source: &str, bytes: Vec<u8>) -> SharedBytes {
-        let Ok(memory) = SealedMemory::create(&bytes).map(Arc::new) else { return bytes.into() };
+    pub fn insert(&self, key: &str, source: &str, mut bytes: Vec<u8>) -> SharedBytes {
+        let Ok(memory) = SealedMemory::create(&mut bytes).map(Arc::new) else { return bytes.into() };
         let entry = Entry::Own { source: source.to_owned(), memory: Arc::downgrade(&memory) };
         self.entries().insert(key.to_owned(), entry);
         SharedBytes::from_owner(Owner(memory))
     }
 
-    pub(crate) fn locations(&self) -> Vec<Location> {
-        let locate = |(key, entry): (&String, &Entry)| {
-            let Entry::Own { source, memory } = entry else { return None };
-            Some(Location { key: key.clone(), source: source.clone(), path: memory.upgrade()?.path() })
+    /// Where they are, for as long as the process that compiled them keeps its model.
+    pub fn locations(&self) -> Vec<Location> {
+        let locate = |(key, entry): (&String, &Entry)| match entry {
+            Entry::Own { source, memory } => {
+                Some(Location { key: key.clone(), source: source.clone(), path: memory.upgrade()?.path() })
+            }
+            Entry::Elsewhere(location) => Some(location.clone()),
         };
         self.entries().iter().filter_map(locate).collect()
     }
 
-    pub(crate) fn at(locations: Vec<Location>) -> Self {
-        let entries = locations.into_iter().map(|location| (location.key, Entry::Host(location.path)));
+    /// Those that another process on this machine has compiled.
+    pub fn at(locations: Vec<Location>) -> Self {
+        let entries =
+            locations.into_iter().map(|location| (location.key.clone(), Entry::Elsewhere(location)));
         Self(Arc::new(Mutex::new(entries.collect())))
     }
 
@@ -92,12 +99,26 @@ struct SealedMemory {
 }
 
 impl SealedMemory {
-    fn create(bytes: &[u8]) -> io::Result<Self> {
-        let mut file =
+    /// Moves the bytes in a piece at a time, so that they are never there twice. If that fails, they are put back.
+    fn create(bytes: &mut Vec<u8>) -> io::Result<Self> {
+        let file =
             File::from(memfd_create("warpsim-input", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
-        file.write_all(bytes)?;
-        fcntl_add_seals(&file, IMMUTABLE)?;
-        Self::map(file)
+        let length = bytes.len();
+        let mut fill = || {
+            while !bytes.is_empty() {
+                let kept = bytes.len().saturating_sub(BYTES_AT_ONCE);
+                file.write_all_at(&bytes[kept..], kept as u64)?;
+                bytes.truncate(kept);
+                bytes.shrink_to_fit();
+            }
+            fcntl_add_seals(&file, IMMUTABLE)?;
+            Self::map(file.try_clone()?)
+        };
+        fill().inspect_err(|_| {
+            let kept = bytes.len();
+            bytes.resize(length, 0);
+            file.read_exact_at(&mut bytes[kept..], kept as u64).expect("memory that was written can be read");
+        })
     }
 
     fn open(path: &Path) -> io::Result<Self> {

@@ -31,7 +31,7 @@ mod watchdog;
 mod worker;
 mod worker_stats;
 
-pub use compiled::CompiledFiles;
+pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use job::Job;
 pub use memory::{Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, catch_failed_threads, on_out_of_memory};
 pub use pause_point::PausePoint;

@@ -1,12 +1,13 @@
 //! A run's folder belongs to one job, which `job.json` holds in full.
 
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_cluster::{Folder, Publication, write_atomically};
+use warpsim_cluster::{Folder, Publication, write_atomically, write_atomically_with};
 use warpsim_runtime::Job;
 
 use crate::failure::{Failure, While};
@@ -37,6 +38,9 @@ const DIFFERENCES_SHOWN: usize = 8;
 
 /// Makes the folder this job's, unless it is another's: then it is left untouched.
 pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
+    if has_job(out, job) {
+        return Ok(());
+    }
     // Another host may be claiming it now, so these are looked at before the job is read.
     let is_used = Publication::is_in(out) || out.join(JOB).exists();
     let has_tables = Publication::has_tables(out);
@@ -48,14 +52,36 @@ pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
             format!("a run of version {} of the model, and this is {}", found.version, job.version)
         }
         Ok(found) => format!("the run of another scenario{}", list_differences(&found, job)),
-        Err(_) if has_our_checkpoints() => return write(out, JOB, pretty(job)),
+        Err(_) if has_our_checkpoints() => return write_job(out, job),
         Err(_) if is_used => format!("a run whose {JOB} is missing or damaged"),
         // They would be taken for this run's, and kept.
         Err(_) if has_tables => "tables from elsewhere".to_owned(),
         Err(_) if out.join(SWEEP).exists() => "a sweep".to_owned(),
-        Err(_) => return write(out, JOB, pretty(job)),
+        Err(_) => return write_job(out, job),
     };
     Err(occupied(out, &what))
+}
+
+/// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.
+fn print_job(job: &Job, to: impl Write) -> io::Result<()> {
+    let mut to = BufWriter::with_capacity(1 << 16, to);
+    serde_json::to_writer_pretty(&mut to, job)?;
+    writeln!(to).and_then(|()| to.flush())
+}
+
+fn write_job(out: &Path, job: &Job) -> Result<(), Failure> {
+    write_atomically_with(out, JOB, |file| print_job(job, file))
+        .while_(format_args!("writing {}", out.join(JOB).display()))
+}
+
+/// Whether `job.json` is just what this job would write. It takes far less memory than reading the file does.
+pub(crate) fn has_job(out: &Path, job: &Job) -> bool {
+    let is_same = || {
+        let mut ours = blake3::Hasher::new();
+        let theirs = blake3::Hasher::new().update_reader(fs::File::open(out.join(JOB))?)?.finalize();
+        print_job(job, &mut ours).map(|()| ours.finalize() == theirs)
+    };
+    is_same().unwrap_or(false)
 }
 
 /// The first few keys in which the folder's job differs, a line each.

@@ -10,7 +10,7 @@ use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_cluster::{Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle};
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{OUT_OF_MEMORY_STATUS, on_out_of_memory};
+use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
 
 use super::control_socket::{Caller, ControlSocket, forward_stdio};
@@ -37,7 +37,7 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
     // A host that works on another scenario in this folder is left alone, and this launch is refused.
     let Settings { out, job, .. } = &config.settings;
     if !config.is_local
-        && directory::job_in(out).is_ok_and(|found| found == *job)
+        && directory::has_job(out, job)
         && let Ok(host) = ControlSocket::of(out, me).connect(&config.secret)
     {
         launchers.close();
@@ -75,7 +75,8 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { settings, hosts, secret, is_local, age } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, age } = config;
+    settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     let _lock = (!is_local).then(|| directory::lock(&out, false)).transpose()?;
     directory::claim(&out, &settings.job)?;

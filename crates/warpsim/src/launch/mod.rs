@@ -92,8 +92,10 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
         warpsim_cluster::require_etcd()?;
     }
     // Hosts of a launch with other flags get another secret, so the two never mix.
-    let secret = secret.derive(&postcard::to_stdvec(&(&settings, &fleet.hosts)).expect("it is plain data"));
-    Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, age: Duration::ZERO })
+    let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
+    let secret = secret.derive(flags.finalize().as_bytes());
+    let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
+    Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, compiled, age: Duration::ZERO })
 }
 
 impl<'a> Launcher<'a> {

@@ -1,14 +1,19 @@
 //! The messages between a launcher and its hosts. Each is one line of base64 behind a marker, because
 //! `ssh`, `srun` and login scripts add lines and labels of their own.
 
+use std::io::Read;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use base64::read::DecoderReader;
+use base64::write::EncoderStringWriter;
+use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_cluster::{Error, Settings, StatusEvent};
 use warpsim_recovery::Ending;
+use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
 use crate::preemption::StopSignal;
@@ -18,8 +23,6 @@ pub(super) const CHECKPOINT_REQUEST: &str = "checkpoint\n";
 /// Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
 pub(super) const STOP_REQUEST: &str = "stop\n";
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
-/// LZ4 can shrink nothing by a greater factor.
-const GREATEST_COMPRESSION: usize = 256;
 const MARK: &str = "warpsim>";
 
 /// The launcher's first line, which holds all that a host needs.
@@ -30,6 +33,8 @@ pub(super) struct HostConfig {
     pub secret: Secret,
     /// Whether the host is the launcher's child: it then shares its folder, and dies with it.
     pub is_local: bool,
+    /// The files that the launcher has compiled, if the host is local and so can use them.
+    pub compiled: Vec<CompiledLocation>,
     /// How long ago the run was launched.
     pub age: Duration,
 }
@@ -62,15 +67,17 @@ pub(super) fn decode<T: DeserializeOwned>(line: &str) -> Option<T> {
 impl HostConfig {
     /// It is compressed, because it holds the scenario's files, and every host is sent a copy.
     pub fn to_line(&self) -> String {
-        let plain = postcard::to_stdvec(self).expect("it is plain data");
-        encode(&(plain.len(), ByteBuf::from(lz4_flex::block::compress(&plain))))
+        let line = EncoderStringWriter::from_consumer(MARK.to_owned(), &BASE64_STANDARD);
+        let encoder = FrameEncoder::with_frame_info(FrameInfo::new().block_size(BlockSize::Max1MB), line);
+        let line = postcard::to_io(self, encoder).expect("it is plain data").finish();
+        line.expect("it is written to memory").into_inner() + "\n"
     }
 
     pub fn from_line(line: &str) -> Option<Self> {
-        let (length, compressed): (usize, ByteBuf) = decode(line)?;
-        let is_possible = length <= GREATEST_COMPRESSION * compressed.len();
-        postcard::from_bytes(&is_possible.then(|| lz4_flex::block::decompress(&compressed, length))?.ok()?)
-            .ok()
+        let compressed = DecoderReader::new(line.split_once(MARK)?.1.trim_end().as_bytes(), &BASE64_STANDARD);
+        let mut plain = Vec::new();
+        FrameDecoder::new(compressed).read_to_end(&mut plain).ok()?;
+        postcard::from_bytes(&plain).ok()
     }
 }
 
