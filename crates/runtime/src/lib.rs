@@ -33,7 +33,10 @@ mod worker_stats;
 
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
 pub use job::Job;
-pub use memory::{Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, catch_failed_threads, on_out_of_memory};
+pub use memory::{
+    Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, catch_failed_threads, on_out_of_memory,
+    release_free_memory,
+};
 pub use pause_point::PausePoint;
 pub use pool::{FrameInbox, PoolConfig, WorkerPool};
 pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};

@@ -105,6 +105,19 @@ extern "C" fn exit_out_of_memory() -> ! {
     signal_hook::low_level::exit(status.into())
 }
 
+/// Gives the memory that this process has freed back to the system. The C library would keep it for the thread
+/// that allocated it, and checkpoints pass through so many threads that a host would come to hold several.
+pub fn release_free_memory() {
+    // SAFETY: these touch only settings and memory that is free, under the allocator's own locks.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        // Trimming spares the end of each thread's heap, which may grow to 64 MiB unless these are fixed.
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+        libc::malloc_trim(0);
+    }
+}
+
 /// How many processes the kernel has ever killed for lack of memory.
 pub(crate) fn kills() -> Option<u64> {
     field("/proc/vmstat", "oom_kill")

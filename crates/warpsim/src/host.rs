@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use miette::miette;
 use warpsim_cluster::{
-    Completion, Error, Folder, Host, Place, Publication, Settings, StatusEvent, StopHandle,
+    Completion, Error, Folder, Host, Place, Publication, Settings, Status, StatusEvent, StopHandle,
 };
-use warpsim_recovery::{Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::{Hosts, Secret};
 
@@ -126,6 +126,9 @@ pub(crate) fn serve(
         let running =
             scope.spawn(|| host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone())));
         while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(TICK) {
+            if let Ok(StatusEvent { status: Status::Announcement(Announcement::Commit { .. }), .. }) = heard {
+                warpsim_runtime::release_free_memory();
+            }
             if let Some(stop_handle) = stop_handle.get() {
                 attend(heard.ok(), stop_handle);
             }
