@@ -116,7 +116,7 @@ pub use credits::{Credit, Credits};
 pub use event::{Envelope, Event, Key, LpId};
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
-pub use output::{Cell, Column, ColumnKind, Output, Summary, Table, TableId};
+pub use output::{Cell, Column, ColumnKind, Output, Shares, Summary, Table, TableId};
 pub use packed::Packed;
 pub use portable::Portable;
 pub use prefetch::{prefetch, prefetch_end, prefetch_one, touch};

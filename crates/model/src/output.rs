@@ -17,6 +17,9 @@ pub struct Output<S> {
     /// See [`Self::stopped_at`].
     #[serde(skip)]
     stopped_at: Option<Time>,
+    /// See [`Self::publish_as_shares`].
+    #[serde(skip)]
+    shares: Vec<Shares>,
 }
 
 impl<S: Statistics> Output<S> {
@@ -34,6 +37,7 @@ impl<S: Statistics> Output<S> {
             rows: self.rows,
             sizes: self.sizes,
             stopped_at: self.stopped_at,
+            shares: self.shares,
         }
     }
 }
@@ -55,6 +59,18 @@ impl<S> Output<S> {
     #[doc(hidden)]
     pub fn stop_at(&mut self, time: Time) {
         self.stopped_at = Some(time);
+    }
+
+    /// In [`conclude`](crate::Model::conclude): has each cell of a real column published as its share of `whole`,
+    /// which is 1 at most. So rows can be recorded, and stored, before a total that they depend on is known.
+    pub fn publish_as_shares(&mut self, table: TableId, column: usize, whole: f64) {
+        self.shares.push(Shares { table, column, whole });
+    }
+
+    /// For engines only: the columns that are to be [published as shares](Self::publish_as_shares).
+    #[doc(hidden)]
+    pub fn shares(&self) -> &[Shares] {
+        &self.shares
     }
 
     /// For engines only: the rows that have not been taken out.
@@ -80,6 +96,28 @@ impl<S> Output<S> {
             self.sizes.resize(table.0 + 1, TableSize::default());
         }
         &mut self.sizes[table.0]
+    }
+}
+
+/// For engines only: a column that is [published as shares](Output::publish_as_shares).
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug)]
+pub struct Shares {
+    table: TableId,
+    column: usize,
+    whole: f64,
+}
+
+impl Shares {
+    /// What turns a column's recorded cells into those that are published. A share of nothing is zero.
+    pub fn conversion(all: &[Self], table: TableId, column: usize) -> impl Fn(Cell) -> Cell + use<> {
+        let whole =
+            all.iter().find(|each| (each.table, each.column) == (table, column)).map(|each| each.whole);
+        move |cell| match whole.filter(|_| cell != Cell::NULL) {
+            Some(whole) if whole > 0.0 => (f64::from_bits(cell.0) / whole).min(1.0).into(),
+            Some(_) => 0.0.into(),
+            None => cell,
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::current_event::Call;
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::{Diagnostic, Ledger, Totals, catch_hook_panics, count_lps};
-use warpsim_model::{Model, Rows, Segment, Summary, Table, TableId, TableSize, Time};
+use warpsim_model::{Model, Rows, Segment, Shares, Summary, Table, TableId, TableSize, Time};
 
 use crate::Template;
 use crate::shared::SharedHeap;
@@ -74,6 +74,8 @@ pub struct Conclusion {
     pub last_rows: Rows,
     /// What each table has been given in the whole run.
     pub table_sizes: Vec<TableSize>,
+    /// The columns whose cells are yet to be divided by a total.
+    pub shares: Vec<Shares>,
 }
 
 impl Conclusion {
@@ -87,6 +89,7 @@ impl Conclusion {
             summary,
             last_rows: output.take_rows(),
             table_sizes,
+            shares: output.shares().to_vec(),
         })
     }
 }

@@ -15,7 +15,7 @@ use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedW
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 use warpsim_cluster::{Publication, draft_of};
-use warpsim_model::{Cell, ColumnKind, TableSize};
+use warpsim_model::{Cell, ColumnKind, Shares, TableId};
 use warpsim_rows::{SortedTable, Sorter};
 use warpsim_runtime::Conclusion;
 
@@ -38,12 +38,12 @@ pub(crate) fn write(out: &Path, conclusion: &Conclusion, rows: Sorter) -> Result
 /// Writes each table into a folder. `rows` has those that were taken out of the run before its conclusion.
 pub(crate) fn write_into(folder: &Path, conclusion: &Conclusion, mut rows: Sorter) -> Result<()> {
     rows.add_rows(&conclusion.last_rows)?;
-    let tables = rows.finish()?.into_par_iter().zip(&conclusion.table_sizes);
-    tables.try_for_each(|(rows, &size)| write_table(folder, rows, size))
+    let tables = rows.finish()?.into_par_iter().enumerate();
+    tables.try_for_each(|(id, rows)| write_table(folder, TableId(id), rows, conclusion))
 }
 
-fn write_table(folder: &Path, rows: SortedTable, size: TableSize) -> Result<()> {
-    let table = rows.table.clone();
+fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Conclusion) -> Result<()> {
+    let (table, size) = (rows.table.clone(), conclusion.table_sizes[id.0]);
     let (name, columns) = (table.name, table.columns.len());
     if let Some(width) = size.wrong_width(columns) {
         return Err(ParquetError::General(format!(
@@ -71,7 +71,8 @@ fn write_table(folder: &Path, rows: SortedTable, size: TableSize) -> Result<()> 
         let columns = table.columns.par_iter().zip(&descriptions).enumerate();
         columns
             .map(|(position, (column, description))| {
-                let cells = rows.iter().map(|row| row[position]);
+                let published = Shares::conversion(&conclusion.shares, id, position);
+                let cells = rows.iter().map(|row| published(row[position]));
                 encode_column(column.kind, cells, description.clone(), properties.clone())
             })
             .collect()

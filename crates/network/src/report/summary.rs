@@ -5,7 +5,7 @@ use warpsim_model::{FromScenario, Histogram, Output, Summary, Time};
 
 use super::series::Sample;
 use super::totals::Messages;
-use super::utilisation::record_pending;
+use super::utilisation::publish_as_shares;
 use super::warnings::{self, Ending};
 use super::window::Window;
 use super::{Totals, tables};
@@ -15,7 +15,7 @@ use crate::link::utilisation;
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
-    record_pending(network, output);
+    publish_as_shares(&super::tables(network), network, output);
     tables::record_series(network, output);
     tables::record_latency(output);
     tables::record_outages(end, network, output);

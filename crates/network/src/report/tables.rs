@@ -4,7 +4,6 @@ use warpsim_model::{Cell, Column, LpId, Output, Table, TableId, Time};
 
 use super::bottleneck::LinkName;
 use super::series::Sample;
-use super::utilisation::PendingRow;
 use super::{Message, Observation, Tally, Totals};
 use crate::Network;
 use crate::endpoint::Endpoint;
@@ -96,18 +95,18 @@ fn node(lp: LpId, network: &Network) -> [Cell; 2] {
     }
 }
 
-/// Notes how busy a sender's port was, and returns the bytes that it sent in the measuring window.
+/// Notes how busy a sender's port was, and returns its cell for the column of utilisations.
 fn measure(
     (from, number): (Node, PortId),
     (port, counters): (&Port, &PortCounters),
     network: &Network,
     output: &mut Output<Tally>,
-) -> u64 {
+) -> Cell {
     let window = network.recording.window.so_far(output.stopped_at());
     let bytes = counters.meter.measured_bytes(port, window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
     output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
-    bytes
+    super::utilisation::cell(port, bytes, network, output)
 }
 
 pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
@@ -116,12 +115,17 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
     {
         let [_, to] = node(port.peer.lp(), network);
         output.statistics.credits_owed += u64::from(port.credits.final_total(output));
-        let before =
-            [router.id.0.into(), Cell(number), Cell(port.tier(network) as u64), to, port.bytes_sent.into()];
-        let after = [counters.stalls.into(), counters.peak_queue.into()];
-        let bytes =
-            measure((Node::Router(router.id), PortId(number as u16)), (port, counters), network, output);
-        PendingRow::new(LINKS, &before, (port, bytes), &after, network).submit(network, output);
+        let row = [
+            router.id.0.into(),
+            Cell(number),
+            Cell(port.tier(network) as u64),
+            to,
+            port.bytes_sent.into(),
+            measure((Node::Router(router.id), PortId(number as u16)), (port, counters), network, output),
+            counters.stalls.into(),
+            counters.peak_queue.into(),
+        ];
+        output.record(LINKS, &row);
     }
     // While a run goes on, packets in buffers are on their way.
     if output.stopped_at().is_some() {
@@ -136,7 +140,7 @@ pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Outp
     let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
     output.statistics.credits_owed += u64::from(port.credits.final_total(output));
     output.statistics.capacity += u128::from(network.links[port.link].bandwidth.0);
-    let before = [
+    let row = [
         nic.id.0.into(),
         network.placement.home(nic.id).0.0.into(),
         nic.messages_sent.into(),
@@ -144,14 +148,12 @@ pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Outp
         endpoint.bytes_received.into(),
         nic.retransmitted.into(),
         port.bytes_sent.into(),
-    ];
-    let after = [
+        measure((Node::Endpoint(nic.id), PortId(0)), (port, &nic.counters), network, output),
         nic.counters.stalls.into(),
         mean_latency.into(),
         mean_latency.map(|_| endpoint.worst_latency.0).into(),
     ];
-    let bytes = measure((Node::Endpoint(nic.id), PortId(0)), (port, &nic.counters), network, output);
-    PendingRow::new(ENDPOINTS, &before, (port, bytes), &after, network).submit(network, output);
+    output.record(ENDPOINTS, &row);
     if let Some(stalls) = &nic.window_stalls {
         output.statistics.window_stalls.add_sender(stalls, network);
     }

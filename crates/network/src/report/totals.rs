@@ -1,12 +1,11 @@
 //! The sums that observations add up to.
 
-use warpsim_model::{Distribution, Keyed, Max, Output, Series, Set, Sum, Time, statistics};
+use warpsim_model::{Distribution, Keyed, Max, Output, Series, Sum, Time, statistics};
 
 use super::bottleneck::BottleneckTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
 use super::series::SampleTally;
-use super::utilisation::PendingRow;
 use super::window_stalls::StallTally;
 use super::{Delivery, Observation, tables};
 use crate::Network;
@@ -39,7 +38,6 @@ statistics! {
         pub(super) patterns: PatternTally,
         /// The bandwidth of all endpoints' links, in bits a second.
         pub(super) capacity: Sum<u128>,
-        pub(super) pending_rows: Set<PendingRow>,
         pub(super) window_stalls: StallTally,
         pub(super) bottleneck: BottleneckTally,
     }

@@ -3,7 +3,7 @@
 use serde_json::Value;
 use toml::Table;
 use warpsim_engine::{Diagnostic, Ledger, Totals, check, sequential};
-use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId};
+use warpsim_model::{FromScenario, Inputs, Invalid, Model, Shares, TableId};
 use warpsim_network::Network;
 
 /// A full packet takes 100 ns on any link: 1,250 bytes at 100 Gbps.
@@ -143,7 +143,10 @@ impl Study {
             let names: Vec<_> = table.columns.iter().map(|column| column.name).collect();
             let cells = output.rows().cells(TableId(id));
             assert_eq!(cells.len() % names.len(), 0);
-            (table.name, names, cells.iter().map(|cell| cell.0).collect())
+            let columns = (0..names.len()).cycle();
+            let published =
+                |(&cell, column)| Shares::conversion(output.shares(), TableId(id), column)(cell).0;
+            (table.name, names, cells.iter().zip(columns).map(published).collect())
         });
         let json = summary.json["network"].take();
         let outcome = Outcome { json, text: summary.text, totals, tables: tables.collect() };

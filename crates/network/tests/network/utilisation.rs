@@ -1,5 +1,7 @@
 //! Utilisations cover the measuring window, and nothing else.
 
+use warpsim_engine::sequential;
+
 use crate::study::*;
 
 /// Those of the routers' outputs, and those of the endpoints'.
@@ -55,4 +57,15 @@ fn steady_traffic_keeps_links_as_busy_as_its_load() {
 fn what_is_sent_after_the_last_delivery_never_takes_a_utilisation_above_one() {
     let study = mesh("[2]").with(UNRELIABLE).fault("kind = 'link-down', routers = [0, 1], at = '5us'");
     assert_eq!(busiest(&study.uniform(500, 0.9)), 1.0);
+}
+
+#[test]
+fn with_no_end_to_the_window_the_rows_of_links_still_stay_out_of_the_ledger() {
+    let ledger_bytes = |measure| {
+        let network =
+            mesh("[20, 20]").uniform(1, 0.1).with(&format!("output.measure = {measure}")).build().unwrap();
+        postcard::to_stdvec(&sequential::simulate(&network).unwrap()).unwrap().len()
+    };
+    let (open, closed) = (ledger_bytes("{}"), ledger_bytes("{ to = '1ms' }"));
+    assert!(open < closed + 1000, "{open} bytes against {closed}");
 }
