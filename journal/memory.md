@@ -83,7 +83,21 @@ On `corvane-19k` with fifty times its traffic and 4 workers, the workers togethe
 
 A checkpoint adds up to 10 MiB for a moment. The earlier program ran on busier cores, and so took more checkpoints on the way.
 The first 30% of `corvane-long` itself showed no trend after its second minute on 8 workers. But on 32 workers, the first 78% [still grew by 11%](../docs/performance.md), ever more slowly.
-The cause has not been measured. Each worker's arena keeps its own peak, and the time series grows, so those are the next things to look at.
+
+It is not the model: on `corvane-19k` with a hundred times its traffic and 6 workers, a checkpoint stays at 12 MiB from 1 to 8 ms. Most of the growth was in the host process, which holds no LP.
+Checkpoints pass through its threads, and glibc keeps what each thread has freed, with limits that rise to fit the largest block so far.
+
+| the host process, MiB between checkpoints | early | at the end |
+| --- | --- | --- |
+| before | 37 | 108 |
+| `malloc_trim` after each commit, which spares the end of each thread's heap | 35 | 101 |
+| fixed limits, of 2 MiB for mapping and 4 MiB for trimming (4 workers) | 37 | 69 |
+| every block over 128 KiB mapped by itself | 10 | 11 |
+| **`malloc_trim`, and limits of 4 MiB and 1 MiB** | 14 | 16 |
+
+Mapping smaller blocks does best, but each large frame between hosts would then fault its pages in; we did not measure what that costs.
+**The workers' shared heap still creeps**, from 123 to 153 MiB in that run on an overloaded machine. By inference, that is because each arena keeps its own peak while LPs move between workers.
+`corvane-long` itself has not been run again.
 
 ## The time series
 
@@ -107,6 +121,22 @@ For a ring of 10.75 million lines (258 MB):
 
 The rest of the start is the launcher, which parses and rehearses the trace and writes `job.json`, and then each host's own parse. Those processes still hold the text.
 On 200 random scenarios with all three formats, the latencies, counts and reports of waits were those of 47b31c8.
+
+### Reading the file
+
+That left the text in memory twice, the operations both in a draft and in the tables, the tables both in a list and in shared memory, and `job.json` built whole to be written and parsed whole to be compared.
+Now the parser borrows the text and fills the tables themselves, tables move in pieces, `job.json` and the hosts' configuration are streamed, and hosts on the launcher's machine map its compiled trace.
+
+| to 1 µs, two runs each on a busy machine | 8592cfd | now |
+| --- | --- | --- |
+| a ring of 10.75 million lines (265 MB), one host: the largest process | 981 MiB | 682 MiB |
+| … from launch to exit | 6.0, 6.0 s | 5.3, 5.0 s |
+| with `--hosts 5`: the largest process | 1,132 MiB | 803 MiB |
+| … from launch to exit | 14.6, 11.9 s | 8.4, 7.2 s |
+| 10 million lines of CSV in the order of time (245 MB), one run to 5 µs | 1,166 MiB, 6.6 s | 1,092 MiB, 6.4 s |
+
+The ring's peak is now its text and its tables, once each. The CSV file gains little, since its largest table is there twice while it is sorted by rank. The time that is left is parsing and the rehearsal.
+A faster tokeniser and one search of a tree in place of two gained nothing that could be told from noise, and were dropped.
 
 ## What `check` predicts
 

@@ -50,6 +50,20 @@ pointer, and an unstable sort, the host needs 21 s.
 `scripts/faults rows 1-16` first failed three runs of six hosts, since the last host ended without `result.json`. That is as documented: this load's tables take 3 MB, and
 so go to only five hosts. The checker had assumed that all tables are small. It now applies the documented rule, which changes nothing for the other loads.
 
+## Rows that need the length of the run
+
+With no `output.measure.to`, the window ends at the last delivery, which no LP knows. So every link's row waited in a sorted set in the statistics, and one process merged those and recorded the rows.
+Telling workers the last delivery before they finish would take another exchange at the end of every run. Packing the waiting rows would leave a second path for rows. Instead a row holds the time
+for which its link was sending, and goes the usual way. `conclude` names the divisor, which is applied as the table is written (`Output::publish_as_shares`).
+
+| the main job's network, one packet an endpoint, `--hosts 4`; one run each | launch to exit | largest process | over loopback |
+| --- | --- | --- | --- |
+| 8592cfd with no `to` | 1.68 s | 504 MiB | 37 MB |
+| now with no `to` | 0.99 s | 227 MiB | 24 MB |
+| now with a `to` | 0.84 s | 227 MiB | 25 MB |
+
+The tables of links and endpoints were equal to those of 8592cfd there. In general a utilisation may differ in its last bit, since it is now rounded twice.
+
 ## What is left
 
 Only a read finds a damaged piece. So damage may go unnoticed until the end, and if it has then reached every copy, the run is computed again from zero.
