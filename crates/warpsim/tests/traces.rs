@@ -6,7 +6,8 @@ mod program;
 
 use std::fmt::Write;
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use program::{Finished, Program};
 use tempfile::TempDir;
@@ -147,4 +148,33 @@ fn workers_hold_neither_the_file_nor_the_operations_that_they_do_not_run() {
     fs::write(folder.path().join("a.goal"), &goal).unwrap();
     let growth = worker_memory().saturating_sub(before);
     assert!(growth < goal.len() as u64 / 2, "{growth} bytes more, for a file of {}", goal.len());
+}
+
+#[test]
+fn reading_a_file_holds_its_text_and_its_operations_only_once() {
+    const RANKS: usize = 1024;
+    let step = |step| format!("c{step}: calc 1\nc{step} requires c{}\n", step - 1);
+    let block = String::from_iter((1..1000).map(step));
+    let blocks = (0..RANKS).map(|rank| format!("rank {rank} {{\nc0: calc 1\n{block}}}\n"));
+    let goal = format!("num_ranks {RANKS}\n{}", String::from_iter(blocks));
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = "topology = { kind = 'mesh', dimensions = [8], endpoints_per_router = 128 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '25ns', local = '50ns' } }
+        router = { delay = '100ns', buffer = '64KiB' }
+        traffic = [{ kind = 'trace', file = 'a.goal' }]";
+    fs::write(folder.path().join("a.toml"), scenario).unwrap();
+    fs::write(folder.path().join("a.goal"), &goal).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_warpsim"));
+    let mut check =
+        command.args(["check", "a.toml"]).current_dir(&folder).stdout(Stdio::null()).spawn().unwrap();
+    let status = format!("/proc/{}/status", check.id());
+    let peak_so_far = || {
+        std::thread::sleep(Duration::from_millis(5));
+        let text = fs::read_to_string(&status).ok()?;
+        Some(text.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<usize>().ok()? << 10)
+    };
+    let peak = std::iter::from_fn(peak_so_far).max().unwrap();
+    assert!(check.wait().unwrap().success());
+    // An operation takes about twice the bytes of its two lines, and the program itself takes some.
+    assert!(peak < goal.len() * 9 / 2, "{peak} bytes, for a file of {}", goal.len());
 }
