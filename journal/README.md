@@ -42,6 +42,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Tables larger than memory](rows.md)
 - [Tidying after the speed work](tidying.md)
 - [Utilisation in the measuring window, and warnings that can be trusted](warnings.md)
+- [A window for each run, warnings that name the cause, and partial results](measuring.md)
 - [Time and memory that do not grow with a run's length](memory.md)
 - [Runs that share machines: ports, strangers and secrets](shared-machines.md)
 - [Random scenarios](random-scenarios.md)

@@ -1,5 +1,7 @@
 # Utilisation in the measuring window, and warnings that can be trusted
 
+[A later entry](measuring.md) tightens `saturated`, `not_steady` and `window_limited`.
+
 ## Utilisation
 
 A link's bytes were divided by the time of the last real event, which is often an idle retransmission timer. In

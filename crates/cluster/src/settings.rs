@@ -89,7 +89,7 @@ impl Settings {
         if self.workers.is_some() || distinct <= ALWAYS_USED {
             return hosts;
         }
-        hosts.min(simulation.useful_machines().max(ALWAYS_USED) * hosts / distinct)
+        hosts.min(simulation.scaling().machines.max(ALWAYS_USED) * hosts / distinct)
     }
 
     /// This host's share of the workers, or of its machine's cores. It is never none.

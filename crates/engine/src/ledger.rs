@@ -43,6 +43,18 @@ impl<S: Statistics> Ledger<S> {
         }
     }
 
+    /// Adds what some LPs know when the run is stopped, and just the events before `until` have happened.
+    pub(crate) fn finish_early<'a, M: Model<Statistics = S>>(
+        &mut self,
+        model: &M,
+        lps: impl Iterator<Item = (u32, &'a M::Lp)>,
+        until: Time,
+    ) {
+        silence_model_panics();
+        self.output.stop_at(until);
+        self.finish(model, lps, until);
+    }
+
     /// Draws the conclusions from the ledger of a whole run, unless the model panics in finishing it.
     pub fn conclude<M: Model<Statistics = S>>(
         self,

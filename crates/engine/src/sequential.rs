@@ -134,6 +134,12 @@ impl<'m, M: Model> Sequential<'m, M> {
         self.ledger.output.take_rows()
     }
 
+    /// The ledger of a run that has [reached](Pause::Reached) `until`, for a partial result.
+    pub fn finish_early(mut self, until: Time) -> Ledger<M::Statistics> {
+        self.ledger.finish_early(self.model, (0..).zip(self.lps.iter().map(|lp| &lp.state)), until);
+        self.ledger
+    }
+
     /// The ledger of a run that has ended.
     pub fn finish(mut self) -> Ledger<M::Statistics> {
         let states = (0..).zip(self.lps.iter().map(|lp| &lp.state));

@@ -74,6 +74,7 @@ pub trait Model: Sized + Send + Sync + 'static {
     fn tally(&self, _observation: Self::Observation, _output: &mut Output<Self::Statistics>) {}
 
     /// Adds what an LP knows to the output, once the run has ended with its last real event at `end`.
+    /// It is also called for a partial result, and `end` is then the time that the run [stopped at](Output::stopped_at).
     fn finish(&self, _id: LpId, _lp: &Self::Lp, _end: Time, _output: &mut Output<Self::Statistics>) {}
 
     /// Draws the conclusions from the whole run's output. It may still add rows.

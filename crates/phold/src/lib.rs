@@ -135,6 +135,12 @@ impl Model for Phold {
     fn expected_end(&self) -> Option<Time> {
         Some(self.parameters.end)
     }
+
+    fn expected_events(&self) -> Option<u64> {
+        let Parameters { lps, start_events, lookahead, mean, end, .. } = self.parameters;
+        let hops = end.0 as f64 / lookahead.saturating_add(mean).0 as f64;
+        Some((lps as f64 * f64::from(start_events) * hops) as u64)
+    }
 }
 
 impl FromScenario for Phold {
@@ -163,9 +169,8 @@ impl FromScenario for Phold {
     }
 
     fn describe(&self) -> Vec<String> {
-        let Parameters { lps, start_events, lookahead, mean, end, .. } = self.parameters;
-        let hops = end.0 as f64 / lookahead.saturating_add(mean).0 as f64;
-        vec![format!("about {:.0} events in {end}", lps as f64 * f64::from(start_events) * hops)]
+        let Parameters { lps, start_events, end, .. } = self.parameters;
+        vec![format!("a population of {} events hops until {end}", lps * u64::from(start_events))]
     }
 
     fn footprint(&self) -> (Bytes, &'static str) {

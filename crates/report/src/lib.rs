@@ -45,6 +45,17 @@ impl Unreadable {
     }
 }
 
+/// A run that is not over, as it was at its last commit.
+pub struct Snapshot {
+    /// It covers the events earlier than this.
+    pub time: Time,
+    /// A folder with its `partial.json`, `summary.txt` and tables, or why those can't be made.
+    pub files: Result<PathBuf, String>,
+}
+
+/// Makes the snapshot of the unfinished run in a folder, if it has a commit.
+pub type TakeSnapshot<'a> = &'a dyn Fn(&Path) -> Option<Snapshot>;
+
 /// All that the page shows.
 #[derive(Serialize)]
 pub struct Study {
@@ -55,8 +66,8 @@ pub struct Study {
 }
 
 impl Study {
-    /// Reads the folders of runs and of sweeps. `last_commit` tells how far an unfinished run has come.
-    pub fn read(folders: &[PathBuf], last_commit: fn(&Path) -> Option<Time>) -> Result<Self, Unreadable> {
+    /// Reads the folders of runs and of sweeps.
+    pub fn read(folders: &[PathBuf], take_snapshot: TakeSnapshot) -> Result<Self, Unreadable> {
         let (mut titles, mut sources, mut pending) = (Vec::new(), Vec::new(), Vec::new());
         for folder in folders {
             let name = name_among(folder, folders);
@@ -71,7 +82,7 @@ impl Study {
             }
         }
         let company = sources.len();
-        let runs = sources.into_iter().map(|source| Run::read(source, company, last_commit));
+        let runs = sources.into_iter().map(|source| Run::read(source, company, take_snapshot));
         let title = if titles.len() > 4 { format!("{company} runs") } else { titles.join(" · ") };
         Ok(Self { title, runs: runs.collect::<Result<_, _>>()?, pending })
     }

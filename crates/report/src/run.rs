@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use warpsim_model::Time;
 
 use crate::inventory::{self, Entry};
-use crate::{Unreadable, network, read_json, settings};
+use crate::{TakeSnapshot, Unreadable, network, read_json, settings};
 
 const RESULT: &str = "result.json";
+const PARTIAL: &str = "partial.json";
 const DIAGNOSTIC: &str = "diagnostic.json";
 
 /// Where a run is, and what to call it.
@@ -50,6 +50,7 @@ pub struct Run {
     source: Source,
     model: String,
     settings: BTreeMap<String, String>,
+    /// `result.json`, or for a run that is not over its partial result, which has `until_ps`.
     result: Option<Value>,
     summary: Option<String>,
     diagnostic: Option<Value>,
@@ -57,34 +58,39 @@ pub struct Run {
     account: Option<Value>,
     /// Only of a run that is not over.
     last_commit_ps: Option<u64>,
+    /// Why that commit can't be drawn.
+    obstacle: Option<String>,
     tables: Vec<Entry>,
     network: Option<network::Charts>,
 }
 
 impl Run {
     /// Reads one of `company` runs that share a page.
-    pub fn read(
-        source: Source,
-        company: usize,
-        last_commit: fn(&Path) -> Option<Time>,
-    ) -> Result<Self, Unreadable> {
+    pub fn read(source: Source, company: usize, take_snapshot: TakeSnapshot) -> Result<Self, Unreadable> {
         let folder = &source.folder;
         let job_file = folder.join("job.json");
         let job: Job = read_json(&job_file)?
             .ok_or_else(|| Unreadable::new(folder, "it holds no run (job.json) and no sweep (sweep.json)"))?;
         let scenario = job.scenario.parse().map_err(|error| Unreadable::new(&job_file, error))?;
         let scenario = toml::Value::Table(scenario);
-        let result: Option<Value> = read_json(&folder.join(RESULT))?;
-        let tables = folder.join("tables");
-        let is_network = result.is_some() && job.model == network::MODEL;
+        let is_over = source.is_over();
+        let snapshot = if is_over { None } else { take_snapshot(folder) };
+        // Where no commit can be drawn, `--until` may have left its figures, though without tables.
+        let drawn = snapshot.as_ref().and_then(|snapshot| snapshot.files.as_ref().ok());
+        let files = drawn.unwrap_or(folder);
+        let result: Option<Value> = read_json(&files.join(if is_over { RESULT } else { PARTIAL }))?;
+        let tables = files.join("tables");
+        let is_network = result.is_some() && (is_over || drawn.is_some()) && job.model == network::MODEL;
+        let charts = |result| network::Charts::read(&tables, &scenario, result, company);
         Ok(Self {
             settings: settings::flatten(&job.model, &scenario, &job.files),
-            summary: fs::read_to_string(folder.join("summary.txt")).ok(),
+            summary: fs::read_to_string(files.join("summary.txt")).ok(),
             diagnostic: read_json(&folder.join(DIAGNOSTIC))?,
             account: read_json(&folder.join("run.json"))?,
-            last_commit_ps: (!source.is_over()).then(|| last_commit(folder)).flatten().map(|time| time.0),
+            last_commit_ps: snapshot.as_ref().map(|snapshot| snapshot.time.0),
+            obstacle: snapshot.as_ref().and_then(|snapshot| snapshot.files.clone().err()),
             tables: inventory::list(&tables, !is_network)?,
-            network: is_network.then(|| network::Charts::read(&tables, &scenario, company)).transpose()?,
+            network: result.as_ref().filter(|_| is_network).map(charts).transpose()?,
             model: job.model,
             result,
             source,

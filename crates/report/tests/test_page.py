@@ -272,6 +272,36 @@ def test_every_kind_of_ending_has_its_story_and_all_share_a_page(run, report, tm
         assert story in page.inner_text(".picker + div")
 
 
+def test_an_unfinished_run_is_drawn_in_full_and_marked_as_partial(run, report):
+    page = report(run("begun", flags=("--workers", "2", "--until", "20us")))
+    assert "partial results, for the events before 20 µs" in page.inner_text(".notice")
+    assert traces(page, "Tail")
+    press_every_button(page)
+
+
+def test_a_sequential_prefix_shows_its_figures_without_charts(run, report):
+    page = report(run("alone", flags=("--sequential", "--until", "20us")))
+    assert "partial results" in page.inner_text(".notice") and "accepted_load" in page.inner_text("main")
+
+
+def test_a_heat_map_of_full_links_has_a_scale_that_ends_at_all_of_a_link(run, report):
+    full = "traffic=[{ kind='shift', by=1, messages=200, size='4KiB', arrivals='together' }]"
+    pair = "topology={ kind='mesh', dimensions=[2], endpoints_per_router=1 }"
+    page = report(run("out", full, pair, "faults=[]", "routing.kind=minimal", "output.measure={}"))
+    drawn = page.locator(".chart").evaluate_all("charts => charts.flatMap(chart => chart.data)")
+    assert [trace["zmax"] for trace in drawn if "zmax" in trace] == [1]
+
+
+def test_rpcs_show_their_response_time(run, report):
+    rpc = "{ kind='rpc', servers={ count=2 }, exponent=0, requests=3, request_size='1B', response_size='1B' }"
+    assert "response time, p99" in report(run("rpc", f"traffic=[{rpc}]")).inner_text("main")
+
+
+def test_the_window_that_a_run_has_found_is_marked(run, report):
+    charts = report(run("steady", "output.measure=steady")).locator(".chart")
+    assert any("measuring window" in text for text in charts.all_text_contents())
+
+
 def test_phold_shows_its_events_over_time(run, report):
     folder = run("out", *SMALL_PHOLD, "output.records=['events']", scenario=PHOLD)
     events = result(folder)["events"]["real"]

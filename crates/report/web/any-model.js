@@ -26,7 +26,7 @@ const anyModelView = {
     const { result, summary, tables } = run;
     return section(
       "Result",
-      !succeeded(run) && notice("bad", `The outcome is ${failureOf(run).word}.`),
+      !succeeded(run) && !isPartial(run) && notice("bad", `The outcome is ${failureOf(run).word}.`),
       warningNotices(run),
       tiles(
         ["logical processes", count(result.logical_processes)],
@@ -35,7 +35,7 @@ const anyModelView = {
         ["last real event", time(result.end_time_ps)],
       ),
       tables.filter((file) => file.timeline).map(timelineCard),
-      card({ title: "result.json", wide: !summary }, table(null, leaves(result), { words: true })),
+      card({ title: isPartial(run) ? "partial.json" : "result.json", wide: !summary }, table(null, leaves(result), { words: true })),
       summary && card({ title: "In the model's words" }, element("pre", summary)),
     );
   },

@@ -33,8 +33,9 @@ function pendingSection(pending) {
 
 function showRun(box, run) {
   box.querySelectorAll(".chart").forEach((old) => Plotly.purge(old));
-  const outcome = run.result ? viewOf(run).sections(run) : section("Outcome", outcomeNotice(run));
-  box.replaceChildren(element("div", outcome, executionSection(run), recordSection(run)));
+  const outcome = (!run.result || isPartial(run)) && section("Outcome", outcomeNotice(run));
+  const findings = run.result && viewOf(run).sections(run);
+  box.replaceChildren(element("div", outcome, findings, executionSection(run), recordSection(run)));
   const link = (part) => Object.assign(element("a", part.firstChild.textContent), { href: `#${part.id}` });
   document.querySelector("nav").replaceChildren(...[...document.querySelectorAll("section")].map(link));
 }

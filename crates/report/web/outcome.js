@@ -11,12 +11,16 @@ const assessmentOf = (run) => Object.values(run.result ?? {}).find((part) => par
 
 const warningsOf = (run) => assessmentOf(run).warnings ?? [];
 
+const isPartial = (run) => run.result?.until_ps !== undefined;
+
 /** A `word` and a `reason` for a run whose figures can't be compared with others'; or else null. */
 function failureOf(run) {
   if (run.diagnostic)
     return { word: "impossible state", reason: `${run.diagnostic.lp}: ${run.diagnostic.reason}` };
   if (!run.result && run.crash) return { word: "crashed", reason: run.crash };
   if (!run.result) return { word: "not finished", reason: "It has no result yet." };
+  if (isPartial(run))
+    return { word: "partial", reason: `It is not finished, and has got to ${time(run.result.until_ps)}.` };
   const { outcome = "completed" } = assessmentOf(run);
   return outcome === "completed" ? null : { word: outcome, reason: OUTCOMES[outcome] ?? "" };
 }
@@ -84,12 +88,13 @@ function outcomeNotice(run) {
     run.last_commit_ps === null
       ? "No checkpoint of it is in its folder."
       : `Its last checkpoint is at ${time(run.last_commit_ps)} of simulated time.`;
+  const obstacle = run.obstacle ? ` That can't be drawn, because ${run.obstacle}.` : "";
   const advice = "If it is not still going, run it again with the same --out to finish it.";
-  return notice(
-    "wary",
-    "This run is not finished, so it has no result yet.",
-    element("p", `${progress} ${advice}`),
-  );
+  const title = isPartial(run)
+    ? `This run is not finished. These are partial results, for the events before ${time(run.result.until_ps)}.`
+    : "This run is not finished, so it has no result yet.";
+  const caution = isPartial(run) ? " Whatever is still under way is left out, so the slowest are missing." : "";
+  return notice("wary", title, element("p", `${progress}${obstacle}${caution} ${advice}`));
 }
 
 /** A word for a table of runs, if a run has failed. */
@@ -99,6 +104,9 @@ function outcomeFlag(run) {
 
 function recordSection(run) {
   const files = run.tables.map((file) => [file.name, count(file.rows), file.columns.join(", ")]);
+  const caption = isPartial(run)
+    ? "The rows so far. They will be Parquet files in tables/ once the run has ended."
+    : "Parquet files in tables/, which pandas and DuckDB open as they are.";
   return section(
     "Scenario and files",
     card(
@@ -107,7 +115,7 @@ function recordSection(run) {
     ),
     files.length > 0 &&
       card(
-        { title: "Tables", caption: "Parquet files in tables/, which pandas and DuckDB open as they are." },
+        { title: "Tables", caption },
         table(["table", "rows", "columns"], files, { words: true }),
       ),
   );

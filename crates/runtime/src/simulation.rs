@@ -6,8 +6,9 @@ use rayon::prelude::*;
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::current_event::Call;
 use warpsim_engine::sequential::{Pause, Sequential};
-use warpsim_engine::{Diagnostic, Ledger, Totals, catch_hook_panics, count_lps};
-use warpsim_model::{Model, Rows, Segment, Shares, Summary, Table, TableId, TableSize, Time};
+use warpsim_engine::worker::Shard;
+use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
+use warpsim_model::{Model, Rows, Segment, Shares, Statistics, Summary, Table, TableId, TableSize, Time};
 
 use crate::Template;
 use crate::shared::SharedHeap;
@@ -26,9 +27,9 @@ pub trait Simulation: Send + Sync {
     /// See [`Model::expected_events`].
     fn expected_events(&self) -> Option<u64>;
 
-    /// See [`warpsim_engine::useful_machines`].
-    fn useful_machines(&self) -> usize {
-        warpsim_engine::useful_machines(&self.layout(), self.expected_events().zip(self.expected_end()))
+    /// How many machines it can use.
+    fn scaling(&self) -> Scaling {
+        Scaling::new(&self.layout(), self.expected_events().zip(self.expected_end()))
     }
 
     /// Starts a sequential run, in the check mode if `checked`.
@@ -42,6 +43,12 @@ pub trait Simulation: Send + Sync {
 
     /// Draws the conclusions from the [ledgers](crate::WorkerResult::ledgers) of all of a run's workers.
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict>;
+
+    /// The ledger of some shards of the checkpoint at `until`, with what their LPs know, and the rows that those add.
+    fn partial_ledger(&self, shards: &[Shard], until: Time) -> io::Result<(Vec<u8>, Rows)>;
+
+    /// Draws the conclusions from such ledgers of a whole checkpoint.
+    fn conclude_partial(&self, ledgers: &[&[u8]], until: Time) -> io::Result<Verdict>;
 }
 
 /// A sequential run under way.
@@ -57,6 +64,9 @@ pub trait Replay {
 
     /// Draws the conclusions from a run that has ended.
     fn conclude(self: Box<Self>) -> Verdict;
+
+    /// Draws them from one that has reached `until`.
+    fn conclude_partial(self: Box<Self>, until: Time) -> Verdict;
 }
 
 /// What a run that has ended comes to. There is a diagnostic if the model panics in finishing it.
@@ -131,13 +141,33 @@ impl<M: Model> Simulation for M {
     }
 
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict> {
-        let parts = ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
-        let whole = parts.try_reduce(Ledger::default, |mut whole, part| {
-            whole.merge(part);
-            Ok(whole)
-        })?;
+        Ok(Conclusion::new(self, merge_encoded(ledgers)?))
+    }
+
+    fn partial_ledger(&self, shards: &[Shard], until: Time) -> io::Result<(Vec<u8>, Rows)> {
+        let mut whole = merge(
+            shards.par_iter().map(|shard| shard.partial_ledger(self, until).map_err(io::Error::other)),
+        )?;
+        let rows = whole.output.take_rows();
+        Ok((postcard::to_stdvec(&whole).map_err(io::Error::other)?, rows))
+    }
+
+    fn conclude_partial(&self, ledgers: &[&[u8]], until: Time) -> io::Result<Verdict> {
+        let mut whole = merge_encoded(ledgers)?;
+        whole.output.stop_at(until);
         Ok(Conclusion::new(self, whole))
     }
+}
+
+fn merge_encoded<S: Statistics>(ledgers: &[&[u8]]) -> io::Result<Ledger<S>> {
+    merge(ledgers.par_iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other)))
+}
+
+fn merge<S: Statistics>(parts: impl ParallelIterator<Item = io::Result<Ledger<S>>>) -> io::Result<Ledger<S>> {
+    parts.try_reduce(Ledger::default, |mut whole, part| {
+        whole.merge(part);
+        Ok(whole)
+    })
 }
 
 struct Reference<'m, M: Model> {
@@ -165,5 +195,9 @@ impl<M: Model> Replay for Reference<'_, M> {
 
     fn conclude(self: Box<Self>) -> Verdict {
         Conclusion::new(self.model, self.run.finish())
+    }
+
+    fn conclude_partial(self: Box<Self>, until: Time) -> Verdict {
+        Conclusion::new(self.model, self.run.finish_early(until))
     }
 }

@@ -175,7 +175,7 @@ pub(crate) struct Work {
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=16_384))]
     pub workers: Option<usize>,
 
-    /// Stop after committing the events earlier than this virtual time, such as 40us
+    /// Stop after committing the events earlier than this virtual time, such as 40us, and write partial.json
     #[arg(long, value_name = "TIME")]
     pub until: Option<Time>,
 

@@ -1,14 +1,20 @@
-//! `warpsim check`: validates a scenario and says how large it is, without running it.
+//! `warpsim check`: validates a scenario and says how large it is and what it will cost, without running it.
 
-use indicatif::HumanBytes;
+use indicatif::{HumanBytes, HumanCount};
 use serde_json::{Value, json};
-use warpsim_engine::count_lps;
+use warpsim_engine::{Scaling, count_lps};
+use warpsim_model::Time;
 
 use crate::arguments::Source;
 use crate::display;
 use crate::failure::Failure;
 use crate::outcome::Warning;
 use crate::scenario::{Finding, ModelKind, Scenario, memory};
+
+/// What an event of the main job costs one core of a recent server, with its share of waiting and checkpoints.
+const SECONDS_AN_EVENT: f64 = 95e-9;
+/// The events of a congested network cost about so many times as much, and so do those of one whose workers often wait.
+const SLOW_RUN: f64 = 4.0;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -41,20 +47,64 @@ fn as_text(scenario: &Scenario) -> String {
             "in a parallel run each worker adds about {}, and up to --memory for speculation",
             HumanBytes(memory::PROCESS.0)
         ),
-        match scenario.simulation.useful_machines() {
-            1 => "it should be quickest on one machine".into(),
-            machines => format!("it can use about {machines} machines, or more if their network is fast"),
-        },
     ];
+    lines.extend(scenario.simulation.expected_events().map(|events| {
+        let core_s = core_seconds(events);
+        format!(
+            "about {} events, which take about {} core-seconds, or up to {} if it is congested or its events are sparse",
+            roughly(events as f64),
+            roughly(core_s),
+            roughly(SLOW_RUN * core_s),
+        )
+    }));
+    let scaling = scenario.simulation.scaling();
+    lines.push(match scaling.machines {
+        1 => format!("it should be quickest on one machine: {}", reason(scaling)),
+        machines => format!(
+            "it can use about {machines} machines, or more if their network is fast: {}",
+            reason(scaling)
+        ),
+    });
     lines.extend(scenario.memory.caveats.iter().map(|caveat| format!("memory is uncertain: {caveat}")));
     lines.extend_from_slice(&scenario.description);
     lines.extend(scenario.model_warnings.iter().map(Warning::to_string));
     lines.join("\n  ")
 }
 
+fn core_seconds(events: u64) -> f64 {
+    events as f64 * SECONDS_AN_EVENT
+}
+
+/// Why a run can use no more machines than it can.
+fn reason(Scaling { machines, lookahead, events_in_a_round, pieces }: Scaling) -> String {
+    match lookahead {
+        _ if pieces == 1 => "the model is one piece, which can't be shared out".to_owned(),
+        None => format!("the model has {pieces} pieces, which never exchange events"),
+        Some(Time::ZERO) => {
+            "the model has no lookahead, so hosts would wait for each other at every step".to_owned()
+        }
+        Some(lookahead) if machines == pieces => {
+            format!("the model has only {pieces} pieces that are a lookahead of about {lookahead} apart")
+        }
+        Some(lookahead) => format!(
+            "hosts exchange events once in each lookahead of {lookahead}, which holds about {} events, and with {} \
+             those exchanges would cost more than they save",
+            roughly(events_in_a_round),
+            if machines == 1 { "several machines" } else { "more machines" },
+        ),
+    }
+}
+
+/// To two significant digits.
+fn roughly(number: f64) -> String {
+    let rounded: f64 = format!("{number:.1e}").parse().unwrap_or(number);
+    if rounded < 100.0 { rounded.to_string() } else { HumanCount(rounded as u64).to_string() }
+}
+
 fn as_json(scenario: &Scenario) -> Value {
     let mut warnings = Vec::from_iter(scenario.model_warnings.iter().map(|warning| json!(warning)));
     warnings.extend(scenario.warnings().iter().map(Finding::json));
+    let (events, scaling) = (scenario.simulation.expected_events(), scenario.simulation.scaling());
     json!({
         "type": "check",
         "scenario": scenario.name(),
@@ -66,7 +116,10 @@ fn as_json(scenario: &Scenario) -> Value {
         "memory_bytes": scenario.memory.total().0,
         "memory_bytes_per_worker": memory::PROCESS.0,
         "memory_caveats": scenario.memory.caveats,
-        "useful_machines": scenario.simulation.useful_machines(),
+        "expected_events": events,
+        "expected_core_s": events.map(core_seconds),
+        "useful_machines": scaling.machines,
+        "useful_machines_reason": reason(scaling),
         "inventory": scenario.inventory,
         "description": scenario.description,
     })

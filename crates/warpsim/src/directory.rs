@@ -24,6 +24,7 @@ const OUTPUT: &[&str] = &[
     SWEEP,
     "result.json",
     "diagnostic.json",
+    "partial.json",
     "run.json",
     "summary.txt",
     "report.html",

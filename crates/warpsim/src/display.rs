@@ -161,6 +161,12 @@ impl Display {
         ));
     }
 
+    /// Prints a partial result's summary, and where the result is.
+    pub fn partial_result(&self, summary: &str, file: &Path) {
+        summary.lines().for_each(|line| self.print_final(line));
+        self.print_final(&format!("These figures are partial, and are in {}", file.display()));
+    }
+
     /// Tells scripts that a signal has stopped the run, and at which commit if it has made one since.
     pub fn preempted(&self, saved: Option<Time>) {
         self.print_json(&json!({ "type": "preempted", "time_ps": saved.map(|time| time.0) }));

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use miette::miette;
+use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, Publication, Settings, Status, StatusEvent, StopHandle,
 };
@@ -16,7 +17,9 @@ use warpsim_transport::{Hosts, Secret};
 
 use crate::display::Display;
 use crate::failure::{Failure, While};
+use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
+use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, directory, launch, publish};
 
@@ -98,10 +101,29 @@ pub(crate) fn supervise(
             None => {}
         }
     };
-    match serve(settings, place, scenario.simulation.clone(), launch, folder, |_| {}, attend) {
-        Err(Error::Stopped) => Err(preemption.conclude(display)),
-        ending => Ok(ending?),
+    let me = place.me;
+    let ending =
+        match serve(settings.clone(), place, scenario.simulation.clone(), launch, folder, |_| {}, attend) {
+            Err(Error::Stopped) => return Err(preemption.conclude(display)),
+            ending => ending?,
+        };
+    if let Ending::Reached(Commit { checkpoint, .. }) = ending
+        && writes_partial_result(me, checkpoint, folder, &settings)
+    {
+        partial::publish_checkpoint(checkpoint, Parts::default(), &settings, &*scenario.simulation, display);
     }
+    partial::withdraw_if_over(&settings.out);
+    Ok(ending)
+}
+
+/// It takes all of a checkpoint's files, so of many hosts that share a folder only a few should try: those that hold
+/// its first file.
+fn writes_partial_result(me: HostId, checkpoint: CheckpointId, folder: &Folder, settings: &Settings) -> bool {
+    if settings.store.is_some() {
+        return me == HostId(0);
+    }
+    let files = Stores::of_host(folder, &settings.job).map(|own| own.listing()).unwrap_or_default();
+    files.iter().any(|file| file.checkpoint == checkpoint && file.rank == 0)
 }
 
 /// Runs a host on a thread of its own, so that a slow reader of its status events can't stall it.

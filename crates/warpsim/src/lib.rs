@@ -9,6 +9,7 @@ mod forecast;
 mod host;
 mod launch;
 mod outcome;
+mod partial;
 mod preemption;
 mod publish;
 mod records;
@@ -56,7 +57,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Verify(arguments) => verify::verify(&arguments, models),
         Command::Check(arguments) => check::command(&arguments, models),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
-        Command::Report { folders } => report::report(&folders),
+        Command::Report { folders } => report::report(&folders, models),
         Command::Worker => work(models),
     };
     outcome.map_or_else(Failure::report, |()| 0).into()

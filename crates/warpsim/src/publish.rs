@@ -5,7 +5,7 @@ use std::time::Instant;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use warpsim_cluster::{Outcome, RunStatistics};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
@@ -15,6 +15,7 @@ use warpsim_runtime::{Conclusion, Simulation, Usage};
 
 use crate::directory::{TABLES, pretty, write};
 use crate::failure::{Failure, While};
+use crate::partial::PARTIAL;
 use crate::spending::Spending;
 use crate::tables;
 
@@ -134,7 +135,7 @@ pub(crate) fn result(
     account: Account,
     launch: Instant,
 ) -> Result<(), Failure> {
-    withdraw(out, &["diagnostic.json"])?;
+    withdraw(out, &["diagnostic.json", PARTIAL])?;
     tables::write(out, conclusion, rows).while_(format_args!("writing tables in {}", out.display()))?;
     write(out, "summary.txt", &conclusion.summary.text)?;
     self::account(out, account, launch)?;
@@ -151,13 +152,13 @@ pub(crate) fn diagnostic(
     if diagnostic.is_out_of_time() {
         return Err(Failure::halted(diagnostic.clone()));
     }
-    withdraw(out, &["result.json", "summary.txt", TABLES])?;
+    withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
     self::account(out, account, launch)?;
     write(out, "diagnostic.json", pretty(diagnostic))
 }
 
-/// Removes the files of the opposite verdict, so that a folder never holds both. Only another build of the
-/// model, or one that is not deterministic, can have left them.
+/// Removes a partial result, and the files of the opposite verdict so that a folder never holds both. Only another
+/// build of the model, or one that is not deterministic, can have left those.
 fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
     for path in names.iter().map(|name| out.join(name)) {
         match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
@@ -174,7 +175,11 @@ pub(crate) fn account(out: &Path, account: Account, launch: Instant) -> Result<(
 }
 
 /// The text of `result.json`.
-pub(crate) fn result_json(Conclusion { lps, totals, summary, .. }: &Conclusion) -> String {
+pub(crate) fn result_json(conclusion: &Conclusion) -> String {
+    pretty(&result_value(conclusion))
+}
+
+pub(crate) fn result_value(Conclusion { lps, totals, summary, .. }: &Conclusion) -> Value {
     let mut result = json!({
         "logical_processes": lps,
         "end_time_ps": totals.end.0,
@@ -182,5 +187,5 @@ pub(crate) fn result_json(Conclusion { lps, totals, summary, .. }: &Conclusion) 
         "events": { "real": totals.real, "maintenance": totals.maintenance },
     });
     summary.json.iter().for_each(|(key, value)| result[key] = value.clone());
-    pretty(&result)
+    result
 }

@@ -1,15 +1,15 @@
-//! The commit records in a run's folder, for those who are not its hosts.
+//! The commit records and checkpoints in a run's folder, for those who are not its hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
-use warpsim_catalog::{Commit, PieceRange};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceRange};
 use warpsim_cluster::Folder;
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_runtime::Job;
-use warpsim_store::{Error, FileId, Store};
+use warpsim_store::{DataFile, Error, FileId, Store};
 
 use crate::directory;
 use crate::failure::{Failure, While};
@@ -64,12 +64,64 @@ fn unless_missing<T>(read: Result<T, Error>) -> Result<(), Error> {
     }
 }
 
-/// How far a run has come, as far as the disks here know.
-pub(crate) fn last_commit(out: &Path) -> Option<Time> {
-    let (runtime, stores) = (runtime().ok()?, stores(out, &directory::job_in(out).ok()?));
-    let commits =
-        stores.filter_map(|folder| runtime.block_on(Store::folder(&folder).ok()?.checkpoints()).ok());
-    commits.flatten().map(|checkpoint| checkpoint.time).max()
+/// Some of the places that hold a run's checkpoints, read as one.
+pub(crate) struct Stores {
+    stores: Vec<Store>,
+    runtime: Runtime,
+}
+
+impl Stores {
+    /// Those in the run's folder on this machine, or the `shared` store if the run has one.
+    pub fn of_run(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+        let stores = match shared {
+            Some(url) => vec![Store::shared(url, &job.fingerprint()).while_("opening the store")?],
+            None => stores(out, job).filter_map(|folder| Store::folder(&folder).ok()).collect(),
+        };
+        Ok(Self { stores, runtime: runtime()? })
+    }
+
+    /// Just one host's own.
+    pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
+        let store =
+            Store::folder(&folder.path().join(job.fingerprint())).while_("opening the checkpoints")?;
+        Ok(Self { stores: vec![store], runtime: runtime()? })
+    }
+
+    /// The latest checkpoint that any of them has a record of. Of several at one time, it is the one with most files.
+    pub fn last_commit(&self) -> Option<CheckpointId> {
+        let recorded = self.stores.iter().filter_map(|store| self.runtime.block_on(store.checkpoints()).ok());
+        let (recorded, files) = (Vec::from_iter(recorded.flatten()), self.listing());
+        let count = |checkpoint| files.iter().filter(|file| file.checkpoint == checkpoint).count();
+        recorded.into_iter().max_by_key(|&checkpoint| (checkpoint.time, count(checkpoint)))
+    }
+
+    /// The checkpoint files that they list.
+    pub fn listing(&self) -> BTreeSet<CheckpointFileId> {
+        self.stores
+            .iter()
+            .filter_map(|store| self.runtime.block_on(store.checkpoint_files()).ok())
+            .flatten()
+            .collect()
+    }
+
+    /// The files of a checkpoint that have an intact copy here. Each is read when its turn comes.
+    pub fn files_of(&self, checkpoint: CheckpointId) -> impl Iterator<Item = DataFile> {
+        let ids = self.listing().into_iter().filter(move |file| file.checkpoint == checkpoint);
+        ids.filter_map(|id| self.get(FileId::Checkpoint(id)).ok())
+    }
+
+    pub fn get(&self, id: FileId) -> Result<DataFile, Error> {
+        self.first_copy(async |store| store.get(id).await)
+    }
+
+    pub fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
+        self.first_copy(async |store| store.commit(checkpoint).await)
+    }
+
+    fn first_copy<T>(&self, read: impl AsyncFn(&Store) -> Result<T, Error>) -> Result<T, Error> {
+        let none = Err(Error::Missing("the checkpoints' folder".into()));
+        self.stores.iter().fold(none, |found, store| found.or_else(|_| self.runtime.block_on(read(store))))
+    }
 }
 
 /// The folders that hold checkpoints or commit records of the job.
@@ -80,5 +132,5 @@ fn stores(out: &Path, job: &Job) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 fn runtime() -> Result<Runtime, Failure> {
-    Builder::new_current_thread().build().while_("starting")
+    Builder::new_current_thread().enable_all().build().while_("starting")
 }

@@ -1,19 +1,78 @@
 //! `warpsim report`: one page about some runs, in the first one's folder.
 
-use std::path::PathBuf;
+use std::error::Error;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use miette::miette;
-use warpsim_report::Study;
+use warpsim_catalog::CheckpointId;
+use warpsim_report::{Snapshot, Study};
+use warpsim_rows::Sorter;
+use warpsim_runtime::Simulation;
+use warpsim_store::FileId;
 
-use crate::failure::Failure;
-use crate::{directory, display, records};
+use crate::directory::TABLES;
+use crate::failure::{Failure, While};
+use crate::partial::{self, PARTIAL, Part, Parts};
+use crate::records::Stores;
+use crate::scenario::{self, ModelKind};
+use crate::{directory, display, tables};
 
 const PAGE: &str = "report.html";
+/// A run that is going on removes old checkpoints, perhaps while one is being read. Then a newer one is tried.
+const ATTEMPTS: usize = 3;
 
-pub(crate) fn report(folders: &[PathBuf]) -> Result<(), Failure> {
-    let study =
-        Study::read(folders, records::last_commit).map_err(|error| Failure::BadInput(miette!("{error}")))?;
+pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Failure> {
+    let scratch = tempfile::tempdir().while_("making a temporary folder, which TMPDIR chooses")?;
+    let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
+        .map_err(|error| Failure::BadInput(miette!("{error}")))?;
     directory::write(&folders[0], PAGE, study.page())?;
     display::print(&folders[0].join(PAGE).display().to_string());
     Ok(())
+}
+
+/// How far an unfinished run has come, as far as the disks here know. Its files are made in `scratch`.
+fn snapshot(out: &Path, scratch: &Path, models: &[ModelKind]) -> Option<Snapshot> {
+    let job = directory::job_in(out).ok()?;
+    let stores = Stores::of_run(out, &job, None).ok()?;
+    let mut checkpoint = stores.last_commit()?;
+    let files =
+        scenario::rebuild(&job, models).map_err(|failure| failure.to_string()).and_then(|simulation| {
+            let mut files = write_files(checkpoint, &stores, &*simulation, scratch);
+            for _ in 1..ATTEMPTS {
+                let Some(newer) = stores.last_commit().filter(|&last| files.is_err() && last != checkpoint)
+                else {
+                    break;
+                };
+                (checkpoint, files) = (newer, write_files(newer, &stores, &*simulation, scratch));
+            }
+            files.map_err(|error| error.to_string())
+        });
+    Some(Snapshot { time: checkpoint.time, files })
+}
+
+/// Writes what the run would publish if it ended at a checkpoint, and returns the folder.
+fn write_files(
+    checkpoint: CheckpointId,
+    stores: &Stores,
+    simulation: &dyn Simulation,
+    scratch: &Path,
+) -> Result<PathBuf, Box<dyn Error>> {
+    let files = Vec::from_iter(stores.files_of(checkpoint));
+    let folder = tempfile::tempdir_in(scratch)?.keep();
+    let (mut parts, mut rows) = (Parts::default(), Sorter::new(simulation.tables(), &folder)?);
+    for file in files {
+        let (part, its_rows) = Part::new(&file, simulation)?;
+        parts.extend([part]);
+        rows.add_rows(&its_rows)?;
+    }
+    let conclusion = parts.conclude(checkpoint, simulation)?;
+    for piece in stores.commit(checkpoint)?.rows.into_iter().flat_map(|pieces| pieces.ids()) {
+        rows.add_piece(stores.get(FileId::Piece(piece))?.rows()?)?;
+    }
+    fs::create_dir(folder.join(TABLES))?;
+    tables::write_into(&folder.join(TABLES), &conclusion, rows)?;
+    fs::write(folder.join("summary.txt"), &conclusion.summary.text)?;
+    fs::write(folder.join(PARTIAL), partial::json(&conclusion, checkpoint.time))?;
+    Ok(folder)
 }

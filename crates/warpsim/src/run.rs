@@ -79,7 +79,9 @@ fn run_in_folder(
     let settings = Settings { cores, ..work.settings(&scenario, &full_path.to_string_lossy())? };
     signals.catch_interrupt()?;
     let ending = match fleet {
-        Some(fleet) => return launch::run(fleet, settings, &out, &mut display, launch, signals),
+        Some(fleet) => {
+            return launch::run(fleet, settings, &*scenario.simulation, &out, &mut display, launch, signals);
+        }
         None => host::supervise(
             settings,
             Place { me: HostId(0), cluster: None, completion: None },

@@ -14,11 +14,11 @@ use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
-use crate::arguments;
 use crate::display::{Display, Process};
 use crate::failure::{Failure, While};
 use crate::publish::{self, Account};
 use crate::scenario::Scenario;
+use crate::{arguments, partial};
 
 /// How many events a sequential run lets happen between two looks at the progress bar.
 pub(crate) const STRETCH: u64 = 1 << 18;
@@ -45,11 +45,20 @@ pub(crate) fn run(
                 display.progress(Progress { time, committed: processed, processed, rolled_back: 0 });
             }
             Ok(Pause::Reached) => {
-                display.commit(until, replay.totals());
-                display.stopped_at(until, replay.totals());
-                // A finished run's account goes with its result.
-                let is_over = Publication::is_in(&out);
-                return if is_over { Ok(()) } else { publish::account(&out, account(processed), launch) };
+                let totals = replay.totals();
+                display.commit(until, totals);
+                // A finished run's folder keeps its own account, and needs no partial result.
+                if !Publication::is_in(&out) {
+                    partial::publish(
+                        &out,
+                        until,
+                        partial::unless_panicked(replay.conclude_partial(until)),
+                        display,
+                    );
+                    publish::account(&out, account(processed), launch)?;
+                }
+                display.stopped_at(until, totals);
+                return Ok(());
             }
             Ok(Pause::Ended) => {
                 let conclusion =

@@ -46,6 +46,15 @@ impl Shard {
         lps.contains(&self.lps.start) || self.lps.start.max(lps.start) < self.lps.end.min(lps.end)
     }
 
+    /// What it adds to the partial result of its checkpoint, which was taken at `time`.
+    pub fn partial_ledger<M: Model>(&self, model: &M, time: Time) -> Result<Ledger<M::Statistics>, Damaged> {
+        let (processes, _, output): Contents<M> =
+            attempt(|| postcard::from_bytes(&self.bytes).ok()).ok_or(Damaged(self.lps.start))?;
+        let mut ledger = Ledger { totals: self.totals, output: output.unwrap_or_default(), failure: None };
+        ledger.finish_early(model, self.lps.clone().zip(processes.iter().map(|lp| &lp.state)), time);
+        Ok(ledger)
+    }
+
     /// A part of the ledger, to be loaded with the LP `beside`.
     pub(crate) fn of_ledger<M: Model>(ledger: &Ledger<M::Statistics>, beside: u32) -> Self {
         let (none, mut bytes): (&[()], _) = (&[], Vec::new());

@@ -40,7 +40,12 @@ pub struct Charts {
 
 impl Charts {
     /// Reads the tables of one of `company` runs that share a page.
-    pub fn read(folder: &Path, scenario: &toml::Value, company: usize) -> Result<Self, Unreadable> {
+    pub fn read(
+        folder: &Path,
+        scenario: &toml::Value,
+        result: &serde_json::Value,
+        company: usize,
+    ) -> Result<Self, Unreadable> {
         let table = |name| Table::open(folder, name);
         let share = |[most, least]: [usize; 2]| (3 * most / company).clamp(least, most);
         let links = links::read(&table("links")?, &table("outages")?)?;
@@ -51,7 +56,7 @@ impl Charts {
             routing: given_or_default(scenario, "routing", "kind"),
             latency: latency::read(&table("latency")?)?,
             series: series::read(&table("time_series")?, sample_every, share(POINTS))?,
-            timetable: timetable::Timetable::new(scenario),
+            timetable: timetable::Timetable::new(scenario, result),
             links: links::Charts::new(&links, &plan, share(CELLS)),
             endpoints: endpoints::read(&table("endpoints")?)?,
         })

@@ -19,12 +19,20 @@ struct Fault {
 }
 
 impl Timetable {
-    pub fn new(scenario: &Value) -> Self {
+    pub fn new(scenario: &Value, result: &serde_json::Value) -> Self {
         let faults = scenario.get("faults").and_then(Value::as_array).into_iter().flatten();
+        // Only the result knows the window that a run has found. If that begins at zero, it is the whole run.
+        let found = |edge: &str| result["network"]["measuring_window_ps"][edge].as_u64();
+        let is_steady =
+            scenario.get("output").and_then(|output| output.get("measure")).is_some_and(Value::is_str);
+        let edge = |edge| match is_steady {
+            true => found(edge).filter(|_| found("from") > Some(0)),
+            false => time(scenario, &["output", "measure", edge]),
+        };
         Self {
             faults: faults.filter_map(fault).collect(),
-            measure_from_ps: time(scenario, &["output", "measure", "from"]),
-            measure_to_ps: time(scenario, &["output", "measure", "to"]),
+            measure_from_ps: edge("from"),
+            measure_to_ps: edge("to"),
         }
     }
 }

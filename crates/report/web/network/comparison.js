@@ -59,7 +59,7 @@ function loadCards(runs) {
   const accepted = designLines(designs, load, (network) => network.accepted_load, percent);
   const layout = { xaxis: xaxis(), yaxis: shareAxis("accepted load") };
   const hasWindow = runs.every((run) => run.network.timetable.measure_to_ps !== null);
-  const caption = !hasWindow && "This includes the time to drain. For the steady state, set output.measure.";
+  const caption = !hasWindow && "This includes the time to drain. For the steady state, set output.measure = \"steady\".";
   return [latency, card({ title: "Accepted against offered load", caption }, chart(accepted, layout))];
 }
 

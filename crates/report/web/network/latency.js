@@ -51,10 +51,17 @@ function percentilesCard({ result: { network }, settings }) {
       sent.messages,
       sent.completion_time_ps,
     );
+  const responses = ({ response_time_ps: times }, traffic) =>
+    times && [
+      `response time of traffic ${traffic}`,
+      ...["", "", ""],
+      ...columns.map((column) => time(measured(times, column))),
+    ];
   const rows = [
     row("packets", network.packet_latency_ps, network.packets, network.completion_time_ps),
     row("messages", network.message_latency_ps, network.messages, network.completion_time_ps),
     ...(network.traffic.length > 1 ? network.traffic.map(entry) : []),
+    ...network.traffic.map(responses).filter(Boolean),
   ];
   const headings = [
     "",

@@ -12,8 +12,8 @@ const MAP_CAPTIONS = {
 };
 
 const METRICS = [
-  ["Busiest link", { key: "peak", format: percent, title: "utilisation" }],
-  ["Mean", { key: "mean", format: percent, title: "utilisation" }],
+  ["Busiest link", { key: "peak", format: percent, title: "utilisation", limit: 1 }],
+  ["Mean", { key: "mean", format: percent, title: "utilisation", limit: 1 }],
   ["Stalls", { key: "stalls", format: roughly, title: "credit stalls" }],
   ["Peak queue", { key: "queue", format: bytes, title: "peak queue", base: 2 }],
 ];
@@ -60,11 +60,12 @@ function mapAxis(map, along) {
 
 /**
  * The colours run from the coolest cell to the hottest: in a large network most cells are alike, and
- * a scale from zero would paint them all hot. It spans a fifth at least, so that noise stays faint.
+ * a scale from zero would paint them all hot. It spans a fifth at least, so that noise stays faint,
+ * but never goes past the `limit` of what is possible.
  */
-function colourScale(values, { format, title, base = 10 }) {
-  const [low, high] = [least(values), greatest(values)];
-  const top = Math.max(high, 1.25 * low) || 1;
+function colourScale(values, { format, title, base = 10, limit = Infinity }) {
+  const top = Math.min(Math.max(greatest(values), 1.25 * least(values)), limit) || 1;
+  const low = Math.min(least(values), top / 1.25);
   const power = base ** Math.floor(Math.log((top - low) / 3) / Math.log(base));
   const step = [1, 2, 5].map((factor) => factor * power).find((size) => (top - low) / size <= 7) ?? power;
   const tickvals = Array.from({ length: 9 }, (_, place) => (Math.ceil(low / step) + place) * step);

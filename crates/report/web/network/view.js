@@ -17,6 +17,7 @@ function networkNotice({ outcome, deadlocked, deadlock_cycle, packets, messages,
       element("pre", summary),
     );
   }
+  if (outcome === "partial") return null;
   if (!messages.sent) return notice("wary", "This scenario has no traffic, so there is nothing to measure.");
   const title = `The run was lossy: ${plural(messages.failed, "message")} never arrived whole.`;
   return messages.failed > 0 && notice("bad", title, element("p", "The latencies leave them out."));
@@ -27,8 +28,9 @@ function overviewSection(run) {
   const { routing } = run.network;
   const { network } = result;
   const { messages, packets } = network;
+  const rpcs = network.traffic.filter((entry) => entry.response_time_ps);
   const tail = (of, latency) => [
-    `${of} latency, p99`,
+    `${of}, p99`,
     time(measured(latency, "p99")),
     `median ${time(measured(latency, "p50"))}`,
   ];
@@ -48,8 +50,10 @@ function overviewSection(run) {
         percent(network.accepted_load),
         `${routing} routing, ${figure(network.mean_hops)} hops`,
       ],
-      tail("packet", network.packet_latency_ps),
-      tail("message", network.message_latency_ps),
+      tail("packet latency", network.packet_latency_ps),
+      rpcs.length === 1 && network.traffic.length === 1
+        ? tail("response time", rpcs[0].response_time_ps)
+        : tail("message latency", network.message_latency_ps),
       ["last delivery", time(network.completion_time_ps), `${plural(packets.dropped, "packet")} dropped`],
     ),
   );

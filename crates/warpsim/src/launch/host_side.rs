@@ -18,6 +18,8 @@ use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
 use crate::failure::{Failure, While};
+use crate::partial::Part;
+use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
 use crate::{directory, host};
 
@@ -100,7 +102,15 @@ fn serve(
             launchers.broadcast_status(status, &out);
         }
     };
-    host::serve(settings, place, simulation, launch, &folder, on_start, on_status)
+    let job = settings.job.clone();
+    let ending = host::serve(settings, place, simulation.clone(), launch, &folder, on_start, on_status)?;
+    if let Ending::Reached(commit) = &ending
+        && let Ok(own) = Stores::of_host(&folder, &job)
+    {
+        let parts = Part::all_in(&own, commit.checkpoint, &*simulation);
+        parts.into_iter().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
+    }
+    Ok(ending)
 }
 
 /// A follower only repeats its leader, and a local launcher can see the files for itself.

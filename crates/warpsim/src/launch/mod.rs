@@ -32,15 +32,17 @@ use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
 use supervisor::Supervisor;
-use warpsim_catalog::Commit;
+use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
 use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
+use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
 use crate::records::Recorder;
 
@@ -49,6 +51,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long hosts get to exit by themselves before they are killed.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long hosts that have reached `--until` get to send their parts of the partial result.
+const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Launcher<'a> {
     fleet: Fleet,
@@ -61,6 +65,7 @@ struct Launcher<'a> {
     recorder: Option<Recorder>,
     quorum_last_heard: Option<Instant>,
     last_commit: Option<Time>,
+    partial_result: Parts,
     preemption: Preemption,
     outage: OutageTimer,
 }
@@ -69,6 +74,7 @@ struct Launcher<'a> {
 pub(crate) fn run(
     fleet: Fleet,
     settings: Settings,
+    simulation: &dyn Simulation,
     out: &Path,
     display: &mut Display,
     launch: Instant,
@@ -77,7 +83,7 @@ pub(crate) fn run(
     let config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
-    let ending = launcher.run_to_end(config, launch);
+    let ending = launcher.run_to_end(config, simulation, launch);
     launcher.shut_down();
     ending
 }
@@ -111,17 +117,37 @@ impl<'a> Launcher<'a> {
             recorder: None,
             quorum_last_heard: None,
             last_commit: None,
+            partial_result: Parts::default(),
             preemption: Preemption::new(signals),
             outage: OutageTimer::default(),
         }
     }
 
-    fn run_to_end(&mut self, mut config: HostConfig, launch: Instant) -> Result<(), Failure> {
+    fn run_to_end(
+        &mut self,
+        mut config: HostConfig,
+        simulation: &dyn Simulation,
+        launch: Instant,
+    ) -> Result<(), Failure> {
         loop {
             config.age = launch.elapsed();
             self.restart_hosts(&config)?;
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(ending) = self.handle_events()? {
+                if let Ending::Reached(Commit { checkpoint, .. }) = ending {
+                    // Hosts that keep their checkpoints in a shared store have no parts to send.
+                    let has_store = config.settings.store.is_some();
+                    let parts =
+                        if has_store { Parts::default() } else { self.await_partial_result(checkpoint) };
+                    partial::publish_checkpoint(
+                        checkpoint,
+                        parts,
+                        &config.settings,
+                        simulation,
+                        self.display,
+                    );
+                }
+                partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);
             }
             if self.should_stop_for_signal() {
@@ -197,6 +223,7 @@ impl<'a> Launcher<'a> {
                     self.display.warn(&format!("{host}: {text}"))
                 }
                 ProcessEvent::Message(HostMessage::Status(status)) => self.show_status(status),
+                ProcessEvent::Message(HostMessage::Partial(part)) => self.partial_result.extend([part]),
                 ProcessEvent::Message(HostMessage::Finished(outcome)) => {
                     if let Some(ending) = self.on_finished(host, outcome)? {
                         return Ok(Some(ending));
@@ -206,6 +233,26 @@ impl<'a> Launcher<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Waits for the parts of a partial result, for as long as a host is up that might still send one.
+    fn await_partial_result(&mut self, checkpoint: CheckpointId) -> Parts {
+        let (mut parts, deadline) =
+            (std::mem::take(&mut self.partial_result), Instant::now() + PARTIAL_TIMEOUT);
+        while parts.ledgers(checkpoint).is_none()
+            && self.supervisors.iter().any(Supervisor::is_up)
+            && self.preemption.signals.strongest().is_none()
+            && Instant::now() < deadline
+        {
+            if let Ok((host, event)) = self.events.recv_timeout(POLL_INTERVAL) {
+                self.supervisors[host.index()].observe(&event);
+                if let ProcessEvent::Message(HostMessage::Partial(part)) = event {
+                    parts.extend([part]);
+                }
+            }
+            self.supervisors.iter_mut().for_each(|supervisor| drop(supervisor.reap()));
+        }
+        parts
     }
 
     /// Decides whether the end of one host is the end of the run.

@@ -16,6 +16,7 @@ use warpsim_recovery::Ending;
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
 
+use crate::partial::Part;
 use crate::preemption::StopSignal;
 
 /// The line with which a launcher asks for a last checkpoint.
@@ -48,6 +49,8 @@ pub(super) enum HostMessage {
     Status(StatusEvent),
     /// A part of the tables of the files that it has just listed. Parts are numbered from zero.
     TableChunk { index: u64, bytes: ByteBuf },
+    /// Once it has reached `--until`: what one of the checkpoint's files on its disk adds to the partial result.
+    Partial(Part),
     /// A signal has told it to stop.
     Signalled(StopSignal),
     /// A line without the marker, such as an error of `ssh`.

@@ -14,11 +14,13 @@ type Column = (&'static str, &'static str, f64, usize);
 
 /// These are shown only for runs that completed. A deadlocked one would look fast, because its slowest
 /// messages never arrive.
-const PERFORMANCE: [Column; 5] = [
+const PERFORMANCE: [Column; 7] = [
     ("accepted load", "network.accepted_load", 1.0, 3),
     ("latency mean µs", "network.message_latency_ps.mean", 1e6, 3),
     ("p99 µs", "network.message_latency_ps.p99", 1e6, 3),
     ("p99.9 µs", "network.message_latency_ps.p999", 1e6, 3),
+    ("response mean µs", "network.traffic.0.response_time_ps.mean", 1e6, 3),
+    ("response p99 µs", "network.traffic.0.response_time_ps.p99", 1e6, 3),
     ("completion µs", "network.completion_time_ps", 1e6, 3),
 ];
 const COUNTS: [Column; 4] = [

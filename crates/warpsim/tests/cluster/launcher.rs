@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::site::{Site, has_root, signal};
+use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::Wiring;
 
 /// Launches through a script that, like `ssh`, takes a name, talks, and has a shell read the rest.
@@ -21,6 +22,15 @@ fn launch(site: &mut Site, workers: &str, prelude: &str) {
     }
     let template = format!("sh {} {{host}}", script.display());
     site.run(&["--hosts", hosts.to_str().unwrap(), "--launch", &template, "--workers", workers]);
+}
+
+/// Each machine sees a disk of its own where the launcher has its folder.
+fn launch_on_own_disks(site: &mut Site) {
+    let (out, disks) = (site.disk(0), site.path("disk-of-"));
+    let own_disk = format!(
+        "mkdir -p {disks:?}$machine; unshare --mount sh -c 'mount --bind $0 {out:?}; exec \"$@\"' {disks:?}$machine"
+    );
+    launch(site, "6", &own_disk);
 }
 
 pub fn launched(hosts: usize) -> Site {
@@ -90,13 +100,26 @@ fn the_result_and_the_tables_come_back_from_machines_that_share_no_disk() {
         return;
     }
     let mut site = Site::new(Wiring::loopback(3));
-    let (out, disks) = (site.disk(0), site.path("disk-of-"));
-    let own_disk = format!(
-        "mkdir -p {disks:?}$machine; unshare --mount sh -c 'mount --bind $0 {out:?}; exec \"$@\"' {disks:?}$machine"
-    );
-    launch(&mut site, "6", &own_disk);
+    launch_on_own_disks(&mut site);
     site.finish();
-    assert!(!out.join("hosts").exists());
+    assert!(!site.disk(0).join("hosts").exists());
+}
+
+#[test]
+fn so_does_a_partial_result_of_which_no_machine_has_the_whole_checkpoint() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(5));
+    site.flags = "--until 50us".into();
+    launch_on_own_disks(&mut site);
+    assert_eq!(site.await_exit(0), Some(0));
+    let mut sequential = Command::new(WARPSIM);
+    sequential.args(["run", SCENARIO, "--sequential", "--until=50us", "--out"]).arg(site.path("alone"));
+    assert!(sequential.output().unwrap().status.success());
+    let [sent, expected] =
+        [site.disk(0), site.path("alone")].map(|out| fs::read(out.join("partial.json")).ok());
+    assert!(expected.is_some() && sent == expected, "{}", site.stderr());
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod exactness;
 mod habits;
 mod memory_estimate;
 mod messages;
+mod partial_results;
 mod processes;
 mod program;
 mod stealing;

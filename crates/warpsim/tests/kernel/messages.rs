@@ -112,6 +112,31 @@ fn varying_a_key_that_applies_in_none_of_the_runs_is_refused() {
 }
 
 #[test]
+fn check_forecasts_the_work_and_says_why_one_machine_is_best() {
+    let terminal = Terminal::new();
+    terminal.expect(
+        0,
+        "check design.toml",
+        &["core-seconds", "one machine: hosts exchange events once in each lookahead of"],
+    );
+    terminal.write("phold.toml", "model = 'phold'\nphold = { lps = 50, start_events = 2, remote = 0.5, lookahead = '5ns', mean = '5ns', end = '2us' }");
+    terminal.write("flows.csv", "0,0,8,400000\n0,3,9,400000\n");
+    for (number, scenario) in [
+        "design.toml",
+        "design.toml --set traffic=[{kind='alltoall',size='64KiB'}]",
+        "design.toml --set traffic=[{kind='trace',file='flows.csv'}]",
+        "design.toml --set traffic=[{kind='rpc',servers={count=2},exponent=0,requests=9,request_size='1B',response_size='40KiB'}]",
+        "phold.toml",
+    ].iter().enumerate() {
+        let forecast = terminal.json(0, &format!("check {scenario} --json"));
+        let events = &terminal.json(0, &format!("run {scenario} --sequential --json --out {number}"))["events"];
+        let share = forecast["expected_events"].as_f64().unwrap() / events.as_f64().unwrap();
+        assert!((0.7..1.2).contains(&share), "{scenario}: {share}");
+        assert!(forecast["expected_core_s"].as_f64() > Some(0.0) && forecast["useful_machines_reason"].is_string());
+    }
+}
+
+#[test]
 fn check_gives_scripts_its_warnings_and_errors_as_json() {
     let terminal = Terminal::new();
     let valid =

@@ -113,6 +113,10 @@ pub struct Finished {
 }
 
 impl Finished {
+    pub fn folder(&self) -> &Path {
+        self.out.path()
+    }
+
     pub fn file(&self, name: &str) -> Option<Vec<u8>> {
         std::fs::read(self.out.path().join(name)).ok()
     }

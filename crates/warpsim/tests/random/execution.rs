@@ -45,13 +45,22 @@ fn stop_part_way(dice: &mut Dice, trial: &Trial, reference: &Run) {
     let parallel = trial.run("parallel", &format!("{} {until}", parallel_flags(dice)));
     assert_eq!((sequential.status, parallel.status), (Some(0), Some(0)), "{}", parallel.stderr);
     assert_eq!(parallel.last_commit(), sequential.last_commit(), "the commits at {until} differ");
+    // A scenario without events ends before any time.
+    assert_ne!(sequential.file("partial.json").is_some(), sequential.file("result.json").is_some());
+    assert!(
+        parallel.file("partial.json") == sequential.file("partial.json"),
+        "partial.json differs at {until}"
+    );
 }
 
 fn assert_same_files(run: &Run, reference: &Run) {
     assert_eq!(run.status, reference.status, "the exit status differs: {}", run.stderr);
     assert_eq!(run.table_files(), reference.table_files(), "the tables differ");
     let tables = run.table_files().into_iter().map(|name| format!("tables/{name}"));
-    for name in ["result.json", "diagnostic.json", "summary.txt"].map(String::from).into_iter().chain(tables)
+    for name in ["result.json", "diagnostic.json", "partial.json", "summary.txt"]
+        .map(String::from)
+        .into_iter()
+        .chain(tables)
     {
         assert!(run.file(&name) == reference.file(&name), "{name} differs from the sequential run's");
     }

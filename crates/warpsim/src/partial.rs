@@ -1,0 +1,129 @@
+//! Partial results: what a run has measured before some time, in the form of `result.json`.
+//!
+//! A checkpoint holds every LP's state at one time, so a partial result needs no workers. Each of the checkpoint's
+//! files is boiled down to a small [`Part`] by whoever can read it, and the parts are then added up.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use warpsim_catalog::CheckpointId;
+use warpsim_cluster::{Publication, Settings};
+use warpsim_model::{Rows, Time};
+use warpsim_runtime::{Conclusion, Simulation, Verdict};
+use warpsim_store::{DataFile, FileId};
+
+use crate::display::Display;
+use crate::records::Stores;
+use crate::{directory, publish};
+
+pub(crate) const PARTIAL: &str = "partial.json";
+
+/// The ledger of one of a checkpoint's files, with what its LPs know.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Part {
+    checkpoint: CheckpointId,
+    rank: u32,
+    /// How many files the checkpoint has.
+    of: u32,
+    ledger: ByteBuf,
+}
+
+impl Part {
+    /// Also returns the rows that the file's LPs add to the tables.
+    pub fn new(file: &DataFile, simulation: &dyn Simulation) -> io::Result<(Self, Rows)> {
+        let FileId::Checkpoint(id) = file.id() else { return Err(io::Error::other("it is no checkpoint")) };
+        let shards = file.shards(std::slice::from_ref(&(0..u32::MAX))).map_err(io::Error::other)?;
+        let (ledger, rows) = simulation.partial_ledger(&shards, id.checkpoint.time)?;
+        Ok((Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, ledger: ledger.into() }, rows))
+    }
+
+    /// The parts of a checkpoint whose files are in these stores and can be read.
+    pub fn all_in(stores: &Stores, checkpoint: CheckpointId, simulation: &dyn Simulation) -> Vec<Self> {
+        stores.files_of(checkpoint).filter_map(|file| Some(Self::new(&file, simulation).ok()?.0)).collect()
+    }
+}
+
+/// Parts as they come, with copies counted once.
+#[derive(Default)]
+pub(crate) struct Parts(BTreeMap<(CheckpointId, u32), Part>);
+
+impl Extend<Part> for Parts {
+    fn extend<I: IntoIterator<Item = Part>>(&mut self, parts: I) {
+        self.0.extend(parts.into_iter().map(|part| ((part.checkpoint, part.rank), part)));
+    }
+}
+
+impl Parts {
+    /// The ledgers of a checkpoint, if all have come.
+    pub fn ledgers(&self, checkpoint: CheckpointId) -> Option<Vec<&[u8]>> {
+        let parts = Vec::from_iter(self.0.values().filter(|part| part.checkpoint == checkpoint));
+        (parts.first()?.of as usize == parts.len())
+            .then(|| parts.iter().map(|part| &part.ledger[..]).collect())
+    }
+
+    /// What they add up to, or why that can't be said.
+    pub fn conclude(
+        &self,
+        checkpoint: CheckpointId,
+        simulation: &dyn Simulation,
+    ) -> Result<Conclusion, String> {
+        let ledgers =
+            self.ledgers(checkpoint).ok_or("not all of its checkpoint can be read from this machine")?;
+        unless_panicked(
+            simulation.conclude_partial(&ledgers, checkpoint.time).map_err(|error| error.to_string())?,
+        )
+    }
+}
+
+/// A model may take for granted that its run has ended when it is finished. That is no bug in the design.
+pub(crate) fn unless_panicked(verdict: Verdict) -> Result<Conclusion, String> {
+    verdict.map_err(|panic| format!("the model can't sum up a run that has not ended: {}", panic.reason))
+}
+
+/// Publishes the partial result of a checkpoint, from the `parts` at hand or else the files that are in reach.
+pub(crate) fn publish_checkpoint(
+    checkpoint: CheckpointId,
+    mut parts: Parts,
+    settings: &Settings,
+    simulation: &dyn Simulation,
+    display: &Display,
+) {
+    if parts.ledgers(checkpoint).is_none()
+        && let Ok(stores) = Stores::of_run(&settings.out, &settings.job, settings.store.as_deref())
+    {
+        parts.extend(Part::all_in(&stores, checkpoint, simulation));
+    }
+    publish(&settings.out, checkpoint.time, parts.conclude(checkpoint, simulation), display);
+}
+
+/// Writes `partial.json`, or says why there is none. The run has reached its `--until` either way.
+pub(crate) fn publish(out: &Path, until: Time, conclusion: Result<Conclusion, String>, display: &Display) {
+    let written = conclusion.and_then(|conclusion| {
+        directory::write(out, PARTIAL, json(&conclusion, until)).map_err(|failure| failure.to_string())?;
+        Ok(conclusion.summary.text)
+    });
+    match written {
+        Ok(summary) => display.partial_result(&summary, &out.join(PARTIAL)),
+        Err(why) => {
+            _ = fs::remove_file(out.join(PARTIAL));
+            display.warn(&format!("there is no {PARTIAL}, because {why}"));
+        }
+    }
+}
+
+/// Removes `partial.json` from a folder to which another machine has sent the verdict.
+pub(crate) fn withdraw_if_over(out: &Path) {
+    if Publication::is_in(out) {
+        _ = fs::remove_file(out.join(PARTIAL));
+    }
+}
+
+/// The text of `partial.json`.
+pub(crate) fn json(conclusion: &Conclusion, until: Time) -> String {
+    let mut result = publish::result_value(conclusion);
+    result["until_ps"] = until.0.into();
+    directory::pretty(&result)
+}
