@@ -308,11 +308,8 @@ impl<M: Model> Run<'_, M> {
         let state = &mut self.lps[(trigger.to.0 - self.groups.first_lp) as usize].process.state;
         for credit in effects.quantum.early.credits.clone().iter().filter(|credit| credit.to == trigger.to) {
             attempt(|| {
-                Some(kernel::recall(
-                    model.credits(state, credit.event.port())?,
-                    trigger.key,
-                    &mut effects.quantum,
-                ))
+                let port = model.credits(state, credit.event.port());
+                port.map(|port| kernel::recall(port, trigger.key, &mut effects.quantum))
             });
         }
         effects.clear();
