@@ -51,7 +51,13 @@ impl Host {
             checkpoint_every: Some(STEP),
             until: None,
         };
-        Self { me: config.me, node: Node::new(config, None), steps: 0, epoch: None, etcd: RunState::default() }
+        Self {
+            me: config.me,
+            node: Node::new(config, None),
+            steps: 0,
+            epoch: None,
+            etcd: RunState::default(),
+        }
     }
 
     /// Returns the messages that it sends.

@@ -73,7 +73,11 @@ pub(crate) async fn send_to_leader(
         return Ok(());
     }
     let payload = postcard::to_stdvec(&result).expect("it is plain data");
-    bulk::ask(context, plan.leader, Request::HostResult(plan.epoch), &payload).await.map(drop)
+    let send = bulk::ask(context, plan.leader, Request::HostResult(plan.epoch), &payload);
+    context
+        .say_if_slow(format!("{} to take the results of {}", plan.leader, context.me), send)
+        .await
+        .map(drop)
 }
 
 /// Collects the results of this host's latest epoch, which come only if it leads.

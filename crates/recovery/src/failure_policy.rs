@@ -5,7 +5,7 @@ use warpsim_model::Time;
 
 use crate::{Failure, HostId, Plan};
 
-/// How many crashes with no checkpoint between them end the run.
+/// How many crashes with no checkpoint between them end the run. One host alone is quarantined before that.
 const CRASH_LIMIT: u32 = 5;
 /// And how many killed workers: machines that are short of memory would kill them for ever.
 const KILL_LIMIT: u32 = 100;
@@ -18,25 +18,8 @@ pub(crate) struct Tally {
     failures: u32,
     /// Those that some host may be to blame for.
     pub blamed: u32,
-    crashes: Streak,
-    kills: Streak,
-}
-
-/// Failures of one kind.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Streak {
-    count: u32,
-    first_host: Option<HostId>,
-    has_spread: bool,
-}
-
-impl Streak {
-    /// Counts one more. Returns whether the run must end: one host's failures end it only if there is no other.
-    fn is_fatal(&mut self, host: HostId, limit: u32, is_alone: bool) -> bool {
-        self.count = self.count.saturating_add(1);
-        self.has_spread |= *self.first_host.get_or_insert(host) != host;
-        self.count >= limit && (self.has_spread || is_alone)
-    }
+    crashes: u32,
+    kills: u32,
 }
 
 #[derive(Default)]
@@ -58,18 +41,19 @@ impl FailurePolicy {
         plan: &Plan,
         host: HostId,
         failure: Failure,
-        is_alone: bool,
     ) -> Result<(String, Vec<HostId>), String> {
         let Tally { failures, crashes, kills, .. } = &mut self.tally;
         *failures = failures.saturating_add(1);
+        *crashes = crashes.saturating_add(matches!(failure, Failure::Crashed(_)).into());
+        *kills = kills.saturating_add(matches!(failure, Failure::Killed(_)).into());
         let unless_by_chance =
             |hosts: &[HostId]| if *failures >= CHANCE_LIMIT { hosts.to_vec() } else { Vec::new() };
         match failure {
             Failure::Fatal(why) => Err(why),
-            Failure::Crashed(why) if crashes.is_fatal(host, CRASH_LIMIT, is_alone) => {
-                Err(format!("workers have failed {} times running, last on {host}: {why}", crashes.count))
+            Failure::Crashed(why) if *crashes >= CRASH_LIMIT => {
+                Err(format!("workers have failed {crashes} times running, last on {host}: {why}"))
             }
-            Failure::Killed(why) if kills.is_fatal(host, KILL_LIMIT, is_alone) => {
+            Failure::Killed(why) if *kills >= KILL_LIMIT => {
                 Err(format!("{host}: {why}, again and again; is memory short?"))
             }
             Failure::Runaway { time, why } if plan.cautious_until.is_some() && time == plan.start() => {

@@ -236,11 +236,9 @@ impl Leader {
 
     fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        let is_alone = self.followers.len() == 1;
-        let (why, suspects) =
-            self.policy.examine(&epoch.plan, host, failure, is_alone).map_err(Ending::Failed)?;
-        // A suspect that has fallen silent is explanation enough.
-        if !is_alone && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
+        let (why, suspects) = self.policy.examine(&epoch.plan, host, failure).map_err(Ending::Failed)?;
+        // A host that is alone has nobody to make way for. And a suspect that has fallen silent is explanation enough.
+        if self.followers.len() > 1 && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
             let suspects = suspects.into_iter().map(|host| (host, self.followers[&host].incarnation));
             if let Some(worst) = self.evictions.blame(suspects, epoch.plan.epoch, cx.out.age) {
                 self.policy.tally.blamed = self.policy.tally.blamed.saturating_add(1);

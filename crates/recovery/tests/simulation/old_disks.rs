@@ -8,7 +8,7 @@ use warpsim_recovery::HostId;
 use crate::SECOND;
 use crate::machine::Disk;
 use crate::random::{for_each_seed, keep_running};
-use crate::world::World;
+use crate::world::{STEP, World};
 
 #[test]
 fn one_lost_disk_takes_no_commit_back() {
@@ -20,27 +20,49 @@ fn two_lost_disks_take_no_commit_back() {
     for_each_seed(|world| lose_disks_in_power_cuts(world, 2));
 }
 
+#[test]
+fn nor_do_they_if_some_hosts_were_lost_while_the_first_etcd_was_founded() {
+    for_each_seed(|world| {
+        world.boot_all();
+        let behind = Vec::from_iter(world.hosts().filter(|_| world.random.chance(0.4)));
+        behind.iter().for_each(|host| world.machines[host.index()].disk_delay = STEP * 5);
+        assert!(world.run_until(10 * SECOND, |world| !world.promises.plans.is_empty()));
+        let wait = STEP * world.random.below(10) as u32;
+        world.run_for(wait);
+        behind.iter().for_each(|&host| world.crash(host));
+        (0..2).for_each(|_| _ = world.commits_within(5 * SECOND));
+        let witnesses = world.hosts().filter(|host| !behind.contains(host)).collect();
+        cut_power_and_lose_disks(world, witnesses, 2, &vec![Disk::default(); world.machines.len()]);
+        commit_with_every_host(world);
+    });
+}
+
 fn lose_disks_in_power_cuts(world: &mut World, count: usize) {
     for _ in 0..2 {
         commit_with_every_host(world);
         let old_disks = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.clone()));
-        let mut witnesses = commit_without_some_hosts(world);
-        world.cut_power();
-        for _ in 0..count.min(witnesses.len()).min(world.machines.len() - 1) {
-            let host = witnesses.swap_remove(world.random.below(witnesses.len() as u64) as usize);
-            let is_old = world.random.chance(0.8);
-            world.log(format_args!("{host} loses its disk; it gets an old one: {is_old}"));
-            world.machines[host.index()].disk =
-                if is_old { old_disks[host.index()].clone() } else { Disk::default() };
-        }
-        for host in world.hosts() {
-            if !witnesses.contains(&host) || world.random.chance(0.1) {
-                world.boot(host);
-            }
-        }
-        world.commits_within(13 * SECOND);
+        let witnesses = commit_without_some_hosts(world);
+        cut_power_and_lose_disks(world, witnesses, count, &old_disks);
     }
     commit_with_every_host(world);
+}
+
+/// So many of the hosts that have seen the last commits lose their disks, and few of the rest come back.
+fn cut_power_and_lose_disks(world: &mut World, mut witnesses: Vec<HostId>, count: usize, old_disks: &[Disk]) {
+    world.cut_power();
+    for _ in 0..count.min(witnesses.len()).min(world.machines.len() - 1) {
+        let host = witnesses.swap_remove(world.random.below(witnesses.len() as u64) as usize);
+        let is_old = world.random.chance(0.8);
+        world.log(format_args!("{host} loses its disk; it gets an old one: {is_old}"));
+        world.machines[host.index()].disk =
+            if is_old { old_disks[host.index()].clone() } else { Disk::default() };
+    }
+    for host in world.hosts() {
+        if !witnesses.contains(&host) || world.random.chance(0.1) {
+            world.boot(host);
+        }
+    }
+    world.commits_within(13 * SECOND);
 }
 
 fn commit_with_every_host(world: &mut World) {

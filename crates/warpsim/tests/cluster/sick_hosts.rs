@@ -35,8 +35,11 @@ fn a_leader_whose_firewall_drops_incoming_connections_is_replaced() {
     }
     let mut site = Site::new(Wiring::namespaces(5));
     site.wiring.drop_connections_to(0);
-    site.start_all();
+    // With no copies to be late, nothing is amiss until the others send the leader their results.
+    site.checkpoint_every = "1h";
+    (0..5).for_each(|host| site.start(host));
     site.finish();
+    assert_ne!(site.leader(), 0);
 }
 
 #[test]
