@@ -103,7 +103,8 @@ impl Completion {
                     let link = bulk::open(&context, keeper, Request::Publication).await;
                     transfer::receive(link.map_err(|_| Failure::Sender)?, &context.settings.out).await
                 };
-                fetched = context.say_if_slow(format!("{keeper} to send the run's files"), fetch).await;
+                fetched =
+                    context.say_if_slow(format!("the run's files to be copied from {keeper}"), fetch).await;
             }
         }
         match fetched {
