@@ -50,6 +50,8 @@ fn lose_disks_in_power_cuts(world: &mut World, count: usize) {
 /// So many of the hosts that have seen the last commits lose their disks, and few of the rest come back.
 fn cut_power_and_lose_disks(world: &mut World, mut witnesses: Vec<HostId>, count: usize, old_disks: &[Disk]) {
     world.cut_power();
+    // A heartbeat that was still on its way would tell the hosts what their disks have forgotten.
+    world.run_for(STEP * 2);
     for _ in 0..count.min(witnesses.len()).min(world.machines.len() - 1) {
         let host = witnesses.swap_remove(world.random.below(witnesses.len() as u64) as usize);
         let is_old = world.random.chance(0.8);
