@@ -1,5 +1,7 @@
 # Recovery with etcd as the one authority
 
+Who may commit, and how etcd comes back after a power cut, [have changed since](most-hosts.md).
+
 **The problem.** The first protocol ([its entry](recovery.md)) elected its own leader and had three kinds of quorum. etcd could be taken out without any of its
 tests failing, and so could a majority rule be weakened without any *random* test failing. A rack's loss took all copies of some file, and a failure cost 3 s.
 `977d3a8` is the last commit with that protocol. [The new one](../docs/recovery.md) fits on a page.

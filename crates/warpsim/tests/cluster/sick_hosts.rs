@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use serde_json::Value;
+
 use crate::site::{Site, has_root};
 use crate::wiring::{Wiring, shell};
 
@@ -38,8 +40,11 @@ fn a_leader_whose_firewall_drops_incoming_connections_is_replaced() {
     // With no copies to be late, nothing is amiss until the others send the leader their results.
     site.checkpoint_every = "1h";
     (0..5).for_each(|host| site.start(host));
+    site.unleash();
+    site.await_line("started", |line| line["leader"] != 0);
+    let is_for_late_copies = |line: &Value| line["why"].as_str().is_some_and(|why| why.contains("network"));
+    assert!(!site.lines().iter().any(|(_, line)| is_for_late_copies(line)), "it is blamed before that");
     site.finish();
-    assert_ne!(site.leader(), 0);
 }
 
 #[test]
