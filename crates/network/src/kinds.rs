@@ -10,7 +10,7 @@ use crate::routing::rules::{adaptive, minimal, spray, two_choices, ugal, valiant
 use crate::routing::{self, AnyRule, Rule};
 use crate::scenario::Scenario;
 use crate::state::{self, StateType};
-use crate::topology::{self, Topology, dragonfly, fat_tree, graph, grid, hyperx};
+use crate::topology::{self, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx};
 
 type BuildTopology =
     dyn Fn(&Given, &mut topology::Blueprint) -> Result<Box<dyn Topology>, Invalid> + Send + Sync;
@@ -37,7 +37,9 @@ impl Kinds {
             states: Vec::new(),
         }
         .topology("dragonfly", dragonfly::ABOUT, dragonfly::Dragonfly::new)
+        .topology("dragonfly-plus", dragonfly_plus::ABOUT, dragonfly_plus::DragonflyPlus::new)
         .topology("fat-tree", fat_tree::ABOUT, fat_tree::FatTree::new)
+        .topology("clos", clos::ABOUT, clos::Clos::new)
         .topology("torus", grid::ABOUT_TORUS, grid::Grid::torus)
         .topology("mesh", grid::ABOUT_MESH, grid::Grid::mesh)
         .topology("hyperx", hyperx::ABOUT, hyperx::HyperX::new)

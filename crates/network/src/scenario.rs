@@ -67,7 +67,7 @@ pub struct Latency {
     pub endpoint: Option<Time>,
     /// Between two routers, where the link is not global.
     pub local: Option<Time>,
-    /// Between a dragonfly's groups, or to a fat tree's top tier.
+    /// Between a dragonfly's groups, or to the top tier of a fat tree or a Clos.
     pub global: Option<Time>,
 }
 

@@ -1,8 +1,6 @@
 //! Groups of fully connected routers, with equally many global links between each pair of groups.
 //!
-//! A group's global links are numbered as *slots*: first those to the next group, then those to the
-//! one after, and so on round. Slots are dealt out to the group's routers in turn. A router's port
-//! `i` leads to the group's `i`-th router, and its global ports follow.
+//! A router's port `i` leads to the group's `i`-th router, and its global ports follow.
 
 use std::hint::select_unpredictable as select;
 
@@ -11,6 +9,7 @@ use serde::Deserialize;
 use warpsim_model::{Invalid, Warning};
 
 use super::blueprint::{Blueprint, KEYS};
+use super::global_links::{End, GlobalLinks};
 use super::shape::{Shape, Size, largest, links_between_halves};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
@@ -37,8 +36,7 @@ pub struct Dragonfly {
     shape: Shape,
     groups: u32,
     group_size: Divisor,
-    /// The global links between two groups.
-    parallel: Divisor,
+    global_links: GlobalLinks,
     local: LinkKind,
     global: LinkKind,
     /// By how far another group is ahead, plus `groups`: the router that has the only link to it, and the port.
@@ -57,13 +55,7 @@ impl Dragonfly {
         let groups = KEYS.count("groups", given.groups)?;
         let size = KEYS.count("routers_per_group", given.routers_per_group)?;
         let each = KEYS.count("endpoints_per_router", given.endpoints_per_router)?;
-        let globals = match groups {
-            1 => 0,
-            _ => KEYS.count("global_links_per_router", given.global_links_per_router)?,
-        };
-        if groups == 1 && given.global_links_per_router.is_some() {
-            blueprint.inputs.ignore("topology.global_links_per_router", "there is only one group");
-        }
+        let globals = GlobalLinks::ports(groups, given.global_links_per_router, blueprint)?;
         let key = largest([
             ("topology.global_links_per_router", globals),
             ("topology.endpoints_per_router", each),
@@ -72,21 +64,7 @@ impl Dragonfly {
         ]);
         let (routers, endpoints, most_ports) =
             Size::regular(f64::from(groups) * f64::from(size), (size + globals).into(), each).check(key)?;
-        let parallel = (size * globals).checked_div(groups - 1).unwrap_or(1);
-        if parallel == 0 {
-            let problem = format!(
-                "too few global links: a group has {}, for {} other groups",
-                size * globals,
-                groups - 1
-            );
-            let fix = format!(
-                "give each router {}, or use {} groups at most",
-                (groups - 1).div_ceil(size),
-                size * globals + 1
-            );
-            return Err(KEYS.invalid("global_links_per_router", problem, fix));
-        }
-        let pairs = |count: u32| u64::from(count) * u64::from(count - 1) / 2;
+        let global_links = GlobalLinks::new(groups, size, globals)?;
         let endpoint_link = blueprint.link(Tier::Endpoint)?;
         let local = blueprint.link_if(size > 1, Tier::Local)?;
         let global = blueprint.link_if(groups > 1, Tier::Global)?;
@@ -95,58 +73,37 @@ impl Dragonfly {
             key,
             routers,
             endpoints,
-            links: u64::from(groups) * pairs(size) + pairs(groups) * u64::from(parallel),
+            links: u64::from(routers) * u64::from(size - 1) / 2 + global_links.count(),
             most_ports,
             classes: groups.min(2),
             endpoint_link,
             between_clusters: (groups > 1).then(|| blueprint.latency_of(global)),
         };
-        let sole_exit = |ahead: u32| match (ahead % groups).checked_sub(1) {
-            None => Some((u16::MAX, 0)),
-            Some(slot) => (parallel == 1).then_some(((slot % size) as u16, (size + slot / size) as u16)),
+        let sole_exit = |ahead: u32| match ahead % groups {
+            0 => Some((u16::MAX, 0)),
+            goal => {
+                let end = global_links.ends(0, goal).next().filter(|_| global_links.parallel() == 1)?;
+                Some((end.gateway as u16, (size + end.nth) as u16))
+            }
         };
         Ok(Self {
             sole_exits: (0..2 * groups).map(sole_exit).collect(),
             shape,
             groups,
             group_size: Divisor::new(size),
-            parallel: Divisor::new(parallel),
+            global_links,
             local,
             global,
         })
     }
 
-    fn global_ports_per_router(&self) -> u32 {
-        u32::from(self.shape.most_ports) - self.group_size.get()
-    }
-
-    /// The router, within its group, that has a slot; and the port.
-    #[inline]
-    fn owner(&self, slot: u32) -> (u32, u32) {
-        let (nth, router) = self.group_size.split(slot);
-        (router, self.group_size.get() + nth)
-    }
-
-    /// The slot of the `copy`-th link from one group to another.
-    #[inline]
-    fn slot(&self, from: u32, to: u32, copy: u32) -> u32 {
-        let ahead = if to > from { to - from } else { to + self.groups - from };
-        (ahead - 1) * self.parallel.get() + copy
-    }
-
     /// The path over each link between the groups of two routers, each given as its group and its place.
     #[inline]
     fn exits(&self, (group, here): (u32, u32), (goal, there): (u32, u32)) -> impl Iterator<Item = Exit> {
-        let size = self.group_size.get();
-        let (mut gateway, mut port) = self.owner(self.slot(group, goal, 0));
-        let (mut landing, _) = self.owner(self.slot(goal, group, 0));
-        (0..self.parallel.get()).map(move |_| {
-            let links = 1 + u32::from(gateway != here) + u32::from(landing != there);
-            let exit = Exit { port: select(gateway == here, port, gateway), links };
-            // The next slot is at the next router, or at the first one's next port.
-            (gateway, port) = select(gateway + 1 == size, (0, port + 1), (gateway + 1, port));
-            landing = select(landing + 1 == size, 0, landing + 1);
-            exit
+        let ends = self.global_links.ends(group, goal).zip(self.global_links.ends(goal, group));
+        ends.map(move |(near, far)| Exit {
+            port: select(near.gateway == here, self.group_size.get() + near.nth, near.gateway),
+            links: 1 + u32::from(near.gateway != here) + u32::from(far.gateway != there),
         })
     }
 }
@@ -162,13 +119,8 @@ impl Topology for Dragonfly {
         if port < size {
             return (port != here).then(|| Wire::to(group * size + port, here, self.local));
         }
-        let (skipped, copy) = self.parallel.split((port - size) * size + here);
-        (skipped + 1 < self.groups).then(|| {
-            let goal = group + skipped + 1;
-            let goal = goal.checked_sub(self.groups).unwrap_or(goal);
-            let (landing, port) = self.owner(self.slot(goal, group, copy));
-            Wire::to(goal * size + landing, port, self.global)
-        })
+        let (goal, far) = self.global_links.far_end(group, End { gateway: here, nth: port - size })?;
+        Some(Wire::to(goal * size + far.gateway, size + far.nth, self.global))
     }
 
     fn arrange(&self, place: &mut dyn FnMut(RouterId, u32)) {
@@ -206,30 +158,18 @@ impl Topology for Dragonfly {
     }
 
     fn radix(&self, router: RouterId) -> u32 {
-        self.group_size.get() - 1 + self.global_ports_per_router() + self.endpoints_at(router)
+        self.group_size.get() - 1 + self.global_links.ports + self.endpoints_at(router)
     }
 
     fn bisection_links(&self) -> Option<u64> {
         let links = match self.groups {
             1 => links_between_halves(self.group_size.get()),
-            groups => links_between_halves(groups) * u64::from(self.parallel.get()),
+            _ => self.global_links.bisection(),
         };
         (links > 0).then_some(links)
     }
 
     fn unused_ports(&self) -> Option<Warning> {
-        let ports = self.group_size.get() * self.global_ports_per_router();
-        let unused = ports - (self.groups - 1) * self.parallel.get();
-        if unused == 0 || unused < ports.div_ceil(10) {
-            return None;
-        }
-        let uses_all = |groups: &u32| ports.is_multiple_of(groups - 1);
-        let (fewer, more) = ((2..self.groups).rfind(uses_all)?, (self.groups..=ports + 1).find(uses_all)?);
-        let text = format!(
-            "{unused} of each group's {ports} global ports are unwired, because they can't be shared equally among \
-             the {} other groups. With `topology.groups` = {fewer} or {more}, all would be used.",
-            self.groups - 1
-        );
-        Some(Warning { code: "unused_ports", text })
+        self.global_links.unused_ports()
     }
 }

@@ -5,8 +5,11 @@
 //! `every_design` in the tests too, which try its wiring, its paths, its clusters and its freedom from deadlock.
 
 mod blueprint;
+pub(crate) mod clos;
 pub(crate) mod dragonfly;
+pub(crate) mod dragonfly_plus;
 pub(crate) mod fat_tree;
+mod global_links;
 pub(crate) mod graph;
 pub(crate) mod grid;
 pub(crate) mod hyperx;

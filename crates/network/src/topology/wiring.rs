@@ -42,7 +42,7 @@ pub trait Topology: Send + Sync {
     }
 
     /// The ports by which a shortest path goes on, or none if there is no path. The trip ends at
-    /// another router: one that has endpoints, or any at all if there is a [`Self::distance`].
+    /// another router: one that has endpoints, or any of the [`Self::waypoints`] if there is a [`Self::distance`].
     fn next_hops(&self, trip: Trip) -> PortSet;
 
     /// The class of virtual channel on which a packet leaves by `output`: below [`Shape::classes`],
@@ -58,7 +58,12 @@ pub trait Topology: Send + Sync {
         None
     }
 
-    /// The links on a shortest path. Rules that go by waypoints need it, for all routers or for none.
+    /// The routers that are numbered below this can be waypoints. All that have endpoints must be among them.
+    fn waypoints(&self) -> u32 {
+        self.shape().routers
+    }
+
+    /// The links on a shortest path between two of those. Rules that go by waypoints need it, for all or for none.
     fn distance(&self, _from: RouterId, _to: RouterId) -> Option<u32> {
         None
     }

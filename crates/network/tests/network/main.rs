@@ -16,5 +16,6 @@ mod study;
 mod traces;
 mod traffic;
 mod transport;
+mod trees;
 mod utilisation;
 mod warnings;

@@ -35,12 +35,21 @@ pub fn every_design() -> Vec<Study> {
     let lattice = |kind, dimensions| {
         format!("topology = {{ kind = '{kind}', dimensions = {dimensions}, endpoints_per_router = 2 }}")
     };
+    let dragonfly_plus = |groups, spines, globals| {
+        format!(
+            "topology = {{ kind = 'dragonfly-plus', groups = {groups}, leaves_per_group = 3, spines_per_group = {spines}, \
+             endpoints_per_router = 2, global_links_per_router = {globals} }}"
+        )
+    };
     let direct = ["minimal", "spray", "adaptive", "two-choices"];
     let by_waypoints = ["valiant", "ugal"];
     let with_waypoints = [
         DRAGONFLY.to_owned(),
         DRAGONFLY.replace("groups = 9", "groups = 3").replace("per_group = 4", "per_group = 5"),
         lattice("hyperx", "[3, 2, 4]"),
+        dragonfly_plus(7, 3, 2),
+        dragonfly_plus(3, 2, 5),
+        dragonfly_plus(5, 4, 2),
     ];
     let without = [
         lattice("torus", "[6, 5]"),
@@ -49,6 +58,8 @@ pub fn every_design() -> Vec<Study> {
         lattice("mesh", "[4, 3, 3]"),
         "topology = { kind = 'fat-tree', radix = 6, tiers = 3 }".to_owned(),
         "topology = { kind = 'fat-tree', radix = 8, tiers = 2, oversubscription = 1.5 }".to_owned(),
+        "topology = { kind = 'clos', children = [2, 3, 2, 3], parents = [1, 2, 3, 2], links = [1, 2, 1, 3] }"
+            .to_owned(),
         "topology = { kind = 'graph', file = 'wiring', endpoints_per_router = 2 }".to_owned(),
     ];
     let link =

@@ -10,8 +10,7 @@ use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::Trip;
 
-pub const ABOUT: &str =
-    "Direct, or by way of a random router when that looks quicker. Only on a dragonfly or a HyperX.";
+pub const ABOUT: &str = "Direct, or by way of a random router when that looks quicker. Only on a dragonfly, a dragonfly+ or a HyperX.";
 
 /// In full packets, unless that is more than half a buffer.
 const DEFAULT_BIAS: u64 = 8;

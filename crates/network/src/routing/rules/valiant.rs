@@ -8,7 +8,7 @@ use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::Trip;
 
-pub const ABOUT: &str = "By way of a random router. Only on a dragonfly or a HyperX.";
+pub const ABOUT: &str = "By way of a random router. Only on a dragonfly, a dragonfly+ or a HyperX.";
 
 pub struct Valiant;
 
@@ -26,7 +26,7 @@ impl Rule for Valiant {
     }
 
     fn waypoint(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
-        let routers = cx.topology().shape().routers;
+        let routers = cx.topology().waypoints();
         let waypoint = RouterId(cx.random().below(routers.into()) as u32);
         (waypoint != trip.at && waypoint != trip.to).then_some(waypoint)
     }

@@ -6,7 +6,7 @@ use super::{Scenario, graph, merge};
 use crate::dice::Dice;
 
 const KINDS: &[fn(&mut Dice, &mut Scenario) -> Topology] =
-    &[dragonfly, fat_tree, torus, mesh, hyperx, graph::generate];
+    &[dragonfly, dragonfly_plus, fat_tree, clos, torus, mesh, hyperx, graph::generate];
 
 /// The `[topology]` table, and what the rest of a scenario must know of it.
 pub struct Topology {
@@ -57,6 +57,43 @@ fn fat_tree(dice: &mut Dice, _: &mut Scenario) -> Topology {
         routers: if tiers == 2 { leaves + half } else { 2 * leaves + half * half },
         endpoints: leaves * half * oversubscription.unwrap_or(1),
         neighbours: Some([0, leaves]),
+        has_indirect_routes: false,
+    }
+}
+
+fn dragonfly_plus(dice: &mut Dice, _: &mut Scenario) -> Topology {
+    let [leaves, global, per_router] = [(); 3].map(|()| dice.number(1..=3));
+    let given_spines = dice.maybe(0.7, |dice| dice.number(1..=3));
+    let spines = given_spines.unwrap_or(leaves);
+    let groups = dice.number(2..=(spines * global + 1).min(7));
+    Topology {
+        keys: json!({
+            "kind": "dragonfly-plus",
+            "groups": groups,
+            "leaves_per_group": leaves,
+            "spines_per_group": given_spines,
+            "endpoints_per_router": per_router,
+            "global_links_per_router": global,
+        }),
+        routers: groups * (leaves + spines),
+        endpoints: groups * leaves * per_router,
+        neighbours: Some([0, groups * leaves]),
+        has_indirect_routes: true,
+    }
+}
+
+fn clos(dice: &mut Dice, _: &mut Scenario) -> Topology {
+    let tiers = dice.number(1..=4) as usize;
+    let children = Vec::from_iter((0..tiers).map(|_| dice.number(1..=4)));
+    let upwards =
+        |dice: &mut Dice| Vec::from_iter((0..tiers).map(|tier| dice.number(1..=1 + tier.min(2) as u64)));
+    let (parents, links) = (upwards(dice), dice.maybe(0.5, upwards));
+    let switches = |tier: usize| children[tier + 1..].iter().chain(&parents[..=tier]).product::<u64>();
+    Topology {
+        keys: json!({ "kind": "clos", "children": children, "parents": parents, "links": links }),
+        routers: (0..tiers).map(switches).sum(),
+        endpoints: children.iter().product(),
+        neighbours: (tiers > 1).then(|| [0, switches(0)]),
         has_indirect_routes: false,
     }
 }
