@@ -1,4 +1,4 @@
-//! A trace or a distribution of sizes, through its rehearsal to a short run on a lossy network.
+//! A trace or a distribution of sizes, through its dry run to a short run on a lossy network.
 //!
 //! An input's first byte picks the format.
 

@@ -11,11 +11,12 @@ use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::Links;
 use crate::placement::Placement;
+use crate::registry::KindTable;
 use crate::report::Recording;
 use crate::router::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
 use crate::scenario::FaultKind;
-use crate::traffic::Volume;
+use crate::traffic::{AnyPattern, Fabric, Volume};
 use crate::{Network, Scenario, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
@@ -63,7 +64,7 @@ impl FromScenario for Network {
         }
         let entries = given.traffic.iter().enumerate();
         network.traffic = entries
-            .map(|(number, entry)| traffic::build(number, entry, &network, inputs))
+            .map(|(number, entry)| network.build_pattern(number, entry, inputs))
             .collect::<Result<_, _>>()?;
         network.recording.fit_to(&network.traffic);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
@@ -108,8 +109,8 @@ impl FromScenario for Network {
     }
 
     fn warnings(&self) -> Vec<Warning> {
-        let sizes = self.traffic.iter().flat_map(|pattern| pattern.sizes());
-        self.topology.unused_ports().into_iter().chain(sizes.filter_map(|sizes| sizes.warning())).collect()
+        let of_traffic = self.traffic.iter().flat_map(|pattern| pattern.warnings());
+        self.topology.unused_ports().into_iter().chain(of_traffic).collect()
     }
 
     fn footprint(&self) -> (Bytes, &'static str) {
@@ -122,6 +123,29 @@ impl FromScenario for Network {
 }
 
 impl Network {
+    fn build_pattern(
+        &self,
+        number: usize,
+        entry: &KindTable,
+        inputs: &mut dyn Inputs,
+    ) -> Result<Box<dyn AnyPattern>, Invalid> {
+        let path = format!("traffic.{number}");
+        let (kind, given) = Kinds::installed().patterns.select(entry, Keys(&path))?;
+        let fabric = Fabric {
+            seed: self.seed,
+            topology: &*self.topology,
+            numbering: &self.placement.numbering,
+            links: &self.links,
+            mtu: self.transport.mtu,
+            header: self.transport.header,
+            acknowledges: self.transport.reliable,
+        };
+        (kind.build)(
+            &given,
+            &mut traffic::Blueprint::new(number, Keys(&path), given.parse()?, fabric, inputs)?,
+        )
+    }
+
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {
         self.traffic.iter().fold(0.0, |sum, pattern| sum + part(pattern.volume()))
     }

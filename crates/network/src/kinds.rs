@@ -1,17 +1,22 @@
 //! The topologies, routing rules and traffic patterns that this program has.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
-use crate::registry::{Given, KeySet, Registry};
+use crate::key_set::{Both, KeySet};
+use crate::registry::{Given, Registry};
 use crate::routing::rules::{adaptive, minimal, spray, two_choices, ugal, valiant};
 use crate::routing::{self, AnyRule, Rule};
 use crate::scenario::Scenario;
 use crate::state::{self, StateType};
 use crate::topology::{self, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx};
+use crate::traffic::destinations::{incast, permutation, shift, uniform, zipf};
+use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, collective, rpc, trace};
 
+type BuildPattern =
+    dyn Fn(&Given, &mut traffic::Blueprint) -> Result<Box<dyn AnyPattern>, Invalid> + Send + Sync;
 type BuildTopology =
     dyn Fn(&Given, &mut topology::Blueprint) -> Result<Box<dyn Topology>, Invalid> + Send + Sync;
 type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>, Invalid> + Send + Sync;
@@ -23,6 +28,7 @@ type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>,
 pub struct Kinds {
     pub(crate) topologies: Registry<BuildTopology>,
     pub(crate) rules: Registry<BuildRule>,
+    pub(crate) patterns: Registry<BuildPattern>,
     states: Vec<StateType>,
 }
 
@@ -34,6 +40,7 @@ impl Kinds {
         Self {
             topologies: Registry::new("The shape of the network.", None),
             rules: Registry::new("The rule.", Some("minimal")),
+            patterns: Registry::new("The pattern.", None),
             states: Vec::new(),
         }
         .topology("dragonfly", dragonfly::ABOUT, dragonfly::Dragonfly::new)
@@ -50,6 +57,15 @@ impl Kinds {
         .routing("two-choices", two_choices::ABOUT, two_choices::TwoChoices::new)
         .routing("valiant", valiant::ABOUT, valiant::Valiant::new)
         .routing("ugal", ugal::ABOUT, ugal::Ugal::new)
+        .traffic("uniform", uniform::ABOUT, Stream::<uniform::Uniform>::new)
+        .traffic("permutation", permutation::ABOUT, Stream::<permutation::Permutation>::new)
+        .traffic("shift", shift::ABOUT, Stream::<shift::Shift>::new)
+        .traffic("zipf", zipf::ABOUT, Stream::<zipf::HotSpots>::new)
+        .traffic("incast", incast::ABOUT, Stream::<incast::Incast>::new)
+        .traffic("rpc", rpc::ABOUT, rpc::Rpc::new)
+        .traffic("allreduce", collective::ABOUT_ALLREDUCE, collective::Collective::allreduce)
+        .traffic("alltoall", collective::ABOUT_ALLTOALL, collective::Collective::alltoall)
+        .traffic("trace", trace::ABOUT, trace::Trace::new)
     }
 
     /// Adds a value of `topology.kind`.
@@ -59,8 +75,8 @@ impl Kinds {
         about: &'static str,
         new: fn(K, &mut topology::Blueprint) -> Result<T, Invalid>,
     ) -> Self {
-        let build: Arc<BuildTopology> =
-            Arc::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
+        let build: Box<BuildTopology> =
+            Box::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
         self.topologies.add::<K>(name, about, build);
         self
     }
@@ -72,10 +88,24 @@ impl Kinds {
         about: &'static str,
         new: fn(K, &routing::Blueprint) -> Result<R, Invalid>,
     ) -> Self {
-        let build: Arc<BuildRule> =
-            Arc::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
+        let build: Box<BuildRule> =
+            Box::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
         self.rules.add::<K>(name, about, build);
         self.states.push(StateType::of::<R::State>());
+        self
+    }
+
+    /// Adds a value of `traffic.N.kind`. It has the keys `start` and `endpoints` besides its own.
+    pub fn traffic<K: KeySet + 'static, P: Pattern + 'static>(
+        mut self,
+        name: &'static str,
+        about: &'static str,
+        new: fn(K, &mut traffic::Blueprint) -> Result<P, Invalid>,
+    ) -> Self {
+        let build: Box<BuildPattern> =
+            Box::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
+        self.patterns.add::<Both<EntryKeys, K>>(name, about, build);
+        self.states.push(StateType::of::<P::State>());
         self
     }
 
@@ -102,6 +132,9 @@ impl Kinds {
     pub(crate) fn check(&self, given: &Scenario) -> Result<(), Malformed> {
         self.topologies.check(&given.topology).map_err(|error| error.within("topology"))?;
         self.rules.check(&given.routing).map_err(|error| error.within("routing"))?;
+        for (number, entry) in given.traffic.iter().enumerate() {
+            self.patterns.check(entry).map_err(|error| error.within(number).within("traffic"))?;
+        }
         Ok(())
     }
 
@@ -109,5 +142,6 @@ impl Kinds {
     pub(crate) fn describe(&self, tables: &mut Value) {
         self.topologies.describe(&mut tables["topology"]);
         self.rules.describe(&mut tables["routing"]);
+        self.patterns.describe(&mut tables["traffic"]["items"]);
     }
 }

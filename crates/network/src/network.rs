@@ -15,7 +15,7 @@ use crate::report::{self, Observation, Recording, Tally, Totals};
 use crate::router::{Hello, Router, RouterDesign};
 use crate::routing::Routing;
 use crate::topology::Topology;
-use crate::traffic::Pattern;
+use crate::traffic::AnyPattern;
 
 /// A network's design and its workload: all that stays the same during a run.
 pub struct Network {
@@ -28,7 +28,7 @@ pub struct Network {
     pub(crate) transport: Transport,
     pub(crate) hello: Option<Hello>,
     pub(crate) faults: Faults,
-    pub(crate) traffic: Vec<Box<dyn Pattern>>,
+    pub(crate) traffic: Vec<Box<dyn AnyPattern>>,
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,

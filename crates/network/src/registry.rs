@@ -3,16 +3,15 @@
 //! A table such as `[topology]` is read in two steps. `serde` first takes it as it is written. The registry
 //! then finds its `kind`, and gives that kind the keys that are its own.
 
-use std::sync::Arc;
-
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 use toml::Table;
-use warpsim_model::{Invalid, Malformed, schema_of};
+use warpsim_model::{Invalid, Malformed};
 
+use crate::key_set::{KeySet, missing_key};
 use crate::keys::Keys;
+use crate::shared_key;
 
 /// A table with a `kind`, as it is written.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -28,61 +27,6 @@ impl JsonSchema for KindTable {
     fn json_schema(_: &mut SchemaGenerator) -> Schema {
         json_schema!({ "type": "object" })
     }
-}
-
-/// The scenario keys of a kind: any struct with named fields that derives `Deserialize` and `JsonSchema`.
-///
-/// Each field's doc comment describes its key, in the form that [`warpsim_model::schema_of`] gives. The registry
-/// adds which kinds the key is for, and refuses keys that no kind has.
-pub trait KeySet: Sized {
-    /// The JSON Schema of each key, by name.
-    fn properties() -> Map<String, Value>;
-
-    /// Reads those keys of the table that are its own.
-    fn parse(table: &Table) -> Result<Self, Malformed>;
-
-    /// Checks the form of the keys that are given, however many are missing.
-    fn check(table: &Table) -> Result<(), Malformed> {
-        Self::parse(table).err().filter(|error| missing_key(error).is_none()).map_or(Ok(()), Err)
-    }
-}
-
-impl<T: DeserializeOwned + JsonSchema> KeySet for T {
-    fn properties() -> Map<String, Value> {
-        schema_of::<T>().get("properties").and_then(Value::as_object).cloned().unwrap_or_default()
-    }
-
-    fn parse(table: &Table) -> Result<Self, Malformed> {
-        serde_path_to_error::deserialize(table.clone())
-            .map_err(|error| Malformed::new(error.path(), error.inner().message()))
-    }
-}
-
-/// The keys of a kind that has none.
-#[derive(Deserialize, JsonSchema)]
-pub struct NoKeys {}
-
-/// Two sets of keys side by side, for kinds that have some keys in common. Unlike `#[serde(flatten)]`, it keeps
-/// the place of an error. Neither struct may deny unknown fields.
-pub struct Both<A, B>(pub A, pub B);
-
-impl<A: KeySet, B: KeySet> KeySet for Both<A, B> {
-    fn properties() -> Map<String, Value> {
-        A::properties().into_iter().chain(B::properties()).collect()
-    }
-
-    fn parse(table: &Table) -> Result<Self, Malformed> {
-        Ok(Self(A::parse(table)?, B::parse(table)?))
-    }
-
-    fn check(table: &Table) -> Result<(), Malformed> {
-        A::check(table).and_then(|()| B::check(table))
-    }
-}
-
-/// The key of the table itself that an error says is missing.
-fn missing_key(error: &Malformed) -> Option<&str> {
-    error.message.strip_prefix("missing field `")?.strip_suffix('`').filter(|_| error.path.is_empty())
 }
 
 /// The keys of a table that belong to its kind, ready to be parsed.
@@ -111,7 +55,7 @@ pub struct Kind<Build: ?Sized> {
     about: &'static str,
     properties: Map<String, Value>,
     check: fn(&Table) -> Result<(), Malformed>,
-    pub build: Arc<Build>,
+    pub build: Box<Build>,
 }
 
 pub struct Registry<Build: ?Sized> {
@@ -127,7 +71,7 @@ impl<Build: ?Sized> Registry<Build> {
         Self { about, default, kinds: Vec::new() }
     }
 
-    pub fn add<K: KeySet>(&mut self, name: &'static str, about: &'static str, build: Arc<Build>) {
+    pub fn add<K: KeySet>(&mut self, name: &'static str, about: &'static str, build: Box<Build>) {
         assert!(self.kinds.iter().all(|kind| kind.name != name), "two kinds are called `{name}`");
         self.kinds.push(Kind { name, about, properties: K::properties(), check: K::check, build });
     }
@@ -204,7 +148,7 @@ impl<Build: ?Sized> Registry<Build> {
         }
         let keys = self.key_names().into_iter().map(|name| {
             let owners = Vec::from_iter(self.owners(name).map(|kind| (kind.name, &kind.properties[name])));
-            (name.to_owned(), crate::shared_key::describe(&owners, owners.len() == self.kinds.len()))
+            (name.to_owned(), shared_key::describe(&owners, owners.len() == self.kinds.len()))
         });
         schema["properties"] = Value::Object([("kind".to_owned(), kind)].into_iter().chain(keys).collect());
         schema["additionalProperties"] = false.into();

@@ -1,5 +1,5 @@
-//! A scenario as it is written. Keys that only some kinds need are optional here, and are checked by
-//! the part of the model that uses them.
+//! A scenario as it is written. Topologies, routing rules and traffic patterns have their keys in their own
+//! files. Elsewhere, keys that only some kinds need are optional, and are checked by the part that uses them.
 //!
 //! The doc comments are what editors show and what `docs/scenario-reference.md` says, in the form that
 //! [`warpsim_model::schema_of`] describes. After a change, run `scripts/schema`.
@@ -10,7 +10,6 @@ use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::registry::KindTable;
 use crate::text_or_table::text_or_table;
-use crate::traffic::TrafficKind;
 
 /// An interconnect and its workload, simulated packet by packet.
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
@@ -37,7 +36,7 @@ pub struct Scenario {
     pub(crate) hello: Option<Hello>,
     /// What the endpoints send. Any number of entries run together.
     #[serde(default)]
-    pub(crate) traffic: Vec<Traffic>,
+    pub(crate) traffic: Vec<KindTable>,
     /// Failures and design bugs in the simulated network. One that is due after the last real event never
     /// happens, and gets a warning.
     #[serde(default)]
@@ -135,136 +134,6 @@ pub struct Hello {
     pub every: Time,
     /// How many missed greetings make a link dead.
     pub dead_after: u64,
-}
-
-#[derive(Clone, Debug, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Traffic {
-    /// The pattern.
-    pub kind: TrafficKind,
-    /// When it begins. Default: `"0ns"`.
-    #[serde(default)]
-    pub start: Time,
-    /// The endpoints that take part; all of them, if this is left out.
-    #[serde(default)]
-    pub endpoints: Selection,
-    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: how many messages each endpoint sends. Give
-    /// this or `duration`. Default: none.
-    pub messages: Option<u64>,
-    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: for how long each endpoint creates messages, in
-    /// place of `messages`. Default: none.
-    pub duration: Option<Time>,
-    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: when the messages are created. Default:
-    /// `"poisson"`.
-    #[serde(default)]
-    pub arrivals: Arrivals,
-    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`, `allreduce`, `alltoall`: the payload of a
-    /// message. `{ cdf = "FILE" }` draws each one's from a file with lines of bytes and cumulative share, and
-    /// `{ cdf = "FILE", unit = "1460B" }` from one that counts packets. In an
-    /// allreduce it is the whole vector, and must be fixed.
-    pub size: Option<Size>,
-    /// For `uniform`, `permutation`, `shift`, `zipf`, `incast`: the share of its link, above 0 and up to 1,
-    /// that an endpoint's wire bits fill. Poisson arrivals need it. Default: none.
-    pub load: Option<f64>,
-    /// For `shift`: how many places further on the destination is. It may be negative, but must not
-    /// lead back to the sender.
-    pub by: Option<i64>,
-    /// For `zipf`, `rpc`: the k-th most popular destination is chosen in proportion to 1/k to this power.
-    pub exponent: Option<f64>,
-    /// For `incast`: the endpoints that receive. The i-th sender uses the i-th, wrapping round.
-    pub to: Option<Vec<u64>>,
-    /// For `rpc`: the endpoints that serve. The first is the most popular.
-    pub servers: Option<Selection>,
-    /// For `rpc`: how many requests each client makes.
-    pub requests: Option<u64>,
-    /// For `rpc`: the payload of a request.
-    pub request_size: Option<Size>,
-    /// For `rpc`: the payload of a response.
-    pub response_size: Option<Size>,
-    /// For `rpc`: how long a server works on a request. It serves one at a time. Default: `"0ns"`.
-    #[serde(default)]
-    pub service_time: Time,
-    /// For `rpc`: from a response to the next request. Default: `"0ns"`.
-    #[serde(default)]
-    pub think_time: Time,
-    /// For `allreduce`: the order of its exchanges. Default: `"ring"`.
-    #[serde(default)]
-    pub algorithm: Algorithm,
-    /// For `allreduce`, `alltoall`: those who take part form consecutive groups of so many, with none left
-    /// over. Default: one group of all.
-    pub group_size: Option<u64>,
-    /// For `allreduce`, `alltoall`: how often it is done. Default: `1`.
-    pub iterations: Option<u64>,
-    /// For `allreduce`, `alltoall`: the pause between iterations. Default: `"0ns"`.
-    #[serde(default)]
-    pub compute: Time,
-    /// For `trace`: a GOAL schedule (`.goal`), an htsim connection matrix (`.cm`), or CSV with the columns
-    /// `time_ps,source,destination,bytes`. Rank i is the i-th of `endpoints`.
-    pub file: Option<String>,
-    /// For `trace`: the unit of the file's times, such as `"us"` or `"2.5ns"`. CSV is always in
-    /// picoseconds. Default: `"ns"` for GOAL, and `"ps"` for a connection matrix.
-    pub time_unit: Option<String>,
-    /// For `trace`: a GOAL send of up to this size finishes at once, and a larger one only when a receive
-    /// has taken its message. Default: `"65535B"`.
-    pub eager_limit: Option<Bytes>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Arrivals {
-    /// At random times, as often as `load` asks.
-    #[default]
-    Poisson,
-    /// All at `start`. It needs `messages`, and no `load`.
-    Together,
-}
-
-/// The size of messages: a quantity such as `"64KiB"`, or `{ cdf = "FILE" }` to draw each one's from a
-/// measured distribution.
-#[derive(Clone, Debug, JsonSchema)]
-#[schemars(untagged)]
-pub enum Size {
-    Fixed(Bytes),
-    Measured(Distribution),
-}
-
-/// A measured distribution of sizes.
-#[derive(Clone, Debug, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Distribution {
-    /// A file with lines of bytes and cumulative share, ascending to 1 or to 100.
-    pub cdf: String,
-    /// What a size of 1 in the file stands for: `"1460B"`, say, if it counts packets. Default: `"1B"`.
-    pub unit: Option<Bytes>,
-}
-
-impl<'de> Deserialize<'de> for Size {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let expected = "a size in quotes, such as \"64KiB\", or { cdf = \"FILE\" }";
-        text_or_table(deserializer, expected, Self::Fixed, Self::Measured)
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Algorithm {
-    /// A group of n takes 2(n − 1) steps, each with 1/n of the vector.
-    #[default]
-    Ring,
-    /// A group of n, a power of two, takes 2 log₂ n steps, with partners ever nearer and then ever further.
-    HalvingDoubling,
-}
-
-/// Evenly spaced endpoints.
-#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Selection {
-    /// The number of the first endpoint. Default: `0`.
-    pub first: u64,
-    /// How many there are. Default: as many as fit.
-    pub count: Option<u64>,
-    /// The step from one number to the next. Default: `1`.
-    pub stride: Option<u64>,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

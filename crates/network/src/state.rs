@@ -34,7 +34,7 @@ impl<T: State> Erased for T {
 }
 
 /// A [`State`] of any [declared](declare) type.
-pub struct AnyState(SmallBox<dyn Erased, [u64; 3]>);
+pub struct AnyState(SmallBox<dyn Erased, [u64; 4]>);
 
 #[allow(unsafe_code, reason = "`SmallBox` is another crate's")]
 // SAFETY: like a `Box`, it owns its contents, which are portable, and points to their table of methods.
@@ -46,6 +46,10 @@ impl AnyState {
     }
 
     /// It panics if the state has another type, which takes a checkpoint of another scenario.
+    pub fn get<T: State>(&self) -> &T {
+        (&*self.0 as &dyn Any).downcast_ref().expect("a kind is given only the state that it made")
+    }
+
     #[inline]
     pub fn get_mut<T: State>(&mut self) -> &mut T {
         (&mut *self.0 as &mut dyn Any).downcast_mut().expect("a kind is given only the state that it made")

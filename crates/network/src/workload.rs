@@ -5,7 +5,7 @@
 
 use warpsim_model::Random;
 
-use crate::traffic::Pattern;
+use crate::traffic::Workload;
 use crate::{Network, round_trip};
 
 /// How many flows are followed through the network, for all traffic entries together.
@@ -24,7 +24,7 @@ pub fn expected_events(network: &Network) -> u64 {
 }
 
 /// The routers on a packet's path. Where the flows are not known, it is the least possible.
-fn mean_routers(pattern: &dyn Pattern, samples: usize, network: &Network) -> f64 {
+fn mean_routers(pattern: &dyn Workload, samples: usize, network: &Network) -> f64 {
     let mut random = Random::new(0, 0);
     let legs = if network.routing.is_always_indirect() { 2.0 } else { 1.0 };
     let routers = (0..samples).map(|_| {

@@ -1,6 +1,7 @@
 //! An endpoint: a NIC, and the traffic patterns that use it.
 
 mod backlog;
+mod host;
 mod in_flight;
 mod inbox;
 mod nic;
@@ -10,16 +11,18 @@ mod unanswered;
 mod windows;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch};
+use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, impossible, prefetch};
 
+use self::host::HostView;
 use self::inbox::{Closed, Inbox};
-pub use self::nic::{Nic, Submission};
+use self::nic::Nic;
 pub use self::transport::Transport;
 use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;
 use crate::report::{Delivery, Message, Observation};
-use crate::traffic::{Host, PatternTally, Role};
+use crate::state::AnyState;
+use crate::traffic::Tally;
 use crate::{Context, Network};
 
 /// Its port comes first, beside what the engine keeps for it, since a credit touches nothing else.
@@ -29,7 +32,7 @@ pub struct Endpoint {
     pub nic: Nic,
     inbox: Inbox,
     /// Its part in each of the traffic entries that it has one in, in their order.
-    roles: Vec<(EntryId, Role)>,
+    roles: Vec<(EntryId, AnyState)>,
     pub messages_received: u64,
     /// Payload.
     pub bytes_received: u64,
@@ -45,7 +48,7 @@ impl Endpoint {
         let mut nic = Nic::new(id, network, cx);
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
-            Some((entry, pattern.start(&mut Host { entry, nic: &mut nic, network, cx })?))
+            Some((entry, pattern.start(&mut HostView { entry, nic: &mut nic, network, cx })?))
         });
         let roles = roles.collect();
         Self {
@@ -78,7 +81,7 @@ impl Endpoint {
             }
             Event::Traffic { entry, tag } => {
                 let role = role(&mut self.roles, entry)?;
-                let host = &mut Host { entry, nic: &mut self.nic, network, cx };
+                let host = &mut HostView { entry, nic: &mut self.nic, network, cx };
                 network.traffic[entry.index()].on_timer(role, tag, host)?;
             }
             Event::Loss { source, sequence } => {
@@ -140,7 +143,7 @@ impl Endpoint {
             return Ok(());
         }
         let role = role(&mut self.roles, entry)?;
-        pattern.on_message(role, source, tag, &mut Host { entry, nic: &mut self.nic, network, cx })
+        pattern.on_message(role, source, tag, &mut HostView { entry, nic: &mut self.nic, network, cx })
     }
 
     #[cold]
@@ -151,7 +154,7 @@ impl Endpoint {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         self.roles.iter_mut().try_for_each(|(entry, role)| {
-            let host = &mut Host { entry: *entry, nic: &mut self.nic, network, cx };
+            let host = &mut HostView { entry: *entry, nic: &mut self.nic, network, cx };
             network.traffic[entry.index()].on_acknowledged(role, sequence, host)
         })
     }
@@ -182,12 +185,12 @@ impl Endpoint {
     }
 
     /// Tells the patterns how far they got here.
-    pub fn finish_traffic(&self, network: &Network, totals: &mut PatternTally) {
+    pub fn finish_traffic(&self, network: &Network, tallies: &mut Keyed<EntryId, Tally>) {
         for (entry, role) in &self.roles {
-            network.traffic[entry.index()].finish(role, totals);
+            network.traffic[entry.index()].finish(role, tallies.at(*entry));
         }
         for (.., Manifest { entry, tag, .. }) in self.incomplete(network) {
-            network.traffic[entry.index()].note_failed(tag, totals);
+            network.traffic[entry.index()].note_failed(tag, tallies.at(entry));
         }
     }
 
@@ -200,7 +203,7 @@ impl Endpoint {
     }
 }
 
-fn role(roles: &mut [(EntryId, Role)], entry: EntryId) -> Result<&mut Role, Impossible> {
+fn role(roles: &mut [(EntryId, AnyState)], entry: EntryId) -> Result<&mut AnyState, Impossible> {
     let place = roles.binary_search_by_key(&entry, |&(entry, _)| entry);
     Ok(&mut roles[place.map_err(|_| impossible!("it has no part in {entry:?}"))?].1)
 }

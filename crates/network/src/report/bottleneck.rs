@@ -8,13 +8,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Max, Time, Warning, statistics};
 
-use super::roughly;
 use super::window::Window;
 use crate::Network;
 use crate::ids::PortId;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, Link};
 use crate::placement::Node;
 use crate::port::{Far, Port};
+use crate::rounding::roughly;
 
 /// A link is full if it sends for this share of the measuring window.
 const FULL: f64 = 0.99;

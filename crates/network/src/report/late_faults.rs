@@ -2,8 +2,8 @@
 
 use warpsim_model::{Time, Warning};
 
-use super::roughly;
 use crate::Network;
+use crate::rounding::roughly;
 
 /// Nothing was sent or delivered after the `end`.
 pub fn warning(end: Time, network: &Network) -> Option<Warning> {

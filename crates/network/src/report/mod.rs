@@ -19,7 +19,7 @@ mod window_stalls;
 use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
 use self::quarters::Quarters;
-pub use self::summary::{conclude, roughly};
+pub use self::summary::conclude;
 pub use self::tables::{finish_endpoint, finish_router, tables};
 pub use self::totals::{Tally, Totals, tally};
 use self::window::Window;
@@ -29,7 +29,7 @@ use crate::ids::{EndpointId, EntryId};
 use crate::keys::Keys;
 use crate::packet::Leg;
 use crate::scenario::{self, Measure, NamedWindow, Record};
-use crate::traffic::Pattern;
+use crate::traffic::AnyPattern;
 
 const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 
@@ -59,7 +59,7 @@ impl Recording {
     }
 
     /// Works out what depends on the traffic, once that is built.
-    pub fn fit_to(&mut self, traffic: &[Box<dyn Pattern>]) {
+    pub fn fit_to(&mut self, traffic: &[Box<dyn AnyPattern>]) {
         if self.seeks_steady_state {
             self.window = Window::steady(traffic);
         }

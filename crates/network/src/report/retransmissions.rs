@@ -2,9 +2,9 @@
 
 use warpsim_model::{Time, Warning};
 
-use super::roughly;
 use super::series::Sample;
 use crate::Network;
+use crate::rounding::roughly;
 
 /// The warning is given if this share of the packets, or more, arrived again.
 const LEAST_SHARE: f64 = 0.01;

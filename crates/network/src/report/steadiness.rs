@@ -4,12 +4,13 @@
 
 use warpsim_model::{Time, Warning};
 
+use super::Totals;
 use super::saturation::{Growth, LEAST_GROWTH, Saturation};
 use super::totals::Messages;
 use super::window::Window;
-use super::{Totals, roughly};
 use crate::Network;
 use crate::ids::EntryId;
+use crate::rounding::roughly;
 use crate::traffic::OfferedLoad;
 
 /// The queues were still filling if every later quarter's latency is above the first's by this factor.

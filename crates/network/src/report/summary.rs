@@ -12,6 +12,7 @@ use super::{Totals, tables};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::link::utilisation;
+use crate::rounding::roughly;
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
@@ -55,9 +56,9 @@ impl<'a> Findings<'a> {
             None if cycle.is_empty() => Ending::Drained(end),
             None => Ending::Deadlocked(end),
         };
-        let patterns = network.traffic.iter().map(|pattern| match ending {
+        let patterns = (0..).map(EntryId).zip(&network.traffic).map(|(entry, pattern)| match ending {
             Ending::Partial => None,
-            _ => pattern.conclude(&totals.patterns),
+            _ => pattern.conclude(totals.patterns.get(&entry).unwrap_or(&Default::default())),
         });
         Self {
             // A packet counts whole where its last bit arrives, so a short window can hold more than fits in it.
@@ -207,11 +208,4 @@ fn spread(latency: &Histogram) -> String {
     let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| roughly(latency.quantile(share) as f64));
     let max = roughly(latency.max() as f64);
     format!("mean {}, p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}", roughly(latency.mean()))
-}
-
-/// To four significant digits.
-pub fn roughly(picoseconds: f64) -> Time {
-    let exact = picoseconds.round() as u64;
-    let step = 10u64.pow(exact.max(1).ilog10().saturating_sub(3));
-    Time((exact + step / 2) / step * step)
 }

@@ -11,7 +11,7 @@ use super::{Delivery, Observation, tables};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::packet::Leg;
-use crate::traffic::PatternTally;
+use crate::traffic;
 
 statistics! {
     /// All that a run counts.
@@ -35,7 +35,7 @@ statistics! {
         pub(super) waiting_endpoints: Sum,
         pub(super) packet_latency: Distribution,
         pub(super) entries: Keyed<EntryId, MessageTally>,
-        pub(super) patterns: PatternTally,
+        pub(super) patterns: Keyed<EntryId, traffic::Tally>,
         /// The bandwidth of all endpoints' links, in bits a second.
         pub(super) capacity: Sum<u128>,
         pub(super) window_stalls: StallTally,
@@ -131,7 +131,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         }
         Observation::Failed { message, tag } => {
             totals.entries.at(message.entry).lost += 1;
-            network.traffic[message.entry.index()].note_failed(tag, &mut totals.patterns);
+            network.traffic[message.entry.index()].note_failed(tag, totals.patterns.at(message.entry));
             tables::record_message(&message, network, output);
         }
         Observation::Answered { entry, asked, answered } => {

@@ -6,7 +6,7 @@ use warpsim_model::{Invalid, Time};
 
 use crate::keys::Keys;
 use crate::scenario::Between;
-use crate::traffic::Pattern;
+use crate::traffic::AnyPattern;
 
 /// A stream that sends less than this share of what the largest does has no say in where the steady state is.
 const MINOR_SHARE: f64 = 0.1;
@@ -40,7 +40,7 @@ impl Window {
 
     /// The later half of the time for which the streams offer their full load. The earlier half is left to the
     /// warm-up, and the result has a warning if that was too little. Without such a time it is the whole run.
-    pub fn steady(traffic: &[Box<dyn Pattern>]) -> Self {
+    pub fn steady(traffic: &[Box<dyn AnyPattern>]) -> Self {
         let Some(Range { start, end }) = full_load(traffic) else { return Self::WHOLE_RUN };
         // The edges are round numbers, since people read and copy them.
         let half = (end - start).0 / 2;
@@ -80,7 +80,7 @@ impl Window {
 }
 
 /// The time for which the largest stream offers its full load, and so do the other major ones that overlap it.
-fn full_load(traffic: &[Box<dyn Pattern>]) -> Option<Range<Time>> {
+fn full_load(traffic: &[Box<dyn AnyPattern>]) -> Option<Range<Time>> {
     let streams = traffic
         .iter()
         .filter_map(|pattern| Some((pattern.volume().wire_time, &pattern.offered_load()?.period)));

@@ -10,10 +10,11 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Keyed, Max, Portable, Sum, Time, Warning, statistics};
 
-use super::{Totals, roughly};
+use super::Totals;
 use crate::ids::EndpointId;
 use crate::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::packet::Packet;
+use crate::rounding::roughly;
 use crate::{Network, round_trip};
 
 /// A round trip counts as free of congestion up to this multiple of the same in an empty network.

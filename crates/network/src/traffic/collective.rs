@@ -1,15 +1,59 @@
 //! Allreduce and all-to-all: groups of endpoints that go through *steps*. In each, an endpoint sends
 //! its messages, and waits for those that are sent to it in that step.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Portable, Random, Time, ensure};
+use warpsim_model::{Bytes, Impossible, Invalid, Portable, Random, Time, Warning, ensure};
 
+use super::blueprint::Blueprint;
+use super::host::Host;
 use super::members::Members;
-use super::sizes::Sizes;
-use super::{Entry, Host, Pattern, Role, TrafficKind, Volume, miscast};
+use super::pattern::Pattern;
+use super::sizes::{Size, Sizes};
+use super::volume::Volume;
+use super::workload::Workload;
 use crate::ids::EndpointId;
-use crate::scenario::Algorithm;
+use crate::key_set::Both;
 use crate::small_map::SmallMap;
+
+pub const ABOUT_ALLREDUCE: &str = "Groups reduce a vector, in steps that each wait for the one before.";
+pub const ABOUT_ALLTOALL: &str = "In each group, everyone sends a message to everyone else.";
+
+#[derive(Deserialize, JsonSchema)]
+pub struct AllreduceKeys {
+    /// The whole vector, which must be fixed.
+    size: Size,
+    /// The order of its exchanges. Default: `"ring"`.
+    #[serde(default)]
+    algorithm: Algorithm,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+enum Algorithm {
+    /// A group of n takes 2(n − 1) steps, each with 1/n of the vector.
+    #[default]
+    Ring,
+    /// A group of n, a power of two, takes 2 log₂ n steps, with partners ever nearer and then ever further.
+    HalvingDoubling,
+}
+
+#[derive(Deserialize, JsonSchema)]
+pub struct AlltoallKeys {
+    /// What one endpoint sends to one other.
+    size: Size,
+}
+
+#[derive(Deserialize, JsonSchema)]
+pub struct GroupKeys {
+    /// Those who take part form consecutive groups of so many, with none left over. Default: one group of all.
+    group_size: Option<u64>,
+    /// How often it is done. Default: `1`.
+    iterations: Option<u64>,
+    /// The pause between iterations. Default: `"0ns"`.
+    #[serde(default)]
+    compute: Time,
+}
 
 pub struct Collective {
     members: Members,
@@ -43,29 +87,41 @@ pub struct Rank {
 }
 
 impl Collective {
-    pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, start, .. } = entry;
-        let members = entry.members.clone();
-        let sizes = Sizes::new("size", &given.size, entry, inputs)?;
-        if given.kind == TrafficKind::Allreduce && matches!(sizes, Sizes::Measured(_)) {
-            return Err(keys.invalid(
-                "size",
-                "all ranks of an allreduce have the same vector",
-                "give one size, such as \"1MiB\"",
-            ));
+    pub fn allreduce(
+        Both(own, given): Both<AllreduceKeys, GroupKeys>,
+        entry: &mut Blueprint,
+    ) -> Result<Self, Invalid> {
+        let sizes = Sizes::new("size", &own.size, entry)?;
+        if matches!(sizes, Sizes::Measured(_)) {
+            let problem = "all ranks of an allreduce have the same vector";
+            return Err(entry.keys.invalid("size", problem, "give one size, such as \"1MiB\""));
         }
+        let schedule =
+            if own.algorithm == Algorithm::Ring { Schedule::Ring } else { Schedule::HalvingDoubling };
+        Self::new(schedule, sizes, given, entry)
+    }
+
+    pub fn alltoall(
+        Both(own, given): Both<AlltoallKeys, GroupKeys>,
+        entry: &mut Blueprint,
+    ) -> Result<Self, Invalid> {
+        Self::new(Schedule::AllToAll, Sizes::new("size", &own.size, entry)?, given, entry)
+    }
+
+    fn new(schedule: Schedule, sizes: Sizes, given: GroupKeys, entry: &Blueprint) -> Result<Self, Invalid> {
+        let (keys, start, members) = (entry.keys, entry.start, entry.members.clone());
         let whole = u64::from(members.count);
         let group_size =
-            keys.within("group_size", given.group_size.or(Some(whole)), 2..=whole.max(2))? as u32;
+            keys.within("group_size", given.group_size.unwrap_or(whole), 2..=whole.max(2))? as u32;
         if !members.count.is_multiple_of(group_size) {
             let problem = format!("{whole} endpoints do not divide into groups of {group_size}");
             return Err(keys.invalid("group_size", problem, "change it, or the `endpoints` that take part"));
         }
-        let (schedule, steps_per_iteration) = match (given.kind, given.algorithm) {
-            (TrafficKind::Alltoall, _) => (Schedule::AllToAll, 1),
-            (_, Algorithm::Ring) => (Schedule::Ring, 2 * (group_size - 1)),
-            _ if group_size.is_power_of_two() => (Schedule::HalvingDoubling, 2 * group_size.ilog2()),
-            _ => {
+        let steps_per_iteration = match schedule {
+            Schedule::AllToAll => 1,
+            Schedule::Ring => 2 * (group_size - 1),
+            Schedule::HalvingDoubling if group_size.is_power_of_two() => 2 * group_size.ilog2(),
+            Schedule::HalvingDoubling => {
                 let problem = format!("a group of {group_size} can't be halved down to one");
                 return Err(keys.invalid(
                     "group_size",
@@ -74,8 +130,8 @@ impl Collective {
                 ));
             }
         };
-        let iterations = keys.repeats("iterations", given.iterations.or(Some(1)))?;
-        let compute = keys.delay("compute", Some(given.compute))?;
+        let iterations = keys.repeats("iterations", given.iterations.unwrap_or(1))?;
+        let compute = keys.delay("compute", given.compute)?;
         let (steps, volume) = (iterations.saturating_mul(steps_per_iteration), Volume::default());
         let mut this =
             Self { members, start, schedule, sizes, group_size, steps_per_iteration, steps, compute, volume };
@@ -83,7 +139,7 @@ impl Collective {
         Ok(this)
     }
 
-    fn estimate(&self, iterations: u32, entry: &Entry) -> Result<Volume, Invalid> {
+    fn estimate(&self, iterations: u32, entry: &Blueprint) -> Result<Volume, Invalid> {
         let &Self { schedule, steps_per_iteration, compute, .. } = self;
         let whole = f64::from(self.members.count);
         // Only halving and doubling has steps of different sizes, and it has few.
@@ -137,15 +193,19 @@ impl Collective {
         self.members.at(rank - place + partner)
     }
 
-    fn send_step(&self, &mut Rank { rank, step, .. }: &mut Rank, host: &mut Host) -> Result<(), Impossible> {
+    fn send_step(
+        &self,
+        &mut Rank { rank, step, .. }: &mut Rank,
+        host: &mut dyn Host,
+    ) -> Result<(), Impossible> {
         (1..=self.fan_out()).try_for_each(|nth| {
-            let size = self.part_in(step, self.sizes.draw(host.cx.random()));
-            host.send(self.partner(rank, step, nth), size, step)
+            let size = self.part_in(step, self.sizes.draw(host.random()));
+            host.send(self.partner(rank, step, nth), size, step).map(drop)
         })
     }
 
     /// Goes through all the steps whose messages have come.
-    fn advance(&self, rank: &mut Rank, host: &mut Host) -> Result<(), Impossible> {
+    fn advance(&self, rank: &mut Rank, host: &mut dyn Host) -> Result<(), Impossible> {
         while !rank.computing && *rank.received.entry(rank.step, || 0) == self.fan_out() {
             rank.received.remove(rank.step);
             rank.step += 1;
@@ -161,19 +221,15 @@ impl Collective {
 }
 
 impl Pattern for Collective {
-    fn start(&self, host: &mut Host) -> Option<Role> {
+    type State = Rank;
+
+    fn start(&self, host: &mut dyn Host) -> Option<Rank> {
         let rank = self.members.rank_of(host.me()).filter(|_| self.steps > 0)?;
         host.set_timer(self.start, 0);
-        Some(Role::Collective(Box::new(Rank {
-            rank,
-            step: 0,
-            computing: true,
-            received: SmallMap::default(),
-        })))
+        Some(Rank { rank, step: 0, computing: true, received: SmallMap::default() })
     }
 
-    fn on_timer(&self, role: &mut Role, _: u32, host: &mut Host) -> Result<(), Impossible> {
-        let Role::Collective(rank) = role else { return Err(miscast(role)) };
+    fn on_timer(&self, rank: &mut Rank, _: u32, host: &mut dyn Host) -> Result<(), Impossible> {
         rank.computing = false;
         self.send_step(rank, host)?;
         self.advance(rank, host)
@@ -181,12 +237,11 @@ impl Pattern for Collective {
 
     fn on_message(
         &self,
-        role: &mut Role,
+        rank: &mut Rank,
         source: EndpointId,
         step: u32,
-        host: &mut Host,
+        host: &mut dyn Host,
     ) -> Result<(), Impossible> {
-        let Role::Collective(rank) = role else { return Err(miscast(role)) };
         let received = rank.received.entry(step, || 0);
         ensure!(
             step >= rank.step && *received < self.fan_out(),
@@ -196,21 +251,24 @@ impl Pattern for Collective {
         self.advance(rank, host)
     }
 
+    fn is_waiting(&self, rank: &Rank) -> bool {
+        rank.step < self.steps
+    }
+}
+
+impl Workload for Collective {
+    fn volume(&self) -> Volume {
+        self.volume
+    }
+
     /// It is drawn from the first step. Where steps differ, that is one of the two with the most packets.
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
-        let [rank, other] = [self.members.count, self.fan_out()].map(|count| random.below(count.into()) as u32);
+        let [rank, other] =
+            [self.members.count, self.fan_out()].map(|count| random.below(count.into()) as u32);
         Some((self.members.at(rank), self.partner(rank, 0, 1 + other)))
     }
 
-    fn is_waiting(&self, role: &Role) -> bool {
-        matches!(role, Role::Collective(rank) if rank.step < self.steps)
-    }
-
-    fn sizes(&self) -> Vec<&Sizes> {
-        vec![&self.sizes]
-    }
-
-    fn volume(&self) -> Volume {
-        self.volume
+    fn warnings(&self) -> Vec<Warning> {
+        Vec::from_iter(self.sizes.warning())
     }
 }

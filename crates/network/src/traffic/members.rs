@@ -1,17 +1,32 @@
-//! The endpoints that take part in something. Each has a *rank* among them, from 0.
+//! The endpoints that take part in something.
 
 use std::sync::Arc;
 
+use schemars::JsonSchema;
+use serde::Deserialize;
 use warpsim_model::Invalid;
 
-use crate::Network;
 use crate::divisor::Divisor;
 use crate::ids::EndpointId;
 use crate::keys::Keys;
-use crate::scenario::Selection;
+use crate::numbering::Numbering;
 
+/// Evenly spaced endpoints.
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Selection {
+    /// The number of the first endpoint. Default: `0`.
+    first: u64,
+    /// How many there are. Default: as many as fit.
+    count: Option<u64>,
+    /// The step from one number to the next. Default: `1`.
+    stride: Option<u64>,
+}
+
+/// Some endpoints, each with a *rank* among them, from 0.
 #[derive(Clone, Debug)]
 pub struct Members {
+    /// At least one.
     pub count: u32,
     ranking: Ranking,
 }
@@ -28,8 +43,12 @@ enum Ranking {
 
 impl Members {
     /// Where the network's numbers have gaps, a selection passes over those that no endpoint has.
-    pub fn new(given: Selection, keys: Keys, key: &str, network: &Network) -> Result<Self, Invalid> {
-        let numbering = &network.placement.numbering;
+    pub(super) fn new(
+        given: Selection,
+        keys: Keys,
+        key: &str,
+        numbering: &Numbering,
+    ) -> Result<Self, Invalid> {
         let numbers = numbering.last().0 + 1;
         let first = keys.member(&format!("{key}.first"), Some(given.first), "endpoint", numbers)?;
         let stride = keys.count(&format!("{key}.stride"), given.stride.or(Some(1)))?;
@@ -59,6 +78,7 @@ impl Members {
         Ok(Self { count, ..all })
     }
 
+    /// An endpoint's rank, if it is one of them.
     #[inline]
     pub fn rank_of(&self, endpoint: EndpointId) -> Option<u32> {
         let rank = match &self.ranking {
@@ -71,6 +91,7 @@ impl Members {
         (rank < self.count).then_some(rank)
     }
 
+    /// The endpoint that has a rank.
     #[inline]
     pub fn at(&self, rank: u32) -> EndpointId {
         match &self.ranking {

@@ -1,20 +1,46 @@
 //! Closed-loop traffic: each client asks a server, waits for the response, thinks, and asks again.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Inputs, Invalid, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Invalid, Portable, Random, Time, Warning, ensure};
 
-use super::members::Members;
-use super::sizes::Sizes;
+use super::blueprint::Blueprint;
+use super::host::Host;
+use super::members::{Members, Selection};
+use super::pattern::Pattern;
+use super::sizes::{Size, Sizes};
+use super::volume::Volume;
+use super::workload::Workload;
 use super::zipf::Zipf;
-use super::{Entry, Host, Pattern, Role, Volume, miscast};
 use crate::ids::EndpointId;
-use crate::report::Observation;
+
+pub const ABOUT: &str = "Each endpoint asks a server, waits for the response, thinks, and asks again.";
 
 /// The tags of messages.
 const REQUEST: u32 = 0;
 const RESPONSE: u32 = 1;
 /// The tag of a client's timer. A server's is the client that it has finished serving.
 const THOUGHT: u32 = u32::MAX;
+
+#[derive(Deserialize, JsonSchema)]
+pub struct RpcKeys {
+    /// The endpoints that serve. The first is the most popular.
+    servers: Selection,
+    /// The k-th most popular destination is chosen in proportion to 1/k to this power.
+    exponent: f64,
+    /// How many requests each client makes.
+    requests: u64,
+    /// The payload of a request.
+    request_size: Size,
+    /// The payload of a response.
+    response_size: Size,
+    /// How long a server works on a request. It serves one at a time. Default: `"0ns"`.
+    #[serde(default)]
+    service_time: Time,
+    /// From a response to the next request. Default: `"0ns"`.
+    #[serde(default)]
+    think_time: Time,
+}
 
 pub struct Rpc {
     clients: Members,
@@ -40,16 +66,16 @@ pub struct Party {
 }
 
 impl Rpc {
-    pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, start, network, .. } = entry;
+    pub fn new(given: RpcKeys, entry: &mut Blueprint) -> Result<Self, Invalid> {
+        let (keys, start) = (entry.keys, entry.start);
         let clients = entry.members.clone();
-        let servers = Members::new(keys.required("servers", given.servers)?, keys, "servers", network)?;
+        let servers = entry.selection("servers", given.servers)?;
         let requests = keys.repeats("requests", given.requests)?;
-        let request_size = Sizes::new("request_size", &given.request_size, entry, inputs)?;
-        let response_size = Sizes::new("response_size", &given.response_size, entry, inputs)?;
+        let request_size = Sizes::new("request_size", &given.request_size, entry)?;
+        let response_size = Sizes::new("response_size", &given.response_size, entry)?;
         let (request, response) = (request_size.cost(entry), response_size.cost(entry));
-        let service_time = keys.delay("service_time", Some(given.service_time))?;
-        let think_time = keys.delay("think_time", Some(given.think_time))?;
+        let service_time = keys.delay("service_time", given.service_time)?;
+        let think_time = keys.delay("think_time", given.think_time)?;
         let (each, all) = (f64::from(requests), f64::from(requests) * f64::from(clients.count));
         let serving = all / f64::from(servers.count) * response.wire_time.max(service_time.0 as f64);
         let asking = each * (think_time.0 as f64 + request.wire_time);
@@ -65,7 +91,7 @@ impl Rpc {
         };
         // One server may get nearly all the requests. Even then it must be done by half of the `HORIZON`.
         entry.end("service_time", 0.0, all * service_time.0 as f64 / 32.0)?;
-        let popularity = Zipf::new(servers.count, entry)?;
+        let popularity = Zipf::new(servers.count, given.exponent, keys)?;
         Ok(Self {
             clients,
             servers,
@@ -82,39 +108,39 @@ impl Rpc {
 }
 
 impl Pattern for Rpc {
-    fn start(&self, host: &mut Host) -> Option<Role> {
+    type State = Party;
+
+    fn start(&self, host: &mut dyn Host) -> Option<Party> {
         let requests_left = self.clients.rank_of(host.me()).map_or(0, |_| self.requests);
         if requests_left > 0 {
             host.set_timer(self.start, THOUGHT);
         } else {
             self.servers.rank_of(host.me())?;
         }
-        Some(Role::Rpc(Party { requests_left, awaits: None, asked_at: Time::ZERO, serving_until: Time::ZERO }))
+        Some(Party { requests_left, awaits: None, asked_at: Time::ZERO, serving_until: Time::ZERO })
     }
 
-    fn on_timer(&self, role: &mut Role, tag: u32, host: &mut Host) -> Result<(), Impossible> {
-        let Role::Rpc(party) = role else { return Err(miscast(role)) };
+    fn on_timer(&self, party: &mut Party, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
         if tag != THOUGHT {
-            let size = self.response_size.draw(host.cx.random());
-            return host.send(EndpointId(tag), size, RESPONSE);
+            let size = self.response_size.draw(host.random());
+            return host.send(EndpointId(tag), size, RESPONSE).map(drop);
         }
-        let server = self.servers.at(self.popularity.draw(None, host.cx.random()));
+        let server = self.servers.at(self.popularity.draw(None, host.random()));
         party.requests_left -= 1;
         party.awaits = Some(server);
-        party.asked_at = host.cx.now();
-        let size = self.request_size.draw(host.cx.random());
-        host.send(server, size, REQUEST)
+        party.asked_at = host.now();
+        let size = self.request_size.draw(host.random());
+        host.send(server, size, REQUEST).map(drop)
     }
 
     fn on_message(
         &self,
-        role: &mut Role,
+        party: &mut Party,
         source: EndpointId,
         tag: u32,
-        host: &mut Host,
+        host: &mut dyn Host,
     ) -> Result<(), Impossible> {
-        let Role::Rpc(party) = role else { return Err(miscast(role)) };
-        let now = host.cx.now();
+        let now = host.now();
         if tag == REQUEST {
             party.serving_until = party.serving_until.max(now) + self.service_time;
             host.set_timer(party.serving_until - now, source.0);
@@ -122,11 +148,21 @@ impl Pattern for Rpc {
         }
         ensure!(party.awaits == Some(source), "a response came from {source:?} without a request");
         party.awaits = None;
-        host.cx.observe(Observation::Answered { entry: host.entry, asked: party.asked_at, answered: now });
+        host.record_response(party.asked_at);
         if party.requests_left > 0 {
             host.set_timer(self.think_time, THOUGHT);
         }
         Ok(())
+    }
+
+    fn is_waiting(&self, party: &Party) -> bool {
+        party.awaits.is_some()
+    }
+}
+
+impl Workload for Rpc {
+    fn volume(&self) -> Volume {
+        self.volume
     }
 
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
@@ -134,19 +170,11 @@ impl Pattern for Rpc {
         Some((client, self.servers.at(self.popularity.draw(None, random))))
     }
 
+    fn warnings(&self) -> Vec<Warning> {
+        self.request_size.warning().into_iter().chain(self.response_size.warning()).collect()
+    }
+
     fn has_responses(&self) -> bool {
         true
-    }
-
-    fn is_waiting(&self, role: &Role) -> bool {
-        matches!(role, Role::Rpc(party) if party.awaits.is_some())
-    }
-
-    fn sizes(&self) -> Vec<&Sizes> {
-        vec![&self.request_size, &self.response_size]
-    }
-
-    fn volume(&self) -> Volume {
-        self.volume
     }
 }

@@ -1,10 +1,13 @@
 //! How large messages are: all alike, or drawn from a measured distribution.
 
-use warpsim_model::{Bytes, Inputs, Invalid, Random, Warning};
+use schemars::JsonSchema;
+use serde::{Deserialize, Deserializer};
+use warpsim_model::{Bytes, Invalid, Random, Warning};
 
-use super::Entry;
-use crate::scenario::{self, Size};
+use super::blueprint::Blueprint;
+use super::volume::Cost;
 use crate::text_file;
+use crate::text_or_table::text_or_table;
 
 const FORM: &str = "write a size in bytes and the share of messages that are no larger, as in `4096 0.5`, \
                     in ascending order and ending at 1 or 100";
@@ -13,8 +16,39 @@ const ROUNDING: f64 = 1e-3;
 /// A distribution whose median is below this may count packets, as the well-known web search and data mining ones do.
 const SUSPECT_MEDIAN: u64 = 100;
 
-pub enum Sizes {
+/// The size of messages: a quantity such as `"64KiB"`, or `{ cdf = "FILE" }` to draw each one's from a
+/// measured distribution.
+#[derive(Clone, Debug, JsonSchema)]
+#[schemars(untagged)]
+pub enum Size {
+    /// The size of every message.
     Fixed(Bytes),
+    /// A measured distribution of sizes.
+    Measured(SizeFile),
+}
+
+/// A measured distribution of sizes.
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SizeFile {
+    /// A file with lines of bytes and cumulative share, ascending to 1 or to 100.
+    cdf: String,
+    /// What a size of 1 in the file stands for: `"1460B"`, say, if it counts packets. Default: `"1B"`.
+    unit: Option<Bytes>,
+}
+
+impl<'de> Deserialize<'de> for Size {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = "a size in quotes, such as \"64KiB\", or { cdf = \"FILE\" }";
+        text_or_table(deserializer, expected, Self::Fixed, Self::Measured)
+    }
+}
+
+/// The sizes that a key of the type [`Size`] stands for.
+pub enum Sizes {
+    /// All are alike.
+    Fixed(Bytes),
+    /// Each is drawn at random.
     Measured(Distribution),
 }
 
@@ -31,26 +65,14 @@ pub struct Band {
     cumulative: f64,
 }
 
-/// What one message takes on average.
-#[derive(Clone, Copy)]
-pub struct Cost {
-    pub packets: f64,
-    /// How long it takes to leave an endpoint, in picoseconds.
-    pub wire_time: f64,
-}
-
 impl Sizes {
-    pub(super) fn new(
-        key: &str,
-        given: &Option<Size>,
-        entry: &Entry,
-        inputs: &mut dyn Inputs,
-    ) -> Result<Self, Invalid> {
-        match entry.keys.required(key, given.as_ref())? {
+    /// Checks the value of `key`, and reads any file that it names.
+    pub fn new(key: &str, given: &Size, entry: &mut Blueprint) -> Result<Self, Invalid> {
+        match given {
             &Size::Fixed(size) => {
-                entry.keys.within(key, Some(size), Bytes(1)..=entry.largest_message()).map(Self::Fixed)
+                entry.keys.within(key, size, Bytes(1)..=entry.largest_message()).map(Self::Fixed)
             }
-            Size::Measured(given) => Distribution::new(key, given, entry, inputs).map(Self::Measured),
+            Size::Measured(given) => Distribution::new(key, given, entry).map(Self::Measured),
         }
     }
 
@@ -62,6 +84,7 @@ impl Sizes {
         }
     }
 
+    /// The size of the next message. A fixed one draws no random number.
     #[inline]
     pub fn draw(&self, random: &mut Random) -> Bytes {
         match self {
@@ -76,7 +99,7 @@ impl Sizes {
     }
 
     /// The mean square of a size, over the square of the mean.
-    pub(super) fn burstiness(&self) -> f64 {
+    pub fn burstiness(&self) -> f64 {
         let Self::Measured(Distribution { bands, .. }) = self else { return 1.0 };
         let (mut mean, mut square, mut below) = (0.0, 0.0, 0.0);
         for band in bands {
@@ -88,13 +111,13 @@ impl Sizes {
         square / (mean * mean)
     }
 
-    /// It is exact, headers and all, so that a stream's `load` holds.
-    pub(super) fn cost(&self, entry: &Entry) -> Cost {
+    /// What a message takes on average. It is exact, headers and all, so that a stream's `load` holds.
+    pub fn cost(&self, entry: &Blueprint) -> Cost {
         let bands = match self {
             Self::Fixed(size) => return entry.cost(*size),
             Self::Measured(distribution) => &distribution.bands,
         };
-        let mtu = u128::from(entry.network.transport.mtu);
+        let mtu = u128::from(entry.mtu().0);
         let packets_of_all_up_to = |size: u64| {
             let (full, rest) = (u128::from(size) / mtu, u128::from(size) % mtu);
             mtu * full * (full + 1) / 2 + rest * (full + 1)
@@ -111,16 +134,11 @@ impl Sizes {
 }
 
 impl Distribution {
-    fn new(
-        key: &str,
-        given: &scenario::Distribution,
-        entry: &Entry,
-        inputs: &mut dyn Inputs,
-    ) -> Result<Self, Invalid> {
+    fn new(key: &str, given: &SizeFile, entry: &mut Blueprint) -> Result<Self, Invalid> {
         let (keys, path, largest) = (entry.keys, &given.cdf, entry.largest_message());
         let unit = keys.within(&format!("{key}.unit"), given.unit.or(Some(Bytes(1))), Bytes(1)..=largest)?;
         let file_key = format!("{key}.cdf");
-        let bands = parse(&text_file::read(keys, &file_key, path, inputs)?, unit, largest).map_err(
+        let bands = parse(&text_file::read(keys, &file_key, path, entry.inputs)?, unit, largest).map_err(
             |(line, problem)| keys.invalid(&file_key, format!("{path}, line {line}: {problem}"), FORM),
         )?;
         let median = median(&bands);

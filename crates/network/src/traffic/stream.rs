@@ -2,24 +2,77 @@
 
 use std::ops::Range;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Impossible, Inputs, Invalid, Random, Time};
+use warpsim_model::{Bandwidth, Impossible, Invalid, Portable, Random, Time, Warning};
 
+use super::blueprint::Blueprint;
+use super::host::Host;
 use super::members::Members;
-use super::shuffle::Shuffle;
-use super::sizes::Sizes;
-use super::zipf::Zipf;
-use super::{Drawn, Entry, Host, LONGEST, OfferedLoad, Pattern, Role, TrafficKind, Volume, miscast};
-use crate::Network;
-use crate::endpoint::Submission;
+use super::pattern::Pattern;
+use super::sizes::{Size, Sizes};
+use super::volume::{LONGEST, OfferedLoad, Volume};
+use super::workload::{Drawn, Workload};
 use crate::ids::EndpointId;
-use crate::link::LinkKind;
-use crate::scenario::Arrivals;
+use crate::key_set::{Both, KeySet};
 
 /// With fewer messages from each endpoint, a stream is a burst, and never settles at its load.
 const FEWEST_FOR_A_LOAD: u32 = 10;
 
-pub struct Stream {
+/// Where the messages of a [`Stream`] go.
+pub trait Destinations: Sized + Send + Sync {
+    /// Its keys, besides those that all streams have.
+    type Keys: KeySet;
+
+    /// Whether messages go to the other members, so that there must be two at least.
+    const ARE_MEMBERS: bool = true;
+
+    /// Checks its keys.
+    fn new(given: Self::Keys, entry: &mut Blueprint) -> Result<Self, Invalid>;
+
+    /// Where the next message of the member with this rank goes.
+    fn draw(&self, rank: u32, members: &Members, random: &mut Random) -> EndpointId;
+
+    /// Whether a member sends at all.
+    fn sends(&self, _rank: u32, _members: &Members) -> bool {
+        true
+    }
+
+    /// How many endpoints share the receiving.
+    fn receivers(&self, members: &Members) -> u32 {
+        members.count
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+pub struct StreamKeys {
+    /// How many messages each endpoint sends. Give this or `duration`. Default: none.
+    messages: Option<u64>,
+    /// For how long each endpoint creates messages, in place of `messages`. Default: none.
+    duration: Option<Time>,
+    /// When the messages are created. Default: `"poisson"`.
+    #[serde(default)]
+    arrivals: Arrivals,
+    /// The payload of a message. `{ cdf = "FILE" }` draws each one's from a file with lines of bytes and cumulative
+    /// share, and `{ cdf = "FILE", unit = "1460B" }` from one that counts packets.
+    size: Size,
+    /// The share of its link, above 0 and up to 1, that an endpoint's wire bits fill. Poisson arrivals need it.
+    /// Default: none.
+    load: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+enum Arrivals {
+    /// At random times, as often as `load` asks.
+    #[default]
+    Poisson,
+    /// All at `start`. It needs `messages`, and no `load`.
+    Together,
+}
+
+/// Open-loop traffic, with the keys of `uniform` and any [`Destinations`].
+pub struct Stream<D> {
     members: Members,
     /// No message is created outside it.
     period: Range<Time>,
@@ -29,7 +82,7 @@ pub struct Stream {
     /// The mean gap between messages, times the bandwidth of the endpoint's link. There is none if they are all
     /// created together.
     bit_picoseconds: Option<f64>,
-    destinations: Destinations,
+    destinations: D,
     offered_load: Option<OfferedLoad>,
     volume: Volume,
 }
@@ -42,11 +95,11 @@ enum Length {
 }
 
 impl Length {
-    fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, .. } = entry;
+    fn new(given: &StreamKeys, entry: &mut Blueprint) -> Result<Self, Invalid> {
+        let keys = entry.keys;
         let mut ignore = |key: &str, is_given: bool, reason: &str| {
             if is_given {
-                inputs.ignore(&format!("{}.{key}", keys.0), reason);
+                entry.ignore(key, reason);
             }
         };
         if given.arrivals == Arrivals::Together {
@@ -87,52 +140,25 @@ pub struct Source {
     messages_left: u32,
 }
 
-enum Destinations {
-    Uniform,
-    /// Each sends to the next in a random circle, so none sends to itself.
-    Permutation(Shuffle),
-    Shift(u32),
-    Zipf(Zipf, Shuffle),
-    Incast(Vec<EndpointId>),
-}
-
-impl Destinations {
-    /// How many endpoints share the receiving.
-    fn count(&self, members: &Members) -> f64 {
-        if let Self::Incast(to) = self { to.len() as f64 } else { members.count.into() }
-    }
-}
-
-impl Stream {
-    pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let &Entry { given, keys, start, network, mut random, .. } = entry;
-        let members = entry.members.clone();
-        let length = Length::new(entry, inputs)?;
-        let sizes = Sizes::new("size", &given.size, entry, inputs)?;
+impl<D: Destinations> Stream<D> {
+    /// The function to list it with.
+    pub fn new(Both(given, own): Both<StreamKeys, D::Keys>, entry: &mut Blueprint) -> Result<Self, Invalid> {
+        let (keys, start, members) = (entry.keys, entry.start, entry.members.clone());
+        let length = Length::new(&given, entry)?;
+        let sizes = Sizes::new("size", &given.size, entry)?;
         let cost = sizes.cost(entry);
         let load = match given.arrivals {
             Arrivals::Poisson => Some(keys.within("load", given.load, 1e-9..=1.0)?),
             Arrivals::Together => None,
         };
-        let shuffle = Shuffle::new(members.count, &mut random);
-        let destinations = match given.kind {
-            TrafficKind::Incast => {
-                let to = keys.required("to", given.to.as_ref().filter(|to| !to.is_empty()))?;
-                let to = to.iter().map(|&to| network.placement.numbering.named(keys, "to", Some(to)));
-                Destinations::Incast(to.collect::<Result<_, _>>()?)
-            }
-            _ if members.count < 2 => {
-                return Err(keys.invalid(
-                    "endpoints",
-                    "one endpoint has no other to send to",
-                    "let two or more take part",
-                ));
-            }
-            TrafficKind::Shift => Destinations::Shift(shift(entry)?),
-            TrafficKind::Permutation => Destinations::Permutation(shuffle),
-            TrafficKind::Zipf => Destinations::Zipf(Zipf::new(members.count, entry)?, shuffle),
-            _ => Destinations::Uniform,
-        };
+        if D::ARE_MEMBERS && members.count < 2 {
+            return Err(keys.invalid(
+                "endpoints",
+                "one endpoint has no other to send to",
+                "let two or more take part",
+            ));
+        }
+        let destinations = D::new(own, entry)?;
         let gap = cost.wire_time / load.unwrap_or(1.0);
         let (messages, period, each) = match length {
             Length::Messages(messages) => (messages, start..Time::MAX, f64::from(messages)),
@@ -141,64 +167,39 @@ impl Stream {
         let all = each * f64::from(members.count);
         let end = entry.end(length.key(), each * cost.packets, each * gap)?;
         let wire_time = all * cost.wire_time;
-        let end = end.max(start + Time((wire_time / destinations.count(&members)) as u64).min(LONGEST));
+        let end = end
+            .max(start + Time((wire_time / f64::from(destinations.receivers(&members))) as u64).min(LONGEST));
         let volume =
             Volume { messages: all, packets: all * cost.packets, at_once: 0.0, wire_time, start, end };
-        let bit_picoseconds = load.map(|_| gap * network.links.given.bandwidth.0 as f64);
-        let bandwidth = network.links[network.topology.endpoint_link(members.at(0))].bandwidth;
-        let offered_load = bit_picoseconds.map(|bit_picoseconds| bit_picoseconds / bandwidth.0 as f64).map(|gap| {
-            OfferedLoad {
-                period: start..start + length.at_full_load(gap),
-                sources: members.count,
-                gap,
-                burstiness: sizes.burstiness(),
-                wire_time: cost.wire_time,
-                length_key: length.key(),
-            }
-        });
+        let bit_picoseconds = load.map(|_| gap * entry.given_bandwidth().0 as f64);
+        let bandwidth = entry.bandwidth_of(members.at(0));
+        let offered_load =
+            bit_picoseconds.map(|bit_picoseconds| bit_picoseconds / bandwidth.0 as f64).map(|gap| {
+                OfferedLoad {
+                    period: start..start + length.at_full_load(gap),
+                    sources: members.count,
+                    gap,
+                    burstiness: sizes.burstiness(),
+                    wire_time: cost.wire_time,
+                    length_key: length.key(),
+                }
+            });
         Ok(Self { members, period, messages, sizes, bit_picoseconds, destinations, offered_load, volume })
     }
 
-    fn destination(&self, rank: u32, random: &mut Random) -> EndpointId {
-        let count = self.members.count;
-        self.members.at(match &self.destinations {
-            Destinations::Uniform => {
-                let other = random.below((count - 1).into()) as u32;
-                other + u32::from(other >= rank)
-            }
-            Destinations::Permutation(circle) => circle.at((circle.place_of(rank) + 1) % count),
-            Destinations::Shift(by) => (rank + by) % count,
-            Destinations::Zipf(zipf, ranking) => ranking.at(zipf.draw(Some(ranking.place_of(rank)), random)),
-            Destinations::Incast(to) => return to[rank as usize % to.len()],
-        })
-    }
-
-    /// The time between two messages of an endpoint that has this link.
-    fn gap(&self, link: LinkKind, network: &Network, random: &mut Random) -> Time {
+    /// The time between two messages of an endpoint whose link has this bandwidth.
+    #[inline]
+    fn gap(&self, link: Bandwidth, random: &mut Random) -> Time {
         let Some(bit_picoseconds) = self.bit_picoseconds else { return Time::ZERO };
-        let mean = bit_picoseconds / network.links[link].bandwidth.0 as f64;
-        random.exponential(Time((mean + 0.5) as u64))
+        random.exponential(Time((bit_picoseconds / link.0 as f64 + 0.5) as u64))
     }
 
     /// The timer's tag is the endpoint's rank.
-    fn await_next(&self, after: Time, rank: u32, host: &mut Host) {
-        let gap = self.gap(host.nic.port.link, host.network, host.cx.random());
-        let delay = after.saturating_add(gap);
-        if host.cx.now().saturating_add(delay) < self.period.end {
+    #[inline]
+    fn await_next(&self, delay: Time, rank: u32, host: &mut dyn Host) {
+        if host.now().saturating_add(delay) < self.period.end {
             host.set_timer(delay, rank);
         }
-    }
-}
-
-/// How many places ahead each endpoint's destination is.
-fn shift(entry: &Entry) -> Result<u32, Invalid> {
-    let (by, count) = (entry.keys.required("by", entry.given.by)?, entry.members.count);
-    match by.rem_euclid(count.into()) {
-        0 => {
-            let problem = format!("with a shift of {by}, each of the {count} endpoints would send to itself");
-            Err(entry.keys.invalid("by", problem, format!("use a value from 1 to {}", count - 1)))
-        }
-        ahead => Ok(ahead as u32),
     }
 }
 
@@ -210,55 +211,59 @@ fn first_decile_of_gaps(gaps: u32) -> f64 {
     gaps * root * root * root
 }
 
-impl Pattern for Stream {
-    fn start(&self, host: &mut Host) -> Option<Role> {
-        let rank = self.members.rank_of(host.me()).filter(|_| self.messages > 0)?;
-        if matches!(self.destinations, Destinations::Incast(_))
-            && self.destination(rank, host.cx.random()) == host.me()
-        {
+impl<D: Destinations> Pattern for Stream<D> {
+    type State = Source;
+
+    fn start(&self, host: &mut dyn Host) -> Option<Source> {
+        let rank = self.members.rank_of(host.me())?;
+        if self.messages == 0 || !self.destinations.sends(rank, &self.members) {
             return None;
         }
-        self.await_next(self.period.start, rank, host);
-        Some(Role::Stream(Source { messages_left: self.messages }))
+        let gap = self.gap(host.bandwidth(), host.random());
+        self.await_next(self.period.start.saturating_add(gap), rank, host);
+        Some(Source { messages_left: self.messages })
     }
 
-    fn on_timer(&self, role: &mut Role, rank: u32, host: &mut Host) -> Result<(), Impossible> {
-        let Role::Stream(Source { messages_left }) = role else { return Err(miscast(role)) };
-        let random = *host.cx.random();
-        *messages_left -= 1;
-        if *messages_left > 0 {
-            self.await_next(Time::ZERO, rank, host);
+    fn on_timer(&self, source: &mut Source, rank: u32, host: &mut dyn Host) -> Result<(), Impossible> {
+        let (link, random) = (host.bandwidth(), host.random());
+        let before = *random;
+        source.messages_left -= 1;
+        let gap = (source.messages_left > 0).then(|| self.gap(link, random));
+        let (destination, size) =
+            (self.destinations.draw(rank, &self.members, random), self.sizes.draw(random));
+        if let Some(gap) = gap {
+            self.await_next(gap, rank, host);
         }
-        let destination = self.destination(rank, host.cx.random());
-        let size = self.sizes.draw(host.cx.random());
-        host.submit(Submission { destination, size, entry: host.entry, tag: 0, random })
+        host.send_drawn(destination, size, 0, before).map(drop)
     }
+}
 
-    fn regenerate(&self, source: EndpointId, network: &Network, random: &mut Random) -> Option<Drawn> {
-        let rank = self.members.rank_of(source)?;
-        let gap = self.gap(network.topology.endpoint_link(source), network, random);
-        let destination = self.destination(rank, random);
-        Some(Drawn { destination, size: self.sizes.draw(random), gap })
+impl<D: Destinations> Workload for Stream<D> {
+    fn volume(&self) -> Volume {
+        self.volume
     }
 
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
         let rank = random.below(self.members.count.into()) as u32;
-        Some((self.members.at(rank), self.destination(rank, random)))
-    }
-
-    fn reacts(&self) -> bool {
-        false
+        Some((self.members.at(rank), self.destinations.draw(rank, &self.members, random)))
     }
 
     fn offered_load(&self) -> Option<&OfferedLoad> {
         self.offered_load.as_ref()
     }
 
-    fn sizes(&self) -> Vec<&Sizes> {
-        vec![&self.sizes]
+    fn warnings(&self) -> Vec<Warning> {
+        Vec::from_iter(self.sizes.warning())
     }
 
-    fn volume(&self) -> Volume {
-        self.volume
+    fn reacts(&self) -> bool {
+        false
+    }
+
+    fn regenerate(&self, source: EndpointId, link: Bandwidth, random: &mut Random) -> Option<Drawn> {
+        let rank = self.members.rank_of(source)?;
+        let gap = self.gap(link, random);
+        let destination = self.destinations.draw(rank, &self.members, random);
+        Some(Drawn { destination, size: self.sizes.draw(random), gap })
     }
 }

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use warpsim_model::{Invalid, Random};
 
-use super::Entry;
+use crate::keys::Keys;
 
 pub struct Zipf {
     count: u32,
@@ -14,8 +14,8 @@ pub struct Zipf {
 }
 
 impl Zipf {
-    pub(super) fn new(count: u32, entry: &Entry) -> Result<Self, Invalid> {
-        let exponent = entry.keys.within("exponent", entry.given.exponent, 0.0..=100.0)?;
+    pub fn new(count: u32, exponent: f64, keys: Keys) -> Result<Self, Invalid> {
+        let exponent = keys.within("exponent", exponent, 0.0..=100.0)?;
         Ok(Self { count, exponent, tails: OnceLock::new() })
     }
 

@@ -3,7 +3,7 @@
 use warpsim_model::Invalid;
 
 use crate::ids::PortId;
-use crate::registry::NoKeys;
+use crate::key_set::NoKeys;
 use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Rule};
 use crate::topology::{Paths, Trip};

@@ -2,7 +2,7 @@
 
 use warpsim_model::Invalid;
 
-use crate::registry::NoKeys;
+use crate::key_set::NoKeys;
 use crate::routing::rule::{Blueprint, Rule};
 
 pub const ABOUT: &str =

@@ -3,8 +3,8 @@
 use serde::Serialize;
 
 use super::operation::{Action, Milestone, OpId, Selector};
-use super::outcome::{Outcome, Plight};
-use crate::report::roughly;
+use super::outcome::{Outcome, StallReason};
+use crate::rounding::roughly;
 
 /// How many waits `result.json` lists, and the terminal.
 const LISTED: usize = 100;
@@ -41,11 +41,11 @@ impl Account {
         let schedule = outcome.schedule;
         let unfinished = outcome.unfinished().count();
         let stuck = if unfinished == 0 { Vec::new() } else { outcome.stuck() };
-        let wait = |&(plight, op): &(Plight, OpId)| Wait {
+        let wait = |&(reason, op): &(StallReason, OpId)| Wait {
             rank: schedule.rank(op),
             line: schedule.line(op),
             operation: outcome.describe(op),
-            waits_for: outcome.explain(op) + if plight == Plight::Cycle { ", in a cycle" } else { "" },
+            waits_for: outcome.explain(op) + if reason == StallReason::Cycle { ", in a cycle" } else { "" },
         };
         Self {
             finished: unfinished == 0,

@@ -5,7 +5,7 @@
 
 use super::layout::{self, Header, Origin, Tables, Waiter};
 use super::operation::{Action, Dependency, Milestone, OpId, Selector};
-use crate::traffic::Volume;
+use crate::traffic::volume::Volume;
 
 /// Here, operations are numbered in the order of the file.
 #[derive(Default)]
@@ -129,7 +129,8 @@ impl Draft {
     }
 
     fn fill_roots(&mut self) {
-        let is_root = |&op: &OpId| self.tables.records[op.index()].inputs == 0 && !self.action(op).is_trigger();
+        let is_root =
+            |&op: &OpId| self.tables.records[op.index()].inputs == 0 && !self.action(op).is_trigger();
         let roots = self.operations().filter(is_root).map(|op| op.0).collect();
         let tables = &mut self.tables;
         tables.roots = roots;

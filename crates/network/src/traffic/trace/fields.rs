@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use warpsim_model::{Bytes, Time};
 
-use super::LONGEST;
+use crate::traffic::volume::LONGEST;
 
 /// Something wrong in a file.
 pub struct Flaw {

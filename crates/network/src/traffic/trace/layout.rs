@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, SharedBytes, Time};
 use zerocopy::{FromBytes, Immutable, IntoBytes, TryFromBytes};
 
 use super::operation::{Action, Milestone, OpId, Selector};
-use crate::traffic::Volume;
+use crate::traffic::volume::Volume;
 
 /// What is known of the whole trace, so that nobody need go through it.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -152,9 +152,7 @@ impl Reader {
         }
         let mut is_awaited = vec![false; draft.homes.len()];
         for &Dependency { on, waiter, .. } in &dependencies {
-            if draft.action(on).is_trigger()
-                && !std::mem::replace(&mut is_awaited[on.index()], true)
-            {
+            if draft.action(on).is_trigger() && !std::mem::replace(&mut is_awaited[on.index()], true) {
                 draft.homes[on.index()] = draft.homes[waiter.index()];
             }
         }

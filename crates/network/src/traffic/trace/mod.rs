@@ -3,12 +3,13 @@
 //! ```text
 //!  goal ───┐                          ┌─▶ at endpoints, in the run ──┐
 //!  matrix ─┼─▶ draft ─▶ schedule ─▶ rank                             ├─▶ outcome ─▶ account
-//!  csv ────┘                          └─▶ in a rehearsal, before it ─┘
+//!  csv ────┘                          └─▶ in a dry run, before it ───┘
 //! ```
 
 mod account;
 mod csv;
 mod draft;
+mod dry_run;
 mod fields;
 mod goal;
 mod layout;
@@ -17,59 +18,87 @@ mod matrix;
 mod operation;
 mod outcome;
 mod rank;
-mod rehearsal;
+mod remains;
 mod schedule;
 mod signal;
 
 use std::ops::Range;
 use std::path::Path;
 
+use schemars::JsonSchema;
+use serde::Deserialize;
 use serde_json::json;
-use warpsim_model::{Bytes, Impossible, Inputs, Invalid, Random, SharedBytes, Summary, Time};
+use warpsim_model::{Bytes, Impossible, Invalid, Random, SharedBytes, Summary, Time};
 
 use self::account::Account;
 use self::draft::Draft;
 use self::fields::{Flaw, Terms};
 use self::operation::{Action, OpId};
 use self::outcome::Outcome;
-use self::outcome::Remains;
-pub use self::outcome::RemainsTally;
-pub use self::rank::Rank;
-use self::rank::{Stimulus, Surroundings};
+use self::rank::{Rank, Stimulus, Surroundings};
+use self::remains::{Remains, Unsettled};
 use self::schedule::Schedule;
 use self::signal::Signal;
+use super::blueprint::Blueprint;
+use super::host::Host;
 use super::members::Members;
-use super::{Conclusion, Entry, Host, LONGEST, Pattern, PatternTally, PatternTotals, Role, Volume, miscast};
-use crate::ids::{EndpointId, EntryId};
+use super::pattern::Pattern;
+use super::tally::{Tally, Totals};
+use super::volume::{LONGEST, Volume};
+use super::workload::{Conclusion, Workload};
+use crate::ids::EndpointId;
 use crate::text_file;
+
+pub const ABOUT: &str = "The messages of a `file`, with their dependencies.";
 
 const DEFAULT_EAGER_LIMIT: Bytes = Bytes(65_535);
 
+#[derive(Deserialize, JsonSchema)]
+pub struct TraceKeys {
+    /// A GOAL schedule (`.goal`), an htsim connection matrix (`.cm`), or CSV with the columns
+    /// `time_ps,source,destination,bytes`. Rank i is the i-th of `endpoints`.
+    file: String,
+    /// The unit of the file's times, such as `"us"` or `"2.5ns"`. CSV is always in picoseconds. Default: `"ns"` for
+    /// GOAL, and `"ps"` for a connection matrix.
+    time_unit: Option<String>,
+    /// A GOAL send of up to this size finishes at once, and a larger one only when a receive has taken its message.
+    /// Default: `"65535B"`.
+    eager_limit: Option<Bytes>,
+}
+
 pub struct Trace {
-    entry: EntryId,
     path: String,
     members: Members,
     start: Time,
     schedule: Schedule,
+    /// Of the transport.
+    mtu: Bytes,
+    header: Bytes,
+    acknowledges: bool,
 }
 
 impl Trace {
-    pub(super) fn new(entry: &Entry, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
-        let path = entry.keys.required("file", entry.given.file.clone())?;
-        let schedule = Schedule::new(&compile(&path, entry, inputs)?);
-        let trace =
-            Self { entry: entry.id, path, members: entry.members.clone(), start: entry.start, schedule };
-        if !inputs.was_validated() {
-            trace.rehearse(entry, inputs)?;
+    pub fn new(given: TraceKeys, entry: &mut Blueprint) -> Result<Self, Invalid> {
+        let trace = Self {
+            schedule: Schedule::new(&compile(&given, entry)?),
+            path: given.file,
+            members: entry.members.clone(),
+            start: entry.start,
+            mtu: entry.mtu(),
+            header: entry.header(),
+            acknowledges: entry.acknowledges(),
+        };
+        if !entry.inputs.was_validated() {
+            trace.warn_of_what_cannot_finish(entry)?;
         }
         Ok(trace)
     }
 
     /// What can't finish is still run as far as it goes, since a trace that was cut short has its uses.
-    fn rehearse(&self, entry: &Entry, inputs: &mut dyn Inputs) -> Result<(), Invalid> {
+    fn warn_of_what_cannot_finish(&self, entry: &mut Blueprint) -> Result<(), Invalid> {
         let (path, keys) = (&self.path, entry.keys);
         let wire_time = |size| Time(entry.cost(size).wire_time.ceil() as u64);
-        let remains = rehearsal::rehearse(&self.schedule, wire_time).ok_or_else(|| {
+        let remains = dry_run::play(&self.schedule, wire_time).ok_or_else(|| {
             let problem =
                 format!("{path} would last over {} hours of virtual time", LONGEST.0 / 3_600_000_000_000_000);
             keys.invalid("file", problem, "shorten it, or use a smaller `time_unit`")
@@ -81,7 +110,7 @@ impl Trace {
                 "even on an ideal network, {unfinished} of the {operations} operations in {path} never finish:{}",
                 account.waits()
             );
-            inputs.warn(keys.invalid(
+            entry.inputs.warn(keys.invalid(
                 "file",
                 problem,
                 "give them what they wait for; a run goes only as far as it can",
@@ -89,7 +118,7 @@ impl Trace {
         } else if let Some(line) = remains.unreceived.iter().map(|&send| self.schedule.line(send)).min() {
             let count = remains.unreceived.len();
             let problem = format!("{path}, line {line}: no receive takes this message (of {count} such)");
-            inputs.warn(keys.invalid("file", problem, "add a `recv` with its source and tag"));
+            entry.inputs.warn(keys.invalid("file", problem, "add a `recv` with its source and tag"));
         }
         Ok(())
     }
@@ -98,27 +127,26 @@ impl Trace {
         Account::new(&Outcome::new(&self.schedule, remains))
     }
 
-    fn handle(&self, role: &mut Role, stimulus: Stimulus, host: &mut Host) -> Result<(), Impossible> {
-        let Role::Trace(rank) = role else { return Err(miscast(role)) };
-        rank.handle(stimulus, &self.schedule, &mut Seat { trace: self, host })
+    fn handle(&self, rank: &mut Rank, stimulus: Stimulus, host: &mut dyn Host) -> Result<(), Impossible> {
+        rank.handle(stimulus, &self.schedule, &mut Simulated { trace: self, host })
     }
 }
 
 /// The file is compiled once on each host, and the host's workers share the result.
-fn compile(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<SharedBytes, Invalid> {
-    let key = format!("{}.file", entry.keys.0);
+fn compile(given: &TraceKeys, entry: &mut Blueprint) -> Result<SharedBytes, Invalid> {
+    let (path, key) = (&given.file, format!("{}.file", entry.keys.0));
     let unmapped =
         |error| entry.keys.invalid("file", format!("can't map {path}: {error}"), "free some memory");
-    if let Some(bytes) = inputs.compiled(&key).map_err(unmapped)? {
+    if let Some(bytes) = entry.inputs.compiled(&key).map_err(unmapped)? {
         return Ok(bytes);
     }
-    let draft = read(path, entry, inputs)?;
+    let draft = read(given, entry)?;
     let volume = volume(&draft, entry)?;
-    Ok(inputs.share_compiled(&key, path, draft.compile(volume)))
+    Ok(entry.inputs.share_compiled(&key, path, draft.compile(volume)))
 }
 
-fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Draft, Invalid> {
-    let Entry { given, keys, .. } = entry;
+fn read(given: &TraceKeys, entry: &mut Blueprint) -> Result<Draft, Invalid> {
+    let (path, keys, largest_message) = (&given.file, entry.keys, entry.largest_message());
     let time_unit = given.time_unit.as_ref().map(|unit| {
         // A bare unit is one of it.
         let one = if unit.starts_with(char::is_alphabetic) { "1" } else { "" };
@@ -127,10 +155,11 @@ fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Draft, Inv
         time.ok_or_else(|| keys.invalid("time_unit", format!("\"{unit}\" is not a unit of time"), fix))
     });
     let time_unit = time_unit.transpose()?;
+    let endpoints = entry.members.count;
     let terms = |time_unit| Terms {
-        endpoints: entry.members.count,
+        endpoints,
         time_unit,
-        largest_message: entry.largest_message(),
+        largest_message,
         eager_limit: given.eager_limit.unwrap_or(DEFAULT_EAGER_LIMIT),
     };
     let blame =
@@ -138,25 +167,27 @@ fn read(path: &str, entry: &Entry, inputs: &mut dyn Inputs) -> Result<Draft, Inv
     let extension = Path::new(path).extension().map(|extension| extension.to_ascii_lowercase());
     let extension = extension.as_ref().and_then(|extension| extension.to_str());
     if given.eager_limit.is_some() && extension != Some("goal") {
-        inputs.ignore(&format!("{}.eager_limit", keys.0), &format!("{path} is not a GOAL schedule"));
+        entry.ignore("eager_limit", &format!("{path} is not a GOAL schedule"));
     }
     if time_unit.is_some() && !matches!(extension, Some("goal" | "cm")) {
-        inputs.ignore(&format!("{}.time_unit", keys.0), "the times of CSV are in picoseconds");
+        entry.ignore("time_unit", "the times of CSV are in picoseconds");
     }
-    let text = text_file::read(*keys, "file", path, inputs)?;
+    let text = text_file::read(keys, "file", path, entry.inputs)?;
+    let mut warnings = Vec::new();
     let draft = match extension {
         Some("goal") => goal::parse(&text, &terms(time_unit.unwrap_or(Time::from_ns(1)))),
         Some("cm") => matrix::parse(&text, &terms(time_unit.unwrap_or(Time(1)))).map(|(draft, warning)| {
-            warning.into_iter().for_each(|warning| inputs.warn(blame(warning)));
+            warnings.extend(warning);
             draft
         }),
         _ => csv::parse(&text, &terms(Time(1))),
     };
+    warnings.into_iter().for_each(|warning| entry.inputs.warn(blame(warning)));
     draft.map_err(blame)
 }
 
 /// Its end is that of the rank with the most to send or to compute, as if that never waited.
-fn volume(draft: &Draft, entry: &Entry) -> Result<Volume, Invalid> {
+fn volume(draft: &Draft, entry: &Blueprint) -> Result<Volume, Invalid> {
     #[derive(Clone, Copy, Default)]
     struct Work {
         packets: f64,
@@ -187,31 +218,39 @@ fn volume(draft: &Draft, entry: &Entry) -> Result<Volume, Invalid> {
 }
 
 impl Pattern for Trace {
-    fn start(&self, host: &mut Host) -> Option<Role> {
+    type State = Rank;
+
+    fn start(&self, host: &mut dyn Host) -> Option<Rank> {
         let number = self.members.rank_of(host.me()).filter(|&rank| rank < self.schedule.header().ranks)?;
-        Some(Role::Trace(Box::new(Rank::new(number, &self.schedule, &mut Seat { trace: self, host }))))
+        Some(Rank::new(number, &self.schedule, &mut Simulated { trace: self, host }))
     }
 
-    fn on_timer(&self, role: &mut Role, tag: u32, host: &mut Host) -> Result<(), Impossible> {
-        self.handle(role, Stimulus::Signal(Signal::from_tag(tag)), host)
+    fn on_timer(&self, rank: &mut Rank, tag: u32, host: &mut dyn Host) -> Result<(), Impossible> {
+        self.handle(rank, Stimulus::Signal(Signal::from_tag(tag)), host)
     }
 
     fn on_message(
         &self,
-        role: &mut Role,
+        rank: &mut Rank,
         _: EndpointId,
         tag: u32,
-        host: &mut Host,
+        host: &mut dyn Host,
     ) -> Result<(), Impossible> {
-        self.handle(role, Stimulus::Message(OpId(tag)), host)
+        self.handle(rank, Stimulus::Message(OpId(tag)), host)
     }
 
-    fn awaits_acknowledgements(&self) -> bool {
-        self.schedule.header().awaits_flows
+    fn on_acknowledged(&self, rank: &mut Rank, sequence: u32, host: &mut dyn Host) -> Result<(), Impossible> {
+        self.handle(rank, Stimulus::Acknowledged(sequence), host)
     }
 
-    fn on_acknowledged(&self, role: &mut Role, sequence: u32, host: &mut Host) -> Result<(), Impossible> {
-        self.handle(role, Stimulus::Acknowledged(sequence), host)
+    fn finish(&self, rank: &Rank, tally: &mut Tally) {
+        rank.leave(tally);
+    }
+}
+
+impl Workload for Trace {
+    fn volume(&self) -> Volume {
+        self.schedule.header().volume
     }
 
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
@@ -224,26 +263,20 @@ impl Pattern for Trace {
         })
     }
 
-    fn volume(&self) -> Volume {
-        self.schedule.header().volume
-    }
-
     fn footprint(&self) -> Bytes {
         self.schedule.footprint()
     }
 
-    fn finish(&self, role: &Role, totals: &mut PatternTally) {
-        if let Role::Trace(rank) = role {
-            rank.leave(totals.trace.at(self.entry));
-        }
+    fn awaits_acknowledgements(&self) -> bool {
+        self.schedule.header().awaits_flows
     }
 
-    fn note_failed(&self, tag: u32, totals: &mut PatternTally) {
-        totals.trace.at(self.entry).lost.insert(OpId(tag));
+    fn note_failed(&self, tag: u32, tally: &mut Tally) {
+        remains::note(tally, Unsettled::Lost, [&OpId(tag)]);
     }
 
-    fn conclude(&self, totals: &PatternTotals) -> Option<Conclusion> {
-        let account = self.account(totals.trace.get(&self.entry).unwrap_or(&Remains::default()));
+    fn conclude(&self, totals: &Totals) -> Option<Conclusion> {
+        let account = self.account(&Remains::new(totals));
         let json = [("trace".to_owned(), json!(account))].into_iter().collect();
         Some(Conclusion {
             summary: Summary { json, text: account.verdict(&self.path) },
@@ -253,14 +286,14 @@ impl Pattern for Trace {
 }
 
 /// A rank's place in the simulated network.
-struct Seat<'a, 'host, 'cx> {
+struct Simulated<'a> {
     trace: &'a Trace,
-    host: &'a mut Host<'host, 'cx>,
+    host: &'a mut dyn Host,
 }
 
-impl Surroundings for Seat<'_, '_, '_> {
+impl Surroundings for Simulated<'_> {
     fn now(&self) -> Time {
-        self.host.cx.now()
+        self.host.now()
     }
 
     fn start(&self) -> Time {
@@ -268,19 +301,16 @@ impl Surroundings for Seat<'_, '_, '_> {
     }
 
     fn wire_time(&self, size: Bytes) -> Time {
-        let Host { network, nic, .. } = &self.host;
-        let bytes = size.0 + network.transport.packets(size) * u64::from(network.transport.header);
-        network.links[nic.port.link].bandwidth.time_for(Bytes(bytes)).min(LONGEST)
+        let bytes = size.0 + size.0.div_ceil(self.trace.mtu.0) * self.trace.header.0;
+        self.host.bandwidth().time_for(Bytes(bytes)).min(LONGEST)
     }
 
     fn acknowledges(&self) -> bool {
-        self.host.network.transport.reliable
+        self.trace.acknowledges
     }
 
     fn send(&mut self, op: OpId, to: u32, size: Bytes) -> Result<Range<u32>, Impossible> {
-        let first = self.host.nic.next_sequence;
-        self.host.send(self.trace.members.at(to), size, op.0)?;
-        Ok(first..self.host.nic.next_sequence)
+        self.host.send(self.trace.members.at(to), size, op.0)
     }
 
     fn set_timer(&mut self, delay: Time, signal: Signal) {

@@ -1,7 +1,7 @@
 //! What every format describes: operations, each at one rank, and what they wait for.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Bytes, Time};
+use warpsim_model::{Bytes, Portable, Time};
 
 /// A schedule's operations are numbered rank by rank, and within a rank in the order of the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Portable)]

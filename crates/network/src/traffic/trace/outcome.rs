@@ -3,32 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use warpsim_model::{Max, Set, Time, statistics};
-
 use super::operation::{Action, Dependency, Milestone, OpId};
+use super::remains::Remains;
 use super::schedule::Schedule;
-
-statistics! {
-    /// What ranks and the network are left with when nothing more can happen.
-    pub struct RemainsTally => Remains {
-        pub(super) end: Max<Time>,
-        /// Receives without a message, and flows without all their acknowledgements.
-        pub(super) waiting: Set<OpId>,
-        /// Messages that never arrived.
-        pub(super) lost: Set<OpId>,
-        /// Messages that arrived behind one of those.
-        pub(super) held_back: Set<OpId>,
-        /// Messages that no receive took.
-        pub(super) unreceived: Set<OpId>,
-    }
-}
-
-impl Remains {
-    /// Whether a message is still on its way to a receive.
-    pub(super) fn holds(&self, send: OpId) -> bool {
-        [&self.lost, &self.held_back, &self.unreceived].iter().any(|messages| messages.contains(&send))
-    }
-}
 
 pub struct Outcome<'a> {
     pub schedule: &'a Schedule,
@@ -83,7 +60,7 @@ impl<'a> Outcome<'a> {
     }
 
     /// All that are stuck, with the causes ahead of what merely follows from them.
-    pub fn stuck(&self) -> Vec<(Plight, OpId)> {
+    pub fn stuck(&self) -> Vec<(StallReason, OpId)> {
         let mut blocker = vec![None; self.started.len()];
         let mut stuck = BTreeSet::from_iter(self.unfinished());
         for dependency in self.unmet() {
@@ -91,9 +68,9 @@ impl<'a> Outcome<'a> {
             *first = std::cmp::min_by_key(*first, dependency.on, |&op| self.schedule.line(op));
             stuck.insert(dependency.on);
         }
-        let mut plights: Vec<_> = blocker
+        let mut reasons: Vec<_> = blocker
             .iter()
-            .map(|blocker| if blocker.is_some() { Plight::Behind } else { Plight::Cause })
+            .map(|blocker| if blocker.is_some() { StallReason::Behind } else { StallReason::Cause })
             .collect();
         let mut first_met_from = vec![None; blocker.len()];
         for &from in &stuck {
@@ -103,20 +80,20 @@ impl<'a> Outcome<'a> {
                 next = blocker[op.index()];
             }
             while let Some(op) = next.filter(|op| {
-                first_met_from[op.index()] == Some(from) && plights[op.index()] == Plight::Behind
+                first_met_from[op.index()] == Some(from) && reasons[op.index()] == StallReason::Behind
             }) {
-                plights[op.index()] = Plight::Cycle;
+                reasons[op.index()] = StallReason::Cycle;
                 next = blocker[op.index()];
             }
         }
-        let mut stuck: Vec<_> = stuck.into_iter().map(|op| (plights[op.index()], op)).collect();
-        stuck.sort_unstable_by_key(|&(plight, op)| (plight, self.schedule.line(op), op));
+        let mut stuck: Vec<_> = stuck.into_iter().map(|op| (reasons[op.index()], op)).collect();
+        stuck.sort_unstable_by_key(|&(reason, op)| (reason, self.schedule.line(op), op));
         stuck
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Plight {
+pub enum StallReason {
     /// It waits, by way of others, for itself.
     Cycle,
     /// It waits for the network, for another rank, or for signals that nothing gives.

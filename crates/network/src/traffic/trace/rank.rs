@@ -7,16 +7,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Bytes, Impossible, Time};
+use warpsim_model::{Bytes, Impossible, Portable, Time};
 
 use super::matching::Matching;
 use super::operation::{Action, Milestone, OpId};
-use super::outcome::RemainsTally;
+use super::remains::{Unsettled, note, note_end};
 use super::schedule::Schedule;
 use super::signal::{Resource, Signal};
 use crate::capacity::ReleaseSpare;
+use crate::traffic::tally::Tally;
 
-/// What a rank runs on: an endpoint, or the ideal network of a rehearsal.
+/// What a rank runs on: an endpoint, or the ideal network of a dry run.
 pub trait Surroundings {
     fn now(&self) -> Time;
 
@@ -119,12 +120,12 @@ impl Rank {
     }
 
     /// Adds what it still waits for when nothing more can happen.
-    pub fn leave(&self, remains: &mut RemainsTally) {
-        remains.end.record(self.latest);
-        remains.waiting.extend(self.matching.posted.values());
-        remains.waiting.extend(self.unacknowledged.values().map(|awaited| awaited.flow));
-        remains.unreceived.extend(self.matching.unexpected.values());
-        remains.held_back.extend(&self.matching.early);
+    pub fn leave(&self, tally: &mut Tally) {
+        note_end(tally, self.latest);
+        note(tally, Unsettled::Waiting, self.matching.posted.values());
+        note(tally, Unsettled::Waiting, self.unacknowledged.values().map(|awaited| &awaited.flow));
+        note(tally, Unsettled::Unreceived, self.matching.unexpected.values());
+        note(tally, Unsettled::HeldBack, &self.matching.early);
     }
 }
 

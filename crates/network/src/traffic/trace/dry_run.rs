@@ -6,12 +6,13 @@ use std::ops::Range;
 
 use warpsim_model::{Bytes, Impossible, Statistics, Time};
 
-use super::LONGEST;
 use super::operation::OpId;
-use super::outcome::{Remains, RemainsTally};
 use super::rank::{Rank, Stimulus, Surroundings};
+use super::remains::Remains;
 use super::schedule::Schedule;
 use super::signal::Signal;
+use crate::traffic::tally::Tally;
+use crate::traffic::volume::LONGEST;
 
 /// It loses nothing, and a message takes only the time that it needs to leave.
 struct Ideal<F> {
@@ -24,7 +25,7 @@ struct Ideal<F> {
 }
 
 /// What is left of it in the end, unless it goes on for longer than a run can.
-pub fn rehearse(schedule: &Schedule, wire_time: impl Fn(Bytes) -> Time) -> Option<Remains> {
+pub fn play(schedule: &Schedule, wire_time: impl Fn(Bytes) -> Time) -> Option<Remains> {
     let mut world = Ideal { now: Time::ZERO, rank: 0, pending: BinaryHeap::new(), made: 0, wire_time };
     let start = |rank| {
         world.rank = rank;
@@ -38,9 +39,9 @@ pub fn rehearse(schedule: &Schedule, wire_time: impl Fn(Bytes) -> Time) -> Optio
         (world.now, world.rank) = (time, rank);
         ranks[rank as usize].handle(stimulus, schedule, &mut world).ok()?;
     }
-    let mut remains = RemainsTally::default();
-    ranks.iter().for_each(|rank| rank.leave(&mut remains));
-    Some(remains.total())
+    let mut tally = Tally::default();
+    ranks.iter().for_each(|rank| rank.leave(&mut tally));
+    Some(Remains::new(&tally.total()))
 }
 
 impl<F> Ideal<F> {

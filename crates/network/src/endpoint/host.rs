@@ -1,0 +1,62 @@
+//! What a traffic pattern sees of an endpoint.
+
+use std::ops::Range;
+
+use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
+
+use super::nic::{Nic, Submission};
+use crate::event::Event;
+use crate::ids::{EndpointId, EntryId};
+use crate::report::Observation;
+use crate::traffic::Host;
+use crate::{Context, Network};
+
+pub struct HostView<'a, 'cx> {
+    pub entry: EntryId,
+    pub nic: &'a mut Nic,
+    pub network: &'a Network,
+    pub cx: &'a mut Context<'cx>,
+}
+
+impl Host for HostView<'_, '_> {
+    fn me(&self) -> EndpointId {
+        self.nic.id
+    }
+
+    fn now(&self) -> Time {
+        self.cx.now()
+    }
+
+    fn random(&mut self) -> &mut Random {
+        self.cx.random()
+    }
+
+    fn bandwidth(&self) -> Bandwidth {
+        self.network.links[self.nic.port.link].bandwidth
+    }
+
+    fn send_drawn(
+        &mut self,
+        to: EndpointId,
+        size: Bytes,
+        tag: u32,
+        before: Random,
+    ) -> Result<Range<u32>, Impossible> {
+        let first = self.nic.next_sequence;
+        let message = Submission { destination: to, size, entry: self.entry, tag, random: before };
+        self.nic.submit(message, self.network, self.cx)?;
+        Ok(first..self.nic.next_sequence)
+    }
+
+    fn set_timer(&mut self, delay: Time, tag: u32) {
+        self.cx.schedule(delay, Event::Traffic { entry: self.entry, tag });
+    }
+
+    fn tell(&mut self, to: EndpointId, tag: u32) {
+        self.nic.send_word(to, Event::Traffic { entry: self.entry, tag }, self.network, self.cx);
+    }
+
+    fn record_response(&mut self, asked: Time) {
+        self.cx.observe(Observation::Answered { entry: self.entry, asked, answered: self.cx.now() });
+    }
+}

@@ -1,0 +1,80 @@
+//! What can be asked of a traffic entry as a whole.
+
+use warpsim_model::{Bandwidth, Bytes, Random, Summary, Time, Warning};
+
+use super::tally::{Tally, Totals};
+use super::volume::{OfferedLoad, Volume};
+use crate::ids::EndpointId;
+
+/// One `[[traffic]]` entry, apart from any endpoint's progress in it. [`Pattern`](super::Pattern) has the rest.
+pub trait Workload: Send + Sync {
+    /// About how much it sends.
+    fn volume(&self) -> Volume;
+
+    /// The source and the destination of a typical message, if it can tell without running.
+    fn sample_flow(&self, _random: &mut Random) -> Option<(EndpointId, EndpointId)> {
+        None
+    }
+
+    /// If it sends at its own pace, whatever the network does: when, and from how many endpoints.
+    fn offered_load(&self) -> Option<&OfferedLoad> {
+        None
+    }
+
+    /// About how much memory it takes itself, where that is more than a few formulas.
+    fn footprint(&self) -> Bytes {
+        Bytes::ZERO
+    }
+
+    /// Reasons why the results may not mean what they seem to, such as [those of its sizes](super::Sizes::warning).
+    fn warnings(&self) -> Vec<Warning> {
+        Vec::new()
+    }
+
+    /// Whether it wants to hear of the messages that arrive. If so, each must go to an endpoint that takes part.
+    fn reacts(&self) -> bool {
+        true
+    }
+
+    /// Whether it wants to hear of acknowledgements.
+    fn awaits_acknowledgements(&self) -> bool {
+        false
+    }
+
+    /// Whether it [records response times](super::Host::record_response).
+    fn has_responses(&self) -> bool {
+        false
+    }
+
+    /// For open-loop patterns, whose messages follow from random numbers alone: makes the draws that `source`, whose
+    /// link has this bandwidth, makes when it creates a message. A long backlog is then generated again, and not stored.
+    fn regenerate(&self, _source: EndpointId, _link: Bandwidth, _random: &mut Random) -> Option<Drawn> {
+        None
+    }
+
+    /// Adds one of its messages that never arrived whole to its own statistics, if it keeps any.
+    fn note_failed(&self, _tag: u32, _tally: &mut Tally) {}
+
+    /// What it has to report besides its messages.
+    fn conclude(&self, _totals: &Totals) -> Option<Conclusion> {
+        None
+    }
+}
+
+/// A message of an open-loop pattern.
+pub struct Drawn {
+    /// Where it goes.
+    pub destination: EndpointId,
+    /// Its payload.
+    pub size: Bytes,
+    /// The time until the next.
+    pub gap: Time,
+}
+
+/// What a pattern makes of its own totals.
+pub struct Conclusion {
+    /// Keys for its entry in the result, and lines for the terminal.
+    pub summary: Summary,
+    /// Whether some of its work waits for ever.
+    pub is_stuck: bool,
+}
