@@ -5,6 +5,7 @@ mod bugs;
 mod deadlock;
 mod failures;
 mod graphs;
+mod imports;
 mod measuring;
 mod memory;
 mod outcomes;
