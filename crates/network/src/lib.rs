@@ -7,6 +7,9 @@
 //!             (outbox)      ◀─credit─┤                       (inbox)
 //!                                 routing ─▶ topology           └─▶ report
 //! ```
+//!
+//! A program can add [`Kinds`] of its own: a [`topology`], a [`routing`] rule or a [`traffic`] pattern, through the
+//! same traits as the built-in ones. `docs/tutorial-extending.md` adds one of each.
 
 mod capacity;
 mod design;

@@ -68,6 +68,12 @@ impl PortSet {
         self.words.get(port.index() / 64).is_some_and(|word| word >> (port.0 % 64) & 1 == 1)
     }
 
+    /// Its port, if it has just one.
+    #[inline]
+    pub fn sole(&self) -> Option<PortId> {
+        sole_bit(self.words.iter().copied())
+    }
+
     /// Its ports, in ascending order.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = PortId> {
@@ -121,6 +127,19 @@ impl FromIterator<PortId> for PortSet {
         ports.into_iter().for_each(|port| set.insert(port));
         set
     }
+}
+
+/// The port whose bit is set in the words of a [`PortSet`], if just one is.
+#[inline(always)]
+pub fn sole_bit(words: impl Iterator<Item = u64>) -> Option<PortId> {
+    let mut found = None;
+    for (place, word) in words.enumerate().filter(|&(_, word)| word != 0) {
+        if found.is_some() || word & (word - 1) != 0 {
+            return None;
+        }
+        found = Some(PortId(64 * place as u16 + word.trailing_zeros() as u16));
+    }
+    found
 }
 
 /// The positions of a word's set bits, in ascending order.

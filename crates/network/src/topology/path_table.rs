@@ -1,7 +1,7 @@
 //! One router's table of shortest paths: for each destination, a bit for each port that begins one.
 
 use crate::ids::{PortId, RouterId};
-use crate::port_set::PortSet;
+use crate::port_set::{PortSet, sole_bit};
 
 pub struct PathTable {
     /// A row for each destination, and then enough padding to read any byte as the first of a word.
@@ -45,14 +45,7 @@ impl PathTable {
     /// The port that begins every shortest path to a router, if one does.
     #[inline]
     pub fn sole_port(&self, to: RouterId) -> Option<PortId> {
-        let mut found = None;
-        for (place, word) in self.words(to).enumerate().filter(|&(_, word)| word != 0) {
-            if found.is_some() || word & (word - 1) != 0 {
-                return None;
-            }
-            found = Some(PortId(64 * place as u16 + word.trailing_zeros() as u16));
-        }
-        found
+        sole_bit(self.words(to))
     }
 
     #[inline(always)]

@@ -83,7 +83,10 @@ fn traffic_must_fit_the_network() {
         ("kind = 'uniform', endpoints.count = 1", "endpoints"),
         ("kind = 'zipf', exponent = -1", "exponent"),
         ("kind = 'shift'", "by"),
-        ("kind = 'rpc', servers.first = 99", "servers.first"),
+        (
+            "kind = 'rpc', servers.first = 99, exponent = 1, requests = 1, request_size = '1B', response_size = '1B'",
+            "servers.first",
+        ),
         ("kind = 'alltoall', group_size = 7", "group_size"),
         ("kind = 'allreduce', algorithm = 'halving-doubling', group_size = 6", "group_size"),
         ("kind = 'allreduce', iterations = 4000000000", "iterations"),

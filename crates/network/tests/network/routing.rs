@@ -66,6 +66,15 @@ fn adaptive_routing_gets_round_the_collisions_of_hashed_flows() {
 }
 
 #[test]
+fn two_choices_come_between_spraying_and_adaptive_routing() {
+    let study = Study::new("topology = { kind = 'fat-tree', radix = 16, tiers = 2 }");
+    let study = study.traffic("kind = 'shift', by = 8, messages = 300, size = '1200B', load = 0.85");
+    let [spray, two, all] = ["spray", "two-choices", "adaptive"]
+        .map(|rule| study.with(&format!("routing.kind = '{rule}'")).run().real("packet_latency_ps/mean"));
+    assert!(all < two && two < spray, "{spray} {two} {all}");
+}
+
+#[test]
 fn ugal_stays_minimal_under_light_uniform_traffic() {
     let outcome = Study::new(DRAGONFLY).with("routing.kind = 'ugal'").uniform(300, 0.3).run();
     assert!(outcome.count("packets/indirect") * 100 < outcome.count("packets/delivered"));

@@ -1,6 +1,7 @@
 //! What a newcomer reads is true: the examples, the schemas, the reference and the tutorials.
 
 mod examples;
+mod extension;
 #[path = "../kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]
 mod program;

@@ -1,6 +1,6 @@
 //! The tutorials quote code that is compiled. What the queue lock prints is tested in its own crate.
 
-use crate::{figure, files, read, run_commands_in};
+use crate::{files, read};
 
 /// Without indentation, which a quotation may drop.
 fn flush_left(code: &str) -> String {
@@ -26,13 +26,6 @@ fn the_model_tutorial_quotes_its_crate() {
 }
 
 #[test]
-fn the_routing_tutorial_quotes_its_rule() {
-    assert_quotes("docs/tutorial-routing.md", "crates/network/src/routing");
-}
-
-#[test]
-fn two_choices_come_between_spraying_and_adaptive_routing() {
-    let [spray, two, all] =
-        run_commands_in("docs/tutorial-routing.md").map(|run| figure(&run, "packet_latency_ps/mean"));
-    assert!(all < two && two < (all + spray) / 2.0, "{spray} {two} {all}");
+fn the_tutorial_on_extending_quotes_its_crate() {
+    assert_quotes("docs/tutorial-extending.md", "examples/slim-fly");
 }

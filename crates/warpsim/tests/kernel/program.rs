@@ -18,7 +18,11 @@ pub struct Program {
 
 impl Program {
     pub fn warpsim(scenario: &Path) -> Self {
-        Self { path: WARPSIM.into(), scenario: scenario.into(), flags: String::new() }
+        Self::at(WARPSIM.as_ref(), scenario)
+    }
+
+    pub fn at(path: &Path, scenario: &Path) -> Self {
+        Self { path: path.into(), scenario: scenario.into(), flags: String::new() }
     }
 
     /// `phold-remote.toml`, with some of its `[phold]` values replaced.
