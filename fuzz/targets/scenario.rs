@@ -75,6 +75,7 @@ fn run(input: &[u8]) {
     match replay.run(Time::MAX, EVENTS) {
         Ok(Pause::Ended) => drop(replay.conclude().expect("the model failed at its end")),
         Ok(_) => {}
+        Err(Failure::Hook(panic)) => panic!("{panic}"),
         Err(Failure::Impossible(bug) | Failure::Handler(bug)) => {
             let is_planted = ["duplicate-", "stale-hello"].iter().any(|kind| text.contains(kind));
             // How much a server sends depends on random choices, so only a run can find this limit.

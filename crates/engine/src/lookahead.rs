@@ -66,14 +66,14 @@ impl Lookaheads {
         delay: Time,
     ) -> Result<(), Impossible> {
         let promised = self.seams.longest_between(sent.key.sender(), sent.to);
-        let (promised, remedy) = match model.least_delay() {
-            _ if delay < promised => (promised, "the lookahead in `Model::layout`"),
-            least if delay < least => (least, "`Model::least_delay`"),
+        let (promiser, promised, remedy) = match model.least_delay() {
+            _ if delay < promised => ("the model's layout", promised, "the lookahead in `Model::layout`"),
+            least if delay < least => ("the model", least, "`Model::least_delay`"),
             _ => return Ok(()),
         };
         let (event, to) = (sent.event, hook("`name`", || model.name(sent.to)));
         Err(impossible!(
-            "{event:?} reaches {to} in {delay}, but the model promises {promised}: lower {remedy}"
+            "{event:?} reaches {to} in {delay}, but {promiser} promises {promised}: lower {remedy}"
         ))
     }
 }

@@ -180,7 +180,7 @@ fn an_event_that_a_batch_would_change_is_named() {
 fn an_event_a_picosecond_faster_than_the_lookahead_halts_it_as_it_does_a_plain_run() {
     let Err(Failure::Impossible(diagnostic)) = check(Flaw::TooFast) else { panic!("it was let through") };
     assert_eq!(diagnostic.lp, "runner 1");
-    assert!(diagnostic.reason.contains("reaches runner 2 in 9.999ns, but the model promises 10ns"));
+    assert!(diagnostic.reason.contains("reaches runner 2 in 9.999ns, but the model's layout promises 10ns"));
     assert_eq!(Some(diagnostic), sequential::simulate(&relay(Flaw::TooFast)).err());
 }
 

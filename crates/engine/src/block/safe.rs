@@ -78,11 +78,9 @@ impl<M: Model> Turn<'_, M> {
     ) -> Result<(), Impossible> {
         let (block, Workspace { effects, ledger, discarded, activity, .. }) =
             (&mut *self.block, &mut *self.worker);
-        if self.pool.outgrows_cache {
-            let upcoming = block.calendar.upcoming();
-            let ahead = |places: usize| upcoming.get(upcoming.len().wrapping_sub(places + 1));
-            fetch_ahead(self.model, ahead, &block.lps, block.ids.start);
-        }
+        let upcoming = block.calendar.upcoming();
+        let ahead = |places: usize| upcoming.get(upcoming.len().wrapping_sub(places + 1));
+        fetch_ahead(self.model, ahead, &block.lps, block.ids.start);
         activity.processed += 1;
         effects.keeps_observations = certainty == Certainty::Speculative;
         let output = if effects.keeps_observations { discarded } else { &mut ledger.output };
