@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -15,10 +15,14 @@ use warpsim_engine::HostId;
 use crate::credentials::CERTIFICATE_NAME;
 use crate::handshake::Hello;
 use crate::link::buffered;
-use crate::{Channel, Link, Mismatch, Network};
+use crate::{Channel, Link, Mismatch, Network, round_trip};
 
 /// How long a bulk link waits for a sign of life from the peer's kernel.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Left to itself, TCP keeps megabytes of a checkpoint in the network's queues, and the frames of each round wait
+/// behind them. So a bulk link has only about this much on its way, which still fills the path to a peer nearby.
+const BULK_IN_FLIGHT: usize = 128 << 10;
+const NEARBY: Duration = Duration::from_millis(5);
 /// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -48,6 +52,8 @@ pub enum DialError {
 #[derive(Default)]
 pub(crate) struct PeerLocation {
     pub address: OnceLock<IpAddr>,
+    /// The quickest round trip to it so far, or zero.
+    pub round_trip_us: AtomicU64,
     /// An index into the peer's ports.
     choice: AtomicUsize,
     /// When all its ports were last tried in vain.
@@ -139,6 +145,12 @@ impl Network {
                 };
             }
         };
+        let socket = stream.get_ref().0.get_ref();
+        let round_trip = round_trip::of(socket);
+        self.note_round_trip(ours.to, round_trip);
+        if ours.channel == Channel::Bulk && round_trip.is_some_and(|round_trip| round_trip < NEARBY) {
+            _ = sockopt::set_socket_send_buffer_size(socket, BULK_IN_FLIGHT);
+        }
         let mut link = Link::new(stream.into(), self.counters.clone());
         link.send_value(&ours).await?;
         let theirs = postcard::from_bytes(&link.receive().await?).map_err(|_| Mismatch::Protocol);

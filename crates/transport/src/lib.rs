@@ -19,6 +19,7 @@ mod listen;
 mod mesh;
 mod messenger;
 mod network;
+mod round_trip;
 mod secret;
 
 pub use credentials::{Credentials, Pem};

@@ -13,7 +13,7 @@ use warpsim_engine::HostId;
 
 use crate::handshake::Hello;
 use crate::link::buffered;
-use crate::{Channel, Link, Network, Secret};
+use crate::{Channel, Link, Network, Secret, round_trip};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
@@ -105,8 +105,10 @@ impl Network {
     async fn accept(&self, stream: TcpStream) -> io::Result<Option<(Hello, Link)>> {
         stream.set_nodelay(true)?;
         let stream = self.acceptor.accept(buffered(stream)).await?;
+        let round_trip = round_trip::of(stream.get_ref().0.get_ref());
         let mut link = Link::new(stream.into(), self.counters.clone());
         let theirs: Hello = link.receive_value().await?;
+        self.note_round_trip(theirs.from, round_trip);
         let ours = self.hello(theirs.from, theirs.channel);
         link.send_value(&ours).await?;
         let is_peer = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
