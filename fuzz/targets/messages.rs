@@ -45,6 +45,7 @@ impl Host {
             incarnation: u64::from(me) << 32,
             workers: 1,
             most_working: usize::MAX,
+            may_resize: true,
             layout: Default::default(),
             etcd: EtcdMode::Own(Ports { client: 1, peer: 2 }),
             shared_store: false,

@@ -1,17 +1,25 @@
-//! The wall time that a better partition would have saved so far.
+//! Evening out the load between the hosts that work.
+//!
+//! Two partitions are kept ready. One gives each host a single range of LPs, which keeps neighbours together and
+//! suits a load that stays where it is. The other deals them out, which suits one that wanders.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::Partition;
 use warpsim_engine::{Load, Owners, Profile};
-use warpsim_model::Segment;
 
-use crate::partition;
+use crate::regret::Regret;
+use crate::speeds::Speeds;
+use crate::{Placement, Sharing};
 
 /// The share of the busiest host's load that a move must take off it. Spread more widely, the same
 /// events need more messages.
 const MARGIN: f64 = 0.15;
+/// Dealing must have saved so many times as much as single ranges, since it needs still more messages.
+const MARGIN_OF_DEALING: f64 = 1.25;
+/// A host is taken to hold the others up for at most so many times as long as its average worker works. Beyond
+/// that it waits for one of its own blocks, and fewer blocks would not make it quicker.
+const MOST_UNEVEN_WORKERS: u32 = 2;
 /// About what a round of GVT within a host costs.
 const ROUND: Duration = Duration::from_micros(20);
 /// Older measurements fade with this time constant.
@@ -19,114 +27,122 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// Into how many stretches of LPs a profile is divided.
 const GRAIN: usize = 2048;
 
-pub(crate) struct Regret {
-    layout: Arc<[Segment]>,
-    shape: Shape,
-    /// The epoch's own partition.
-    current: Partition,
-    reviewed: Option<Duration>,
-    candidate: Option<Candidate>,
-    /// The wall time that candidates would have saved.
-    total: Duration,
-    /// The share of the wall time that the last one would have.
-    pub gain: f64,
+pub(crate) struct Evening {
+    /// The epoch's own partition, once it has been needed, and the rounds of GVT that it takes for a picosecond.
+    current: Option<(Owners, f64)>,
+    speeds: Speeds,
+    /// The recent load, while it is uneven.
+    profile: Option<Profile>,
+    /// With single ranges, and dealt.
+    candidates: [Option<Candidate>; 2],
     /// How many reviews have begun with no regret, as the first two must.
     even_reviews: u32,
 }
 
 /// A way to even out the recent load.
-#[derive(Default)]
 struct Candidate {
-    profile: Profile,
-    owners: Option<Owners>,
+    sharing: Sharing,
+    owners: Owners,
     /// If it cuts shorter links: how many more rounds it needs for a picosecond.
     more_rounds: f64,
+    regret: Regret,
 }
 
-impl Regret {
-    pub fn new(layout: Arc<[Segment]>, shape: Shape, current: Option<Arc<Profile>>) -> Self {
-        let (reviewed, candidate, total, gain, even_reviews) = Default::default();
-        let current = partition(&layout, &shape, current.as_deref());
-        Self { layout, shape, current, reviewed, candidate, total, gain, even_reviews }
+impl Evening {
+    pub fn new(Placement { working, sharing, .. }: &Placement) -> Self {
+        let speeds = Speeds::new(&sharing.shape(working).speeds);
+        Self { current: None, speeds, profile: None, candidates: [None, None], even_reviews: 0 }
     }
 
-    /// The greatest load that a worker has, if each host shares its own evenly.
-    fn heaviest(&self, host_loads: impl IntoIterator<Item = f64>) -> f64 {
-        let per_worker =
-            host_loads.into_iter().zip(&self.shape.workers).map(|(load, &workers)| load / workers as f64);
-        per_worker.fold(1.0, f64::max)
-    }
-
-    pub fn review(&mut self, now: Duration, hosts: &[&Arc<[Load]>]) {
-        let span = now - self.reviewed.replace(now).unwrap_or(now);
-        self.even_reviews = self.even_reviews.saturating_add(self.total.is_zero().into());
-        let loads = || hosts.iter().flat_map(|loads| loads.iter());
-        let totals =
-            hosts.iter().map(|loads| loads.iter().map(|load| load.profile.total() as f64).sum::<f64>());
-        let most = self.heaviest(totals.clone());
-        let mean = totals.sum::<f64>() / self.shape.workers.iter().sum::<usize>() as f64;
-        let busiest = loads().max_by_key(|load| load.busy).filter(|_| mean <= most * (1.0 - MARGIN));
-        let Some(busiest) = busiest else {
-            return (self.candidate, self.total, self.gain) = Default::default();
-        };
-
-        let latest =
-            Profile::of_hosts(self.current.owners(), &Vec::from_iter(loads().map(|load| &load.profile)));
-        let last = self
-            .candidate
-            .take()
-            .unwrap_or_else(|| Candidate { profile: latest.clone(), ..Candidate::default() });
+    /// Takes each working host's load in the `span` since the last review.
+    pub fn review(&mut self, placement: &Placement, loads: &[&Load], span: Duration) {
+        let Placement { layout, working, sharing } = placement;
+        let has_regret = self.candidates.iter().flatten().any(|candidate| !candidate.regret.total.is_zero());
+        self.even_reviews = self.even_reviews.saturating_add((!has_regret).into());
         let mut fading = span.div_duration_f64(span + MEMORY);
-        if let Some(owners) = &last.owners {
-            let would_be = self.heaviest(latest.by_host(owners));
+        let (mut measured, mut shape) = (Sharing::clone(sharing), sharing.shape(working));
+        self.speeds.measure(loads, &shape.workers, fading);
+        shape.speeds = self.speeds.percentages().collect();
+        measured.speeds.extend(working.iter().map(|&(host, _)| host).zip(self.speeds.percentages()));
+
+        let capacities = shape.capacities();
+        let heaviest = |loads: &[f64]| {
+            loads
+                .iter()
+                .zip(&capacities)
+                .map(|(load, &capacity)| load / capacity as f64)
+                .fold(f64::MIN_POSITIVE, f64::max)
+        };
+        let totals = Vec::from_iter(loads.iter().map(|load| load.profile.total() as f64));
+        let (most, mean) =
+            (heaviest(&totals), totals.iter().sum::<f64>() / capacities.iter().sum::<usize>() as f64);
+        if mean == 0.0 || mean > most * (1.0 - MARGIN) {
+            return (self.profile, self.candidates) = Default::default();
+        }
+        let holding_up = |(load, &workers): (&&Load, &usize)| {
+            load.busy.min(load.work * MOST_UNEVEN_WORKERS / workers as u32)
+        };
+        let busy = loads.iter().zip(&shape.workers).map(holding_up).max().unwrap_or_default().as_secs_f64();
+        let describe = |partition: Partition| {
+            (partition.owners().clone(), (partition.lookahead().0.max(1) as f64).recip())
+        };
+        let (current, current_rounds) =
+            self.current.get_or_insert_with(|| describe(sharing.partition(layout, working)));
+        let latest = Profile::of_hosts(current, &Vec::from_iter(loads.iter().map(|load| &load.profile)));
+
+        for candidate in self.candidates.iter_mut().flatten() {
+            let would_be = heaviest(&latest.by_host(&candidate.owners));
+            let added_rounds = candidate.more_rounds * loads[0].stride.0 as f64 * ROUND.as_secs_f64();
+            candidate.regret.add(busy * (1.0 - would_be / most - MARGIN) - added_rounds, span);
             // The worse the old measurements have foretold this one, the less they are worth.
             fading = fading.max(1.0 - mean / would_be);
-            let added_rounds = last.more_rounds * busiest.stride.0 as f64 * ROUND.as_secs_f64();
-            self.gain = busiest.busy.as_secs_f64().min(1.0) * (1.0 - would_be / most) - MARGIN - added_rounds;
-            let total = self.total.as_secs_f64() + self.gain * span.as_secs_f64();
-            self.total = Duration::try_from_secs_f64(total).unwrap_or_default();
         }
-        self.candidate = Some(self.even_out(last.profile.blend(&latest, fading, GRAIN)));
+        self.profile = Some(self.profile.as_ref().unwrap_or(&latest).blend(&latest, fading, GRAIN));
+        for (candidate, is_dealt) in self.candidates.iter_mut().zip([false, true]) {
+            let sharing = Sharing { profile: self.profile.clone(), is_dealt, ..measured.clone() };
+            let (owners, rounds) = describe(sharing.partition(layout, working));
+            let regret = candidate.as_ref().map_or(Regret::default(), |last| last.regret);
+            *candidate =
+                Some(Candidate { sharing, owners, more_rounds: (rounds - *current_rounds).max(0.0), regret });
+        }
     }
 
-    fn even_out(&mut self, profile: Profile) -> Candidate {
-        let rounds = |partition: &Partition| (partition.lookahead().0.max(1) as f64).recip();
-        let evened = partition(&self.layout, &self.shape, Some(&profile));
-        let more_rounds = (rounds(&evened) - rounds(&self.current)).max(0.0);
-        Candidate { profile, owners: Some(evened.owners().clone()), more_rounds }
-    }
-
-    /// Whether the load has changed within the epoch, so that the candidate does not suit its beginning.
+    /// Whether the load has changed within the epoch, so that the candidates do not suit its beginning.
     pub fn has_load_changed(&self) -> bool {
         self.even_reviews > 2
     }
 
-    /// The load to divide by, if the regret has come to `price`.
-    pub fn profile_if_worth(&self, price: Duration) -> Option<&Profile> {
-        let profile = &self.candidate.as_ref()?.profile;
-        (self.gain > 0.0 && self.total >= price).then_some(profile)
+    /// The better candidate, and what it would have saved.
+    pub fn best(&self) -> Option<(&Sharing, Regret)> {
+        let [Some(ranges), Some(dealt)] = &self.candidates else { return None };
+        let best =
+            if dealt.regret.total > ranges.regret.total.mul_f64(MARGIN_OF_DEALING) { dealt } else { ranges };
+        Some((&best.sharing, best.regret))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use warpsim_model::Time;
+    use warpsim_engine::HostId;
+    use warpsim_model::{Segment, Time};
 
     use super::*;
 
-    /// Whether work is moved between two hosts of four workers, when the first two of eight groups of LPs have it all.
+    /// Whether work is moved between two hosts of four workers, when two of the first host's four groups have it all.
     fn is_moved(stride: Time) -> bool {
         let lookahead = |place| Time::from_ns(if place % 8 == 7 { 20_000 } else { 50 });
         let layout =
             (0..64).map(|place| Segment { lps: 1, weight: 1, lookahead: lookahead(place) }).collect();
-        let busy = Duration::from_secs(1);
+        let placement =
+            Placement { layout, working: vec![(HostId(0), 4), (HostId(1), 4)], sharing: Default::default() };
+        let second = Duration::from_secs(1);
         let loads = [1000, 1].map(|each| {
             let profile = Profile::of_lps(&[[each; 16], [1; 16]].concat(), 32);
-            Arc::from([Load { busy, stride, profile }])
+            Load { work: 2 * second, busy: second, stride, rounds: 1, profile }
         });
-        let mut regret = Regret::new(layout, Shape::even(2, 8), None);
-        (0..10).for_each(|now| regret.review(Duration::from_secs(now), &loads.each_ref()));
-        regret.profile_if_worth(Duration::from_secs(1)).is_some()
+        let mut evening = Evening::new(&placement);
+        (0..10).for_each(|_| evening.review(&placement, &loads.each_ref(), second));
+        evening.best().is_some_and(|(_, regret)| regret.is_worth(second))
     }
 
     #[test]

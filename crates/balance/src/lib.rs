@@ -1,19 +1,24 @@
-//! Decides when the load is so uneven that dividing the LPs afresh among the hosts is worth a new epoch.
-//! It has no bearing on what a run computes, or on what is durable.
+//! Decides when sharing the work out afresh is worth a new epoch: because the load is uneven, or because another
+//! number of hosts would be quicker. It has no bearing on what a run computes, or on what is durable.
 //!
-//! Nobody knows how long an uneven load will last. So a [`Balancer`] keeps a better partition ready, tries
-//! each new measurement on it, and adds up the time that it would have saved. Once that regret exceeds
+//! Nobody knows how long a load will last. So a [`Balancer`] keeps other ways of [`Sharing`] ready, tries
+//! each new measurement on them, and adds up the time that each would have saved. Once that regret exceeds
 //! the price of a move, it asks for a [`Migration`]. A hot spot that wanders too fast to be followed causes
 //! no regret.
 
+mod evening;
 mod regret;
+mod sharing;
+mod sizing;
+mod speeds;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use regret::Regret;
-use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::{Load, Profile};
+use evening::Evening;
+pub use sharing::Sharing;
+use sizing::Sizing;
+use warpsim_engine::{HostId, Load};
 use warpsim_model::Segment;
 
 /// What a checkpoint is taken to cost before one has been timed: in any case, and for each unit of a host's weight.
@@ -23,25 +28,39 @@ const MISFIT: f64 = 3.0;
 /// Each move doubles the price of the next, up to so many times. A load that has shifted once tends to go on.
 const MOST_DOUBLINGS: u32 = 3;
 
-/// Divides the LPs by a measured load, or else by the model's own weights.
-pub fn partition(layout: &[Segment], shape: &Shape, profile: Option<&Profile>) -> Partition {
-    match profile {
-        Some(profile) => Partition::by_load(layout, shape, profile),
-        None => Partition::new(layout, shape),
-    }
+/// Where an epoch's work is.
+pub struct Placement {
+    /// The model's LPs.
+    pub layout: Arc<[Segment]>,
+    /// The hosts that work, by rank, each with its number of workers.
+    pub working: Vec<(HostId, usize)>,
+    /// How they share it.
+    pub sharing: Arc<Sharing>,
 }
 
 /// A request for a new epoch.
 pub struct Migration {
-    /// The load to divide the LPs by.
-    pub profile: Profile,
+    /// How it is to share the work.
+    pub sharing: Sharing,
     /// How long a fresh checkpoint is worth waiting for. After that it is quicker to go back to the last one.
     pub patience: Duration,
 }
 
+/// Another number of hosts that would be quicker, and the measurements that say so.
+pub struct Resize {
+    /// That number.
+    pub hosts: usize,
+    /// The wall time of a round between hosts, and how much of it the busiest host spends on events.
+    pub round: (Duration, Duration),
+    /// The move.
+    pub migration: Migration,
+}
+
 /// Watches the load of one epoch.
 pub struct Balancer {
-    regret: Regret,
+    placement: Placement,
+    evening: Evening,
+    sizing: Sizing,
     began: Duration,
     earlier_moves: u32,
     /// When the workers were at the last recorded checkpoint, or at the origin.
@@ -49,31 +68,26 @@ pub struct Balancer {
     /// How long a checkpoint takes.
     checkpoint_time: Duration,
     /// How long the workers took to be first measured.
-    start_time: Option<Duration>,
-    /// The last measurement of the first host, which sets the pace of reviews.
-    reviewed: Option<Arc<[Load]>>,
+    start_time: Duration,
+    /// When the last review was, and the first host's measurement in it. That host sets the pace of reviews.
+    reviewed: Option<(Duration, Load)>,
 }
 
 impl Balancer {
-    /// For an epoch that begins `now`, with the [`partition`] of these arguments.
-    pub fn new(
-        now: Duration,
-        layout: Arc<[Segment]>,
-        shape: Shape,
-        profile: Option<Arc<Profile>>,
-        earlier_moves: u32,
-    ) -> Self {
-        let weight: f64 = layout.iter().map(|segment| f64::from(segment.weight)).sum();
-        let checkpoint_time = CHECKPOINT_GUESS.0 + CHECKPOINT_GUESS.1.mul_f64(weight / shape.hosts() as f64);
-        let regret = Regret::new(layout, shape, profile);
+    /// For an epoch that begins `now`, in a run that could give work to so many `hosts`.
+    pub fn new(now: Duration, placement: Placement, hosts: usize, earlier_moves: u32) -> Self {
+        let weight: f64 = placement.layout.iter().map(|segment| f64::from(segment.weight)).sum();
         Self {
-            regret,
+            evening: Evening::new(&placement),
+            sizing: Sizing::new(&placement, hosts),
             began: now,
             earlier_moves,
             saved: now,
-            checkpoint_time,
-            start_time: None,
+            checkpoint_time: CHECKPOINT_GUESS.0
+                + CHECKPOINT_GUESS.1.mul_f64(weight / placement.working.len() as f64),
+            start_time: Duration::ZERO,
             reviewed: None,
+            placement,
         }
     }
 
@@ -84,21 +98,60 @@ impl Balancer {
         }
     }
 
-    /// Takes the latest measurements of each working host. It may be called again with the same ones.
-    pub fn review(&mut self, now: Duration, hosts: &[&Arc<[Load]>]) -> Option<Migration> {
-        if hosts.len() < 2 || self.reviewed.replace(hosts[0].clone()).as_ref() == Some(hosts[0]) {
-            return None;
-        }
-        self.regret.review(now, hosts);
-        let start_time = *self.start_time.get_or_insert(now - self.began);
-        let pace =
-            if self.regret.has_load_changed() { MISFIT } else { (1.0 - self.regret.gain).clamp(0.0, 1.0) };
-        let redoing = (now - self.saved).mul_f64(pace);
+    /// Takes the latest measurement of each working host. Returns false if it has had those before.
+    pub fn review(&mut self, now: Duration, loads: &[&Load]) -> bool {
+        let span = match &self.reviewed {
+            Some((_, last)) if last == loads[0] => return false,
+            Some((then, _)) => now - *then,
+            None => {
+                self.start_time = now - self.began;
+                Duration::ZERO
+            }
+        };
+        self.reviewed = Some((now, loads[0].clone()));
+        self.evening.review(&self.placement, loads, span);
+        self.sizing.review(&self.placement, loads, span);
+        true
+    }
+
+    /// The move that evens the load out, if it is worth its price.
+    pub fn even_out(&self, now: Duration) -> Option<Migration> {
+        let (sharing, regret) = self.evening.best()?;
+        let pace = if self.evening.has_load_changed() { MISFIT } else { (1.0 - regret.gain).clamp(0.0, 1.0) };
+        let (price, patience) = self.price(now, pace, Duration::ZERO);
         // Half of what was measured is the wait for a first measurement, or work that is not lost.
-        let price = (start_time + self.checkpoint_time.min(redoing)) / 2;
-        let profile =
-            self.regret.profile_if_worth(price * (1 << self.earlier_moves.min(MOST_DOUBLINGS)))?.clone();
+        regret.is_worth(price / 2).then(|| Migration { sharing: sharing.clone(), patience })
+    }
+
+    /// The best other number of hosts, up to `most`, if changing to it is worth its price.
+    pub fn resize(&self, now: Duration, most: usize) -> Option<Resize> {
+        let options = self.sizing.options.iter().filter(|&&(hosts, _)| hosts <= most);
+        let priced = options.map(|&(hosts, regret)| {
+            // A checkpoint sends each host's state twice, and each of the new hosts must fetch its share once.
+            let loading =
+                self.checkpoint_time.mul_f64(self.placement.working.len() as f64 / hosts as f64 / 2.0);
+            (hosts, regret, self.price(now, MISFIT, loading))
+        });
+        // A number that is cheap to reach is no bargain if a much better one will soon be worth its price too.
+        let (hosts, regret, (price, patience)) = priced.max_by_key(|(_, regret, _)| regret.total)?;
+        let sharing = Sharing {
+            most_working: Some(hosts),
+            round_trip: self.sizing.round_trip,
+            ..Sharing::clone(&self.placement.sharing)
+        };
+        regret.is_worth(price).then_some(Resize {
+            hosts,
+            round: self.sizing.round,
+            migration: Migration { sharing, patience },
+        })
+    }
+
+    /// What a move costs if the work since the last checkpoint could be done again at this `pace`, and how long
+    /// it should wait for a fresh checkpoint.
+    fn price(&self, now: Duration, pace: f64, loading: Duration) -> (Duration, Duration) {
+        let redoing = (now - self.saved).mul_f64(pace);
+        let price = self.start_time + self.checkpoint_time.min(redoing) + loading;
         let patience = if redoing > self.checkpoint_time { redoing * 2 } else { Duration::ZERO };
-        Some(Migration { profile, patience })
+        (price * (1 << self.earlier_moves.min(MOST_DOUBLINGS)), patience)
     }
 }

@@ -161,6 +161,7 @@ impl Work {
             delay: settings.delay,
             pause_point: settings.pause_point.clone().filter(|_| plan.leader == *me),
             workers_on_machine: on_machine.map(|member| member.workers as usize).sum(),
+            reports_load: config.locations.len() > 1,
             checkpoint: None,
         }
     }
@@ -239,7 +240,7 @@ impl Work {
                         context.tell(Input::Committed(plan.epoch, progress.committed));
                         context.raise(Event::Show(Status::Progress(progress)));
                     }
-                    PoolEvent::Loads(loads) => context.tell(Input::Loads(plan.epoch, loads.into())),
+                    PoolEvent::Load(load) => context.tell(Input::Load(plan.epoch, load.into())),
                     PoolEvent::Starved(it) => context.tell(Input::Starved(plan.epoch, it.is_short_of_cores().then_some(it.lost_time))),
                     PoolEvent::Rows(batch) => _ = log.send(Entry::Rows(batch)),
                     PoolEvent::Checkpoint(checkpoint) => {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
+use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
 use warpsim_store::Store;
@@ -61,6 +62,8 @@ struct Supervisor {
     /// Actions on the disk, each with whether it is for the shared store too.
     disk_queue: UnboundedSender<(Action, bool)>,
     epoch: Option<EpochTask>,
+    /// What the scenario's rounds are expected to hold, until work has begun.
+    scaling: Option<Scaling>,
     collector: Collector,
     is_publishing: bool,
     ending: Option<Ending>,
@@ -129,6 +132,7 @@ impl Host {
             is_publishing: published.is_some(),
             ending: published.map(|completion| Ending::Published(completion.to_bytes())),
             peers: listener.map(|listener| listener.serve(&context)),
+            scaling: context.network.as_ref().map(|_| simulation.scaling()),
             host: self,
             context,
             disk_queue,
@@ -154,6 +158,7 @@ impl Supervisor {
             self.host.settings.checkpoint_every.map_or(TICK, |every| (every / 4).clamp(TICK / 20, TICK));
         loop {
             let now = Instant::now();
+            self.forecast(now - born);
             self.node.handle(now - born, input);
             self.collector.launch = now.checked_sub(self.node.age());
             while let Some(action) = self.node.poll_action() {
@@ -176,6 +181,16 @@ impl Supervisor {
                 ));
             }
             input = inbox.recv_timeout(tick).map_or(Ok(Input::Tick), |event| self.receive(event))?;
+        }
+    }
+
+    /// Until work begins, tells the node how many hosts are of use, by the round trips that have been measured so far.
+    fn forecast(&mut self, clock: Duration) {
+        let Context { settings, config, network, .. } = &*self.context;
+        if let Some(scaling) = &self.scaling
+            && let Some(round_trip) = network.as_ref().and_then(|network| network.round_trip())
+        {
+            self.node.handle(clock, Input::UsefulHosts(settings.useful_hosts(config, scaling, round_trip)));
         }
     }
 
@@ -212,6 +227,7 @@ impl Supervisor {
                 _ = self.disk_queue.send((action, self.leads_epoch()));
             }
             Action::Start(plan, timeout) => {
+                self.scaling = None;
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use warpsim_engine::Scaling;
 use warpsim_engine::worker::Options;
 use warpsim_recovery::{Config, EtcdMode, HostId, Location};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
@@ -12,9 +13,9 @@ use warpsim_transport::{Hosts, Identity, Secret};
 
 use crate::Completion;
 
-/// So many machines always get work. The estimate of how many are useful is for a slow network, and with so few
-/// there is little to lose by ignoring it.
-const ALWAYS_USED: usize = 8;
+/// So many machines always get work at first. The forecast of a scenario's rounds is rough, and with so few there
+/// is little to lose by measuring them.
+const USED_AT_FIRST: usize = 8;
 
 /// What all hosts of a run are told alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +75,9 @@ impl Settings {
             locations: machines.iter().map(locate).collect(),
             incarnation: warpsim_transport::random(),
             workers: self.workers_of(*me, &machines),
-            most_working: self.most_working(&machines, simulation),
+            most_working: machines.len(),
+            // With messages held up for a test, the rounds say nothing about the machines.
+            may_resize: self.workers.is_none() && self.delay.is_zero() && self.pause_point.is_none(),
             layout: simulation.layout().into(),
             etcd,
             shared_store: self.store.is_some(),
@@ -83,13 +86,16 @@ impl Settings {
         }
     }
 
-    /// How many hosts may have work: all if the workers were asked for, or else those of the useful machines.
-    fn most_working(&self, machines: &[HostId], simulation: &dyn Simulation) -> usize {
-        let (hosts, distinct) = (machines.len(), BTreeSet::from_iter(machines).len());
-        if self.workers.is_some() || distinct <= ALWAYS_USED {
+    /// How many hosts get work at first: all if the workers were asked for, or else those of the machines that are
+    /// expected to be useful on a network with this `round_trip`.
+    pub(crate) fn useful_hosts(&self, config: &Config, scaling: &Scaling, round_trip: Duration) -> usize {
+        let hosts = config.locations.len();
+        let machines = BTreeSet::from_iter(config.locations.iter().map(|at| at.machine)).len();
+        if self.workers.is_some() {
             return hosts;
         }
-        hosts.min(simulation.scaling().machines.max(ALWAYS_USED) * hosts / distinct)
+        let useful = scaling.useful_hosts(machines, config.workers as usize * hosts / machines, round_trip);
+        hosts.min(useful.max(USED_AT_FIRST) * hosts / machines)
     }
 
     /// This host's share of the workers, or of its machine's cores. It is never none.

@@ -34,5 +34,5 @@ pub use ledger::{Digest, Ledger, Totals};
 pub use owners::Owners;
 pub use panics::{HookPanic, catch_hook_panics};
 pub use profile::{Load, Profile};
-pub use scaling::Scaling;
+pub use scaling::{Scaling, round_trips_in_a_round};
 pub use wire::{Codec, Dictionary, Entry, Malformed};

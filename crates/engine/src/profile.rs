@@ -11,10 +11,14 @@ use crate::Owners;
 /// What one host has lately had to do in a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// The time that its average worker spent on safe events, which is what other hosts may have to wait for.
+    /// The time that all its workers together spent on events that were not undone.
+    pub work: Duration,
+    /// The time for which other hosts may have had to wait for that work.
     pub busy: Duration,
     /// How far GVT moved.
     pub stride: Time,
+    /// In how many rounds it did.
+    pub rounds: u32,
     /// The events of its blocks.
     pub profile: Profile,
 }

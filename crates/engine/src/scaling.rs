@@ -1,83 +1,103 @@
-//! How many machines a model can use.
+//! How many hosts a model can use.
 //!
-//! Each machine that is added takes a share of a round's events from the others, and gives them one more peer to
-//! exchange frames with. The costs here are those of eight-core VMs with a slow network, and are all counted in
-//! frames. A faster network can use more machines.
+//! Each host that is added takes a share of a round's events from the others, and gives them one more peer to
+//! exchange frames with. The cost of an exchange is counted in round trips of the network, which a run measures.
+
+use std::time::Duration;
 
 use warpsim_model::{Segment, Time};
 
 use crate::gvt::Grid;
 
-/// A machine runs so many events, and sends its share of them, in the time that it takes to exchange one frame.
-const EVENTS_IN_A_FRAME: f64 = 6_000.0;
-/// Each step of a round waits anew for the slowest host.
-const FRAMES_IN_A_STEP: f64 = 30.0;
+/// Each step of an exchange waits anew for the slowest host, and takes so many round trips.
+const STEP: f64 = 3.0;
+/// So much of a round trip goes on each frame that a host sends and gets, and on each event that it runs.
+const FRAME: f64 = 0.1;
+const EVENT: f64 = 1.2e-5;
+/// About how long a worker takes over an event, before that has been measured.
+const EVENT_TIME: Duration = Duration::from_nanos(70);
+/// The round trip between the VMs on which these figures were measured.
+const BETWEEN_VMS: Duration = Duration::from_micros(1400);
 /// For a model that can't say how many events it has: so many in a round for each unit of its weight.
 const EVENTS_BY_WEIGHT: f64 = 1.0;
-const MOST_MACHINES: usize = 1024;
 
-/// How many machines a run can use, and what that follows from.
+/// How many round trips the exchange after a round of so many `events` takes among so many `hosts`.
+pub fn round_trips_in_a_round(events: f64, hosts: usize) -> f64 {
+    let (grid, share) = (Grid::new(hosts), 1.0 / hosts as f64);
+    let step = if hosts == 1 { 0.0 } else { STEP + EVENT * events * share * (1.0 - share) };
+    step * grid.steps() as f64 + FRAME * grid.most_peers() as f64
+}
+
+/// What a model's rounds are expected to hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Scaling {
-    /// The number on which it should be quickest.
-    pub machines: usize,
-    /// The virtual time that a round between hosts covers. There is none if the model's pieces never meet.
+    /// The lookahead between hosts, if there is a limit to it.
     pub lookahead: Option<Time>,
-    /// About how many events a round holds.
-    pub events_in_a_round: f64,
-    /// How many pieces the model can be cut into without losing much of that lookahead.
+    /// Into how many parts the model can be cut at about that lookahead.
     pub pieces: usize,
+    /// About how many events one lookahead holds.
+    pub events_in_a_round: f64,
 }
 
 impl Scaling {
-    /// For a run that is `expected` to have so many events in so much virtual time, if that is known.
+    /// The model is `expected` to have so many events in so much virtual time, if that is known.
     pub fn new(layout: &[Segment], expected: Option<(u64, Time)>) -> Self {
         let seams = layout.iter().rev().skip(1).map(|segment| segment.lookahead);
         let Some(lookahead) = seams.clone().filter(|&lookahead| lookahead < Time::MAX).max() else {
-            let pieces = layout.len().max(1);
-            return Self {
-                machines: pieces.min(MOST_MACHINES),
-                lookahead: None,
-                events_in_a_round: 0.0,
-                pieces,
-            };
+            return Self { lookahead: None, pieces: layout.len().max(1), events_in_a_round: 0.0 };
         };
-        let pieces = 1 + seams.filter(|&seam| seam.0 >= lookahead.0 / 2).count();
         let events = match expected {
             Some((events, end)) => events as f64 * lookahead.0 as f64 / end.max(lookahead).0.max(1) as f64,
             None => layout.iter().map(|segment| f64::from(segment.weight) * EVENTS_BY_WEIGHT).sum(),
         };
-        let costs = (1..=pieces.min(MOST_MACHINES)).map(|machines| (round_cost(events, machines), machines));
-        let machines = costs.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(1, |(_, machines)| machines);
-        Self { machines, lookahead: Some(lookahead), events_in_a_round: events, pieces }
+        Self {
+            lookahead: Some(lookahead),
+            pieces: 1 + seams.filter(|&seam| seam.0 >= lookahead.0 / 2).count(),
+            events_in_a_round: events,
+        }
     }
-}
 
-fn round_cost(events: f64, machines: usize) -> f64 {
-    let grid = Grid::new(machines);
-    let waiting = if machines == 1 { 0.0 } else { FRAMES_IN_A_STEP * grid.steps() as f64 };
-    events / machines as f64 / EVENTS_IN_A_FRAME + grid.most_peers() as f64 + waiting
+    /// On how many eight-core VMs with a slow network the run should be quickest. It is for when none are at hand.
+    pub fn useful_vms(&self) -> usize {
+        self.useful_hosts(1024, 8, BETWEEN_VMS)
+    }
+
+    /// On how many of so many `hosts`, each with so many `workers`, the run should be quickest.
+    pub fn useful_hosts(&self, hosts: usize, workers: usize, round_trip: Duration) -> usize {
+        let round = |&hosts: &usize| {
+            EVENT_TIME.as_secs_f64() * self.events_in_a_round / (hosts * workers) as f64
+                + round_trip.as_secs_f64() * round_trips_in_a_round(self.events_in_a_round, hosts)
+        };
+        let most = self.pieces.min(hosts);
+        let best = (1..=most).min_by(|a, b| round(a).total_cmp(&round(b)));
+        best.filter(|_| self.lookahead.is_some()).unwrap_or(most)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// For so many groups, which together have so many events in a lookahead.
-    fn machines(groups: usize, events: u64) -> usize {
+    /// For so many groups, which together have so many events in a lookahead, on a hundred hosts.
+    fn hosts(groups: usize, events: u64, round_trip: Duration) -> usize {
         let layout = vec![Segment { lps: 500, weight: 8000, lookahead: Time::from_ns(500) }; groups];
-        Scaling::new(&layout, Some((400 * events, Time::from_ns(200_000)))).machines
+        Scaling::new(&layout, Some((400 * events, Time::from_ns(200_000)))).useful_hosts(100, 8, round_trip)
     }
 
     #[test]
-    fn more_events_in_a_round_can_use_more_machines() {
-        assert_eq!(machines(9, 20_000), 1);
-        assert!((20..=32).contains(&machines(460, 4_000_000)));
-        assert!(machines(1184, 40_000_000) >= 100);
+    fn more_events_in_a_round_can_use_more_hosts() {
+        assert_eq!(hosts(9, 20_000, BETWEEN_VMS), 1);
+        assert!((20..=32).contains(&hosts(460, 4_000_000, BETWEEN_VMS)));
+        assert_eq!(hosts(1184, 40_000_000, BETWEEN_VMS), 100);
+    }
+
+    #[test]
+    fn a_fast_network_can_use_all_of_its_hosts() {
+        assert_eq!(hosts(460, 4_000_000, Duration::from_micros(30)), 100);
     }
 
     #[test]
     fn there_are_never_more_than_the_model_has_pieces() {
-        assert_eq!(machines(5, 40_000_000), 5);
+        assert_eq!(hosts(5, 40_000_000, BETWEEN_VMS), 5);
     }
 }

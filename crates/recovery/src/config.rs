@@ -32,8 +32,10 @@ pub struct Config {
     pub incarnation: u64,
     /// How many workers this host runs.
     pub workers: u32,
-    /// How many hosts may have work. Any more are *spares*, which keep copies and stand in for those that fail.
+    /// How many hosts may have work at first. Any more are *spares*, which keep copies and stand in for those that fail.
     pub most_working: usize,
+    /// Whether that number is to change if the rounds show that another would be quicker.
+    pub may_resize: bool,
     /// The model's LPs, as they may be divided.
     pub layout: Arc<[Segment]>,
     /// Which etcd the run has.

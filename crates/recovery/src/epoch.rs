@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_balance::Balancer;
+use warpsim_balance::{Balancer, Placement};
 use warpsim_catalog::{CheckpointId, Commit, Retention};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
@@ -49,12 +49,19 @@ pub(crate) struct Epoch {
     pub migration: Option<Migration>,
     pub slow_hosts: SlowHostDetector,
     pub balancer: Balancer,
+    /// Whether the user has been told that fewer hosts would be quicker.
+    pub has_advised: bool,
 }
 
 impl Epoch {
     pub fn new(now: Duration, plan: Plan, config: &Config) -> Self {
         let (roster, requested, recording, recorded, retention, committed, cost, migration) =
             Default::default();
+        let placement = Placement {
+            layout: config.layout.clone(),
+            working: plan.workers(),
+            sharing: plan.sharing.clone(),
+        };
         Self {
             began: now,
             recorded_at: now,
@@ -64,13 +71,8 @@ impl Epoch {
             have_all_resumed: false,
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
-            balancer: Balancer::new(
-                now,
-                config.layout.clone(),
-                plan.shape(),
-                plan.profile.clone(),
-                plan.moves,
-            ),
+            balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
+            has_advised: false,
             plan: Arc::new(plan),
             roster,
             requested,

@@ -17,6 +17,8 @@ pub enum Input {
     Tick,
     /// The run is about to be stopped, so checkpoints are wanted without delay.
     Hurry,
+    /// A better [`Config::most_working`](crate::Config::most_working), now that the network has been measured.
+    UsefulHosts(usize),
     /// A message from another host.
     Message(HostId, Message),
     /// That host is not running, so there is no need to wait for its timeout.
@@ -33,7 +35,7 @@ pub enum Input {
     /// How many events the whole run has committed.
     Committed(EpochId, u64),
     /// What this host's workers have had to do lately.
-    Loads(EpochId, Arc<[Load]>),
+    Load(EpochId, Arc<Load>),
     /// Whether this machine has lately kept its workers from running, and if so, what that has cost the run.
     Starved(EpochId, Option<Duration>),
     /// The workers have taken a checkpoint, and this host begins to store its file, which has so many bytes of state.
@@ -155,6 +157,8 @@ pub enum Move {
     Retry,
     /// Some hosts have far more work than others.
     Uneven,
+    /// So many hosts would be quicker, for this reason.
+    Resize(usize, String),
 }
 
 /// Why an epoch can't go on.

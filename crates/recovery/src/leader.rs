@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::Profile;
+use warpsim_balance::Sharing;
 use warpsim_model::Time;
 
 use crate::epoch::Epoch;
@@ -23,8 +23,8 @@ pub(crate) struct Leader {
     phase: Phase,
     pub etcd: Session,
     policy: FailurePolicy,
-    /// The load that work was last moved for.
-    profile: Option<Arc<Profile>>,
+    /// How the next epoch is to share the work, unless it is the first.
+    sharing: Option<Arc<Sharing>>,
     next_review: Duration,
     wait_notice: WaitNotice,
 }
@@ -52,7 +52,7 @@ impl Leader {
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
             policy: FailurePolicy::new(cx.me.tally.clone()),
-            profile: cx.me.plan.as_ref().and_then(|plan| plan.profile.clone()),
+            sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
             next_review: cx.now,
             wait_notice: WaitNotice::default(),
         }
@@ -186,12 +186,17 @@ impl Leader {
                 self.evictions.note_silence((member.host, member.incarnation), *epoch, last.len(), cx.out);
             }
         }
-        (plan.profile, plan.cautious_until) =
-            (self.profile.clone(), self.policy.cautious_until(plan.start()));
+        plan.sharing =
+            self.sharing.get_or_insert_with(|| Sharing::among(cx.config.most_working).into()).clone();
+        plan.set_spares_aside();
+        if !cx.config.shared_store {
+            plan.assign_replicas();
+        }
+        plan.cautious_until = self.policy.cautious_until(plan.start());
         let (members, all) = (plan.members.len(), cx.config.host_count());
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
             cx.out.notice(format!(
-                "{} of the {members} hosts get work, since more would make this scenario slower; the rest keep \
+                "{} of the {members} hosts get work, since more would make this scenario slower on this network; the rest keep \
                  copies and stand in for any that fail. Give --workers to use all of them",
                 plan.working().count()
             ));
@@ -314,10 +319,10 @@ impl Leader {
             epoch.plan.cautious_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
         if is_settled && has_passed_runaway && !is_at_stop {
             self.change_view(false, cx);
-        } else if let Some(Migration { decided, deadline, profile }) = &epoch.migration
+        } else if let Some(Migration { decided, deadline, sharing }) = &epoch.migration
             && (cx.now >= *deadline || is_settled && (epoch.recorded_at > *decided || is_at_stop))
         {
-            self.profile = profile.clone().or(self.profile.take());
+            self.sharing = sharing.clone().or(self.sharing.take());
             self.change_view(true, cx);
         }
         Ok(())

@@ -121,7 +121,7 @@ pub(crate) struct Work {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     pub starved: Option<Duration>,
-    pub loads: Option<Arc<[Load]>>,
+    pub load: Option<Arc<Load>>,
     /// The bytes of state in its latest checkpoint file.
     pub file_bytes: u64,
     /// How long each copy of that file took, or has taken so far.

@@ -1,9 +1,11 @@
-//! When to leave an epoch in which nothing has failed: to evict a host, to admit one, or to even out the load.
+//! When to leave an epoch in which nothing has failed: to evict a host, to admit one, to even out the load, or to
+//! change the number of hosts that work.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_engine::Profile;
+use warpsim_balance::{Resize, Sharing};
+use warpsim_engine::Load;
 
 use crate::epoch::Epoch;
 use crate::eviction::{Evictions, Penalty};
@@ -15,8 +17,8 @@ use crate::{Announcement, Move, timeouts};
 pub(crate) struct Migration {
     pub decided: Duration,
     pub deadline: Duration,
-    /// The load to divide the LPs by, if that is the reason.
-    pub profile: Option<Arc<Profile>>,
+    /// How to share the work from then on, if that is the reason.
+    pub sharing: Option<Arc<Sharing>>,
 }
 
 impl Epoch {
@@ -24,7 +26,7 @@ impl Epoch {
     pub fn consider_migration(&mut self, followers: &Followers, evictions: &mut Evictions, cx: &mut Context) {
         let measured = self.measurements(followers);
         let slow = self.slow_hosts.find(&measured).filter(|(host, _)| !evictions.contains(*host));
-        let (patience, profile) =
+        let (patience, sharing) =
             if let Some((host, why)) = slow.filter(|_| evictions.has_room(measured.len())) {
                 evictions.evict((host, followers[&host].incarnation), why, cx.out);
                 ((cx.now - self.recorded_at) / 4, None)
@@ -36,11 +38,10 @@ impl Epoch {
             } else if self.plan.cautious_until.is_none()
                 && self.plan.lost() <= self.recorded_time()
                 && let Some(loads) =
-                    measured.iter().map(|(_, its)| its.loads.as_ref()).collect::<Option<Vec<_>>>()
-                && let Some(uneven) = self.balancer.review(cx.now, &loads)
+                    measured.iter().map(|(_, its)| its.load.as_deref()).collect::<Option<Vec<_>>>()
+                && let Some(better) = self.consider_sharing(&loads, cx)
             {
-                cx.out.announce(Announcement::Moving(Move::Uneven));
-                (uneven.patience, Some(Arc::new(uneven.profile)))
+                (better.patience, Some(Arc::new(better.sharing)))
             } else {
                 return;
             };
@@ -49,13 +50,37 @@ impl Epoch {
         self.migration = Some(Migration {
             decided: cx.now,
             deadline: cx.now.saturating_add(patience.max(least)),
-            profile,
+            sharing,
         });
+    }
+
+    /// Announces a better way to share the work, if the hosts' `loads` show one that is worth a move.
+    fn consider_sharing(&mut self, loads: &[&Load], cx: &mut Context) -> Option<warpsim_balance::Migration> {
+        let (working, spares) = (loads.len(), self.plan.spares().count());
+        if !self.balancer.review(cx.now, loads) {
+            return None;
+        }
+        match self.balancer.resize(cx.now, working + spares) {
+            Some(resize) if cx.config.may_resize => {
+                cx.out.announce(Announcement::Moving(Move::Resize(resize.hosts, explain(&resize, working))));
+                return Some(resize.migration);
+            }
+            Some(resize) if resize.hosts < working && !std::mem::replace(&mut self.has_advised, true) => {
+                let (hosts, why) = (resize.hosts, explain(&resize, working));
+                cx.out.notice(format!(
+                    "this run would now be quicker on {hosts} of its hosts, which it would choose by itself without \
+                     --workers, because {why}"
+                ));
+            }
+            _ => {}
+        }
+        self.balancer.even_out(cx.now).inspect(|_| cx.out.announce(Announcement::Moving(Move::Uneven)))
     }
 
     /// Whether the hosts that are without work have together waited for longer than a new epoch costs.
     fn should_admit(&self, followers: &Followers, evictions: &Evictions, cx: &mut Context) -> bool {
-        let has_enough = self.plan.working().count() >= cx.config.most_working;
+        let has_enough =
+            self.plan.sharing.most_working.is_some_and(|most| self.plan.working().count() >= most);
         let mut waiting =
             followers.iter().filter(|&(&host, _)| match (evictions.penalty(host), self.plan.member(host)) {
                 (None, member) if has_enough => member.is_none() && !self.is_durable,
@@ -74,4 +99,16 @@ impl Epoch {
         }
         waited >= price
     }
+}
+
+/// Why another number of hosts would be quicker than those that are `working`.
+fn explain(&Resize { hosts, round: (round, on_events), .. }: &Resize, working: usize) -> String {
+    let percent = 100.0 * on_events.div_duration_f64(round);
+    if hosts > working {
+        return format!("a round now takes {round:.1?}, and has work for more of them");
+    }
+    format!(
+        "only {percent:.0}% of a round of {round:.1?} among {working} hosts goes on events; more hosts would pay with \
+         a faster network between them, or with more traffic or longer links in the scenario"
+    )
 }

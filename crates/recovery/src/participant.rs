@@ -199,7 +199,7 @@ impl Participant {
             (input, &mut Activity::Working(epoch, ref mut work)) => match input {
                 Input::Started(of, pids) if of == epoch => work.pids = Some(pids),
                 Input::Failed(of, failure) if of == epoch => _ = work.failure.get_or_insert(failure),
-                Input::Loads(of, loads) if of == epoch => self.measurements.loads = Some(loads),
+                Input::Load(of, load) if of == epoch => self.measurements.load = Some(load),
                 Input::Starved(of, lost) if of == epoch => self.measurements.starved = lost,
                 Input::Committed(of, events) if of == epoch => self.progress = Some((now, events)),
                 Input::Storing(id, bytes) if id.epoch == epoch => {

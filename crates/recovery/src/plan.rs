@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use warpsim_balance::Sharing;
 use warpsim_catalog::{CheckpointFileId, Commit, EpochId, Inventory, PieceLocation, locate_rows};
-use warpsim_engine::Profile;
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
 
 use crate::config::COPIES;
@@ -35,8 +35,8 @@ pub struct Plan {
     pub moves: u32,
     /// The hosts that have no work because they are slow.
     pub evicted: Vec<HostId>,
-    /// The measured load to divide the LPs by, in place of the model's own weights.
-    pub profile: Option<Arc<Profile>>,
+    /// How the work is shared among the members.
+    pub sharing: Arc<Sharing>,
 }
 
 /// One host's part in a [`Plan`].
@@ -118,7 +118,8 @@ impl Plan {
     }
 
     /// Leaves work only to the leader and the first of the others.
-    pub(crate) fn set_spares_aside(&mut self, most_working: usize) {
+    pub(crate) fn set_spares_aside(&mut self) {
+        let most_working = self.sharing.most_working.unwrap_or(usize::MAX);
         let others =
             self.members.iter_mut().filter(|member| member.workers > 0 && member.host != self.leader);
         others.skip(most_working.saturating_sub(1)).for_each(|member| member.workers = 0);
@@ -126,11 +127,12 @@ impl Plan {
 
     /// Which LPs each working member has.
     pub fn partition(&self, layout: &[Segment]) -> Partition {
-        warpsim_balance::partition(layout, &self.shape(), self.profile.as_deref())
+        self.sharing.partition(layout, &self.workers())
     }
 
-    pub(crate) fn shape(&self) -> Shape {
-        Shape { workers: self.working().map(|member| member.workers as usize).collect(), speeds: Vec::new() }
+    /// Each working member, and how many workers it has.
+    pub(crate) fn workers(&self) -> Vec<(HostId, usize)> {
+        self.working().map(|member| (member.host, member.workers as usize)).collect()
     }
 
     /// The table rows that this epoch's checkpoints inherit from its origin.

@@ -158,14 +158,10 @@ impl ViewChange {
             latest,
             cautious_until: None,
             evicted: evictions.evicted(),
-            profile: None,
+            sharing: Default::default(),
         };
         for (_, holders) in plan.origin.iter_mut().flat_map(|origin| &mut origin.files) {
             holders.sort_by_key(|holder| !is_fit(holder));
-        }
-        plan.set_spares_aside(config.most_working);
-        if !config.shared_store {
-            plan.assign_replicas();
         }
         plan
     }

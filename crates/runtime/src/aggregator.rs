@@ -47,7 +47,7 @@ impl Aggregator {
         match message {
             WorkerMessage::Progress(progress) => self.emit(PoolEvent::Progress(progress)),
             WorkerMessage::Halted(diagnostic) => self.emit(PoolEvent::Halted(diagnostic)),
-            WorkerMessage::Load(load) => self.emit(PoolEvent::Loads(vec![load])),
+            WorkerMessage::Load(load) => self.emit(PoolEvent::Load(load)),
             WorkerMessage::Failed(reason) => self.emit(PoolEvent::Failed { worker: None, reason }),
             WorkerMessage::HookPanicked(why) => self.emit(PoolEvent::HookPanicked(why)),
             WorkerMessage::WorkerStats(stats) => self.lock().stats[worker] = stats,

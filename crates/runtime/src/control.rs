@@ -27,6 +27,7 @@ pub(crate) struct WorkerConfig {
     pub delay: Duration,
     pub pause_point: Option<PausePoint>,
     pub cores: CorePolicy,
+    pub reports_load: bool,
     /// The time of the checkpoint to resume from.
     pub start: Time,
     pub host_pid: u32,

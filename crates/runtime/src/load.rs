@@ -1,9 +1,9 @@
-//! Measures a host's load, so that uneven load between hosts can be evened out.
+//! Measures a host's load, so that the leader can tell how many hosts should work, and with what shares.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use warpsim_engine::gvt::Report;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::{Load, Profile};
 use warpsim_model::Time;
@@ -15,24 +15,35 @@ const PERIOD: Duration = Duration::from_millis(200);
 /// About how many stretches all hosts' profiles have together. They travel with heartbeats.
 const STRETCHES: usize = 4096;
 
-/// The load since the last reading, if another is due. Any worker may read it, just after it has closed a round.
-/// `profile` is given the factor that makes counts into rates, and the number of stretches to aim for.
+/// Counts a round of GVT, and gives the load since the last reading if another is due. It is for the worker that
+/// has just found GVT, `now` after the workers were forked. `profile` is given the factor that makes counts into
+/// rates, and the number of stretches to aim for.
 pub(crate) fn read_load(
     region: &Region,
     plan: &HostPlan,
-    gvt: Time,
+    (now, run): (Duration, &Report),
     profile: impl FnOnce(f64, usize) -> Profile,
 ) -> Option<Load> {
-    let [read_at, busy_then, gvt_then] = region.last_load_reading();
-    let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).ok()?;
+    let [read_at, rounds, totals @ ..] = region.last_load_reading();
+    rounds.fetch_add(1, Relaxed);
     let before = Duration::from_nanos(read_at.load(Relaxed));
-    let span = Some(now - before).filter(|&span| span >= PERIOD)?;
+    let span = now.checked_sub(before).filter(|&span| span >= PERIOD || before.is_zero())?;
     read_at.store(now.as_nanos() as u64, Relaxed);
     let per_second = span.as_secs_f64().recip();
-    let busy: u64 = (0..plan.workers()).map(|worker| region.safe_nanoseconds(worker).load(Relaxed)).sum();
-    let busy = Duration::from_nanos((busy - busy_then.swap(busy, Relaxed)) / plan.workers() as u64);
-    let stride = Time(((gvt.0 - gvt_then.swap(gvt.0, Relaxed)) as f64 * per_second) as u64);
-    let profile = profile(per_second, (STRETCHES / plan.host_count()).clamp(4, 256));
+    let on_events = (0..plan.workers()).map(|worker| region.event_nanoseconds(worker).load(Relaxed)).sum();
+    let awaited = region.awaited_nanoseconds().load(Relaxed);
+    let latest = [on_events, awaited, run.gvt().time().0, run.processed, run.rolled_back];
+    let [on_events, awaited, stride, processed, rolled_back] = std::array::from_fn(|it| {
+        latest[it].saturating_sub(totals[it].swap(latest[it], Relaxed)) as f64 * per_second
+    });
+    let work = Duration::from_nanos((on_events * (1.0 - rolled_back / processed.max(1.0))) as u64);
+    let load = Load {
+        work,
+        busy: work.min(Duration::from_secs(1).saturating_sub(Duration::from_nanos(awaited as u64))),
+        stride: Time(stride as u64),
+        rounds: (rounds.swap(0, Relaxed) as f64 * per_second).ceil() as u32,
+        profile: profile(per_second, (STRETCHES / plan.host_count()).clamp(4, 256)),
+    };
     // The first reading only sets the counters to measure from.
-    (!before.is_zero()).then(|| Load { busy: busy.mul_f64(per_second), stride, profile })
+    (!before.is_zero()).then_some(load)
 }

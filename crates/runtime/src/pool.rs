@@ -35,6 +35,8 @@ pub struct PoolConfig {
     pub pause_point: Option<PausePoint>,
     /// How many workers run on this machine, those of other hosts on it included.
     pub workers_on_machine: usize,
+    /// Whether there are other hosts that could take over some of its work, so that it is to report its load.
+    pub reports_load: bool,
     /// Where to go on from: at least the shards that overlap this host's LPs.
     pub checkpoint: Option<Checkpoint>,
 }
@@ -75,7 +77,16 @@ impl WorkerPool {
         send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
         emit: impl FnMut(PoolEvent) + Send + 'static,
     ) -> io::Result<Self> {
-        let PoolConfig { job, plan, options, delay, pause_point, workers_on_machine, checkpoint } = config;
+        let PoolConfig {
+            job,
+            plan,
+            options,
+            delay,
+            pause_point,
+            workers_on_machine,
+            reports_load,
+            checkpoint,
+        } = config;
         let (workers, memory_kills) = (plan.workers(), memory::kills());
         let region = Region::create(workers, Grid::new(plan.host_count()).peers(plan.rank))?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
@@ -88,6 +99,7 @@ impl WorkerPool {
             delay,
             pause_point,
             cores,
+            reports_load,
             start,
             host_pid,
             region: region.path(),

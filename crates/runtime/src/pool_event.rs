@@ -16,8 +16,8 @@ use crate::{Starvation, Usage, WorkerStats};
 pub enum PoolEvent {
     /// How far the whole run has got.
     Progress(Progress),
-    /// The host's load since the last such event, as a list of one. Only a host that has peers reports it.
-    Loads(Vec<Load>),
+    /// The host's load since the last such event, if it is to report that.
+    Load(Load),
     /// This machine has begun or ceased to keep its workers from running.
     Starved(Starvation),
     /// Rows of tables. Those that come before a checkpoint are exactly those of the events before its time.

@@ -142,7 +142,9 @@ impl<M: Model> WorkerLoop<'_, M> {
                     self.time.gvt += self.stopwatch.lap();
                     self.region.receiver().store(self.me as u64, Relaxed);
                     self.waiter.wait(self.stopwatch.last(), || self.worker.has_awaited_frames(&transport));
-                    self.record_wait();
+                    self.region
+                        .awaited_nanoseconds()
+                        .fetch_add(self.record_wait().as_nanos() as u64, Relaxed);
                 }
                 Step::Opened(demand) => {
                     may_steal = false;
@@ -188,13 +190,16 @@ impl<M: Model> WorkerLoop<'_, M> {
         self.time.state_saving += saving;
         *self.time.of_work(work) += lap - saving;
         self.region.safe_nanoseconds(self.me).store(self.time.safe.as_nanos() as u64, Relaxed);
+        let on_events = self.time.safe + self.time.speculative;
+        self.region.event_nanoseconds(self.me).store(on_events.as_nanos() as u64, Relaxed);
         Ok(())
     }
 
-    fn record_wait(&mut self) {
+    fn record_wait(&mut self) -> Duration {
         let waited = self.stopwatch.lap();
         self.time.idle += waited;
         self.worker.note_wait(waited);
+        waited
     }
 
     /// Waits until there may be a task for this worker. Returns whether it is to steal.
@@ -279,9 +284,11 @@ impl<M: Model> WorkerLoop<'_, M> {
         if region.checkpoint_request().take() {
             self.worker.request_cut();
         }
-        if plan.has_peers()
-            && let Some(load) =
-                load::read_load(region, plan, gvt, |scale, grain| self.worker.take_profile(scale, grain))
+        let now = self.stopwatch.last() - self.forked;
+        if self.config.reports_load
+            && let Some(load) = load::read_load(region, plan, (now, run), |scale, grain| {
+                self.worker.take_profile(scale, grain)
+            })
         {
             control::write(&self.host, &WorkerMessage::Load(load))?;
         }

@@ -58,7 +58,7 @@ fn as_text(scenario: &Scenario) -> String {
         )
     }));
     let scaling = scenario.simulation.scaling();
-    lines.push(match scaling.machines {
+    lines.push(match scaling.useful_vms() {
         1 => format!("it should be quickest on one machine: {}", reason(scaling)),
         machines => format!(
             "it can use about {machines} machines, or more if their network is fast: {}",
@@ -76,7 +76,8 @@ fn core_seconds(events: u64) -> f64 {
 }
 
 /// Why a run can use no more machines than it can.
-fn reason(Scaling { machines, lookahead, events_in_a_round, pieces }: Scaling) -> String {
+fn reason(scaling: Scaling) -> String {
+    let (Scaling { lookahead, events_in_a_round, pieces }, machines) = (scaling, scaling.useful_vms());
     match lookahead {
         _ if pieces == 1 => "the model is one piece, which can't be shared out".to_owned(),
         None => format!("the model has {pieces} pieces, which never exchange events"),
@@ -118,7 +119,7 @@ fn as_json(scenario: &Scenario) -> Value {
         "memory_caveats": scenario.memory.caveats,
         "expected_events": events,
         "expected_core_s": events.map(core_seconds),
-        "useful_machines": scaling.machines,
+        "useful_machines": scaling.useful_vms(),
         "useful_machines_reason": reason(scaling),
         "inventory": scenario.inventory,
         "description": scenario.description,

@@ -107,6 +107,10 @@ impl Display {
             Move::Uneven => {
                 (json!({ "type": "moving", "reason": "uneven" }), "moving work, to even out the load".into())
             }
+            Move::Resize(count, why) => (
+                json!({ "type": "moving", "reason": "resize", "working": count, "why": why }),
+                format!("moving the work to {count} of the hosts, because {why}"),
+            ),
             Move::Retry => {
                 (json!({ "type": "moving", "reason": "retry" }), "trying a host that was slow again".into())
             }

@@ -167,8 +167,9 @@ impl World {
                 ),
                 32,
             );
-            let load = Load { busy: Duration::from_secs(1), stride: Time(1_000_000_000), profile };
-            self.tell(host, Input::Loads(plan.epoch, [load].into()));
+            let (busy, workers) = (Duration::from_secs(1), plan.member(host).unwrap().workers);
+            let load = Load { work: busy * workers, busy, stride: Time(1_000_000_000), rounds: 50, profile };
+            self.tell(host, Input::Load(plan.epoch, load.into()));
         }
     }
 }

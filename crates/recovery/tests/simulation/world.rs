@@ -141,6 +141,7 @@ impl World {
             incarnation: self.random.bits(),
             workers: 1,
             most_working: self.setup.most_working,
+            may_resize: false,
             layout: self.layout.clone(),
             etcd: match self.machines.len() {
                 1 => EtcdMode::None,

@@ -116,9 +116,14 @@ impl Region {
         &self.line(Line::Progress as usize)[0]
     }
 
-    /// When the load was last read, the workers' time on safe events until then, and GVT.
-    pub fn last_load_reading(&self) -> &[AtomicU64; 3] {
+    /// When the load was last read, the rounds since, and the running totals that it is worked out from.
+    pub fn last_load_reading(&self) -> &[AtomicU64; 7] {
         self.line(Line::LoadReading as usize).first_chunk().expect("a line is longer")
+    }
+
+    /// The time for which the whole host has waited for frames.
+    pub fn awaited_nanoseconds(&self) -> &AtomicU64 {
+        &self.line(Line::Receiver as usize)[1]
     }
 
     /// Where a worker marks the event in hand.
@@ -129,6 +134,11 @@ impl Region {
     /// The time that a worker has spent on safe events.
     pub fn safe_nanoseconds(&self, worker: usize) -> &AtomicU64 {
         &self.line(Line::FirstWorker as usize + worker)[LINE - 1]
+    }
+
+    /// The time that it has spent on all events.
+    pub fn event_nanoseconds(&self, worker: usize) -> &AtomicU64 {
+        &self.line(Line::FirstWorker as usize + worker)[LINE - 2]
     }
 
     /// The frames for all peers.
