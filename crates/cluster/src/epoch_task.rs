@@ -26,6 +26,9 @@ use crate::{Status, replication, results};
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
 
+/// A network with a shorter round trip than this carries a byte in less time than it takes to save one.
+const FAST_NETWORK: Duration = Duration::from_micros(100);
+
 pub(crate) struct EpochTask {
     pub plan: Arc<Plan>,
     checkpoint_wanted: Arc<Notify>,
@@ -143,6 +146,8 @@ impl Work {
         let mut options = settings.options.clone();
         options.until = plan.stop(options.until).into_iter().chain(plan.cautious_until).min();
         options.cut_at.extend(plan.lost());
+        let round_trip = self.context.network.as_ref().and_then(|network| network.round_trip());
+        options.tuning.compresses = round_trip.is_none_or(|round_trip| round_trip > FAST_NETWORK);
         if plan.cautious_until.is_some() {
             options.optimism = Optimism::None;
         }

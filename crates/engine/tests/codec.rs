@@ -88,7 +88,10 @@ fn credit(bits: u32) -> Credit {
 #[test]
 fn entries_of_all_kinds_come_back_in_batch_after_batch() {
     let (mut connection, mut numbers) = (Connection::default(), 0..);
-    for entries in (0..40).chain([700, 20_000, 3]) {
+    for (entries, compresses) in
+        (0..40).chain([700, 20_000, 3]).flat_map(|entries| [(entries, true), (entries, false)])
+    {
+        connection.codec = Codec::new(compresses);
         connection.carry(&Vec::from_iter(numbers.by_ref().take(entries).map(|number| assorted(number, 900))));
     }
 }
@@ -139,11 +142,14 @@ fn a_link_is_known_again_whatever_the_sizes_of_its_packets_and_credits() {
 
 #[test]
 fn a_batch_that_is_cut_short_or_garbled_causes_no_panic() {
-    let frame = Connection::default().write(&Vec::from_iter((0..40).map(|number| assorted(number, 3))));
-    for at in 1..frame.len() {
-        assert_eq!(Connection::default().read(&frame[..at]).err(), Some(Malformed::Framing));
-        let mut garbled = frame.clone();
-        garbled[at] ^= mix(at as u64) as u8;
-        _ = Connection::default().read(&garbled);
+    for compresses in [true, false] {
+        let mut sender = Connection { codec: Codec::new(compresses), ..Connection::default() };
+        let frame = sender.write(&Vec::from_iter((0..40).map(|number| assorted(number, 3))));
+        for at in 1..frame.len() {
+            assert_eq!(Connection::default().read(&frame[..at]).err(), Some(Malformed::Framing));
+            let mut garbled = frame.clone();
+            garbled[at] ^= mix(at as u64) as u8;
+            _ = Connection::default().read(&garbled);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Frames over an encrypted stream: a length, then that many bytes.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,8 +15,6 @@ use tokio_rustls::TlsStream;
 /// rustls reads 4 KiB at a time, so a buffer under it saves most of the system calls.
 pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
-/// Smaller frames are copied behind their length, so that the two leave in one packet.
-const COPY_LIMIT: usize = 1 << 20;
 /// Memory is reserved as a frame arrives, since its stated length may be false.
 const RESERVE_LIMIT: u64 = 1 << 24;
 
@@ -85,9 +83,14 @@ impl Reader {
 impl Writer {
     pub async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         let length = (frame.len() as u64).to_le_bytes();
-        let (head, tail) = frame.split_at(frame.len().min(COPY_LIMIT));
-        self.stream.write_all(&[&length, head].concat()).await?;
-        self.stream.write_all(tail).await?;
+        // Written as one, a short frame and its length leave in one packet.
+        let mut parts = &mut [IoSlice::new(&length), IoSlice::new(frame)][..];
+        while !parts.is_empty() {
+            match self.stream.write_vectored(parts).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut parts, written),
+            }
+        }
         self.counters.bytes.fetch_add((length.len() + frame.len()) as u64, Relaxed);
         self.counters.frames.fetch_add(1, Relaxed);
         self.stream.flush().await

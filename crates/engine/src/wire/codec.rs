@@ -1,7 +1,8 @@
 //! Sorting entries into the tables of a batch, and getting them out again.
 //!
 //! ```text
-//! the length of the serialised events | those events | for each table: whether it has rows, and those
+//! which tables are plain | the length of the serialised events | those events | those tables
+//! or: zero | likewise, the serialised events | for each table: whether it has rows, and those, compressed
 //! ```
 
 use std::array::from_fn;
@@ -13,7 +14,7 @@ use super::bits::{Reader, Writer};
 use super::links::Links;
 use super::row::{self, NARROW, WIDE};
 use super::table::{MOST_ROWS, Table};
-use super::{Entry, Malformed, append};
+use super::{Entry, Malformed, append, plain};
 use crate::panics::hook;
 
 /// The tables of narrow rows. An event with no packed form has its length for its field.
@@ -24,6 +25,10 @@ const NARROW_TABLES: usize = 3;
 /// The tables of wide rows: two for each form. Here as above, only those with odd numbers have links.
 const WIDE_TABLES: usize = 2 * Packed::FORMS as usize;
 
+const _: () = assert!(NARROW_TABLES + WIDE_TABLES <= u32::BITS as usize, "each has a bit in one number");
+
+/// Plain batches gain nothing by being long, and short ones stay in the fastest caches.
+const MOST_PLAIN_ROWS: usize = 1024;
 /// The most links that a host remembers for one form and direction, on all its connections, beyond a batch on each.
 const LINKS_OF_A_HOST: usize = 1 << 19;
 
@@ -50,6 +55,8 @@ impl Default for Dictionary {
 /// Writes and reads batches, one at a time. It keeps nothing between them but its memory.
 #[derive(Default)]
 pub struct Codec {
+    /// Whether it writes tables plain. It reads both kinds.
+    is_plain: bool,
     narrow: [Table<NARROW>; NARROW_TABLES],
     wide: [Table<WIDE>; WIDE_TABLES],
     serialised: Vec<u8>,
@@ -57,6 +64,11 @@ pub struct Codec {
 }
 
 impl Codec {
+    /// One that `compresses` saves about a third of the bytes, and takes several times as long.
+    pub fn new(compresses: bool) -> Self {
+        Self { is_plain: !compresses, ..Self::default() }
+    }
+
     /// Adds an entry to the batch in hand. If that fills it, it is [finished](Self::finish).
     #[inline(always)]
     pub fn push<E: Event>(&mut self, entry: Entry<E>, dictionary: &mut Dictionary, frame: &mut Vec<u8>) {
@@ -85,7 +97,7 @@ impl Codec {
             },
         }
         self.rows += 1;
-        if self.rows == MOST_ROWS {
+        if self.rows == if self.is_plain { MOST_PLAIN_ROWS } else { MOST_ROWS } {
             self.finish(dictionary, frame);
         }
     }
@@ -96,8 +108,20 @@ impl Codec {
         if std::mem::take(&mut self.rows) == 0 {
             return;
         }
-        append(&serde_bytes::Bytes::new(&self.serialised), frame);
+        let (narrow, wide) = (
+            self.narrow.iter().map(|table| table.rows.len()),
+            self.wide.iter().map(|table| table.rows.len()),
+        );
+        let with_rows = narrow.chain(wide).rev().fold(0_u32, |bits, rows| bits << 1 | u32::from(rows > 0));
+        append(
+            &(if self.is_plain { with_rows } else { 0 }, serde_bytes::Bytes::new(&self.serialised)),
+            frame,
+        );
         self.serialised.clear();
+        if self.is_plain {
+            write_plain(&mut self.narrow, frame);
+            return write_plain(&mut self.wide, frame);
+        }
         let mut bits = Writer::new(frame);
         write_tables(&mut self.narrow, &mut dictionary.narrow, &mut bits);
         write_tables(&mut self.wide, &mut dictionary.wide, &mut bits);
@@ -113,70 +137,80 @@ impl Codec {
         mut visit: impl FnMut(Entry<E>) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
         while !batches.is_empty() {
-            let (serialised, tables) = postcard::take_from_bytes(batches).map_err(|_| Malformed::Framing)?;
-            let mut bits = Reader::new(tables);
-            self.read_narrow(serialised, &mut dictionary.narrow, &mut bits, &mut visit)?;
-            self.read_wide(&mut dictionary.wide, &mut bits, &mut visit)?;
-            batches = bits.rest()?;
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn read_narrow<E: Event>(
-        &mut self,
-        mut serialised: &[u8],
-        links: &mut [Links<NARROW>; NARROW_TABLES],
-        bits: &mut Reader,
-        visit: &mut impl FnMut(Entry<E>) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        let open = |row: &[u32; NARROW]| row::to_fields(row).map(|[field]| field);
-        for (table, links) in links.iter_mut().enumerate() {
-            if bits.take(1) == 0 {
-                continue;
-            }
-            let mut rows = self.narrow[0].read(links, table % 2 == 1, bits)?.map(open);
-            match table {
-                ANTI_MESSAGES => rows.try_for_each(|row| visit(Entry::AntiMessage(row.map(drop))))?,
-                CREDITS => {
-                    for row in rows {
-                        visit(Entry::Credit(row.map(|word| transmute!(word))))?;
-                    }
+            let ((plain_tables, mut serialised), mut tables): ((u32, &[u8]), _) =
+                postcard::take_from_bytes(batches).map_err(|_| Malformed::Framing)?;
+            let (mut bits, is_compressed) = (Reader::new(tables), plain_tables == 0);
+            let (narrow, wide) = (&mut self.narrow[0], &mut self.wide[0]);
+            for (table, links) in dictionary.narrow.iter_mut().enumerate() {
+                if is_compressed && bits.take(1) == 1 {
+                    narrow.read(links, table % 2 == 1, &mut bits)?;
+                } else if plain_tables >> table & 1 == 1 {
+                    plain::read(&mut tables, &mut narrow.rows_read)?;
+                } else {
+                    continue;
                 }
-                _ => rows.try_for_each(|Envelope { key, to, event: length }| {
-                    let bytes = serialised.split_off(..length as usize).ok_or(Malformed::Framing)?;
-                    let event = postcard::from_bytes(bytes).map_err(|_| Malformed::Event(key))?;
-                    visit(Entry::Event(Envelope { key, to, event }))
-                })?,
+                visit_narrow(table, &narrow.rows_read, &mut serialised, &mut visit)?;
             }
+            for (table, links) in dictionary.wide.iter_mut().enumerate() {
+                if is_compressed && bits.take(1) == 1 {
+                    wide.read(links, table % 2 == 1, &mut bits)?;
+                } else if plain_tables >> (NARROW_TABLES + table) & 1 == 1 {
+                    plain::read(&mut tables, &mut wide.rows_read)?;
+                } else {
+                    continue;
+                }
+                visit_wide(table, &wide.rows_read, &mut visit)?;
+            }
+            batches = if is_compressed { bits.rest()? } else { tables };
         }
         Ok(())
     }
+}
 
-    #[inline]
-    fn read_wide<E: Event>(
-        &mut self,
-        links: &mut [Links<WIDE>; WIDE_TABLES],
-        bits: &mut Reader,
-        visit: &mut impl FnMut(Entry<E>) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        for (table, links) in links.iter_mut().enumerate() {
-            if bits.take(1) == 0 {
-                continue;
+#[inline]
+fn visit_narrow<E: Event>(
+    table: usize,
+    rows: &[[u32; NARROW]],
+    serialised: &mut &[u8],
+    visit: &mut impl FnMut(Entry<E>) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    let mut rows = rows.iter().map(|row| row::to_fields(row).map(|[field]| field));
+    match table {
+        ANTI_MESSAGES => rows.try_for_each(|row| visit(Entry::AntiMessage(row.map(drop)))),
+        CREDITS => {
+            for row in rows {
+                visit(Entry::Credit(row.map(|word| transmute!(word))))?;
             }
-            let (form, is_on_link) = ((table / 2) as u8, table % 2 == 1);
-            for row in self.wide[0].read(links, is_on_link, bits)? {
-                let Envelope { key, to, event: fields } = row::to_fields(row);
-                let event = hook(
-                    "`unpack`",
-                    #[inline(always)]
-                    || E::unpack(&Packed { form, is_on_link, fields }),
-                )
-                .ok_or(Malformed::Event(key))?;
-                visit(Entry::Event(Envelope { key, to, event }))?;
-            }
+            Ok(())
         }
-        Ok(())
+        _ => rows.try_for_each(|Envelope { key, to, event: length }| {
+            let bytes = serialised.split_off(..length as usize).ok_or(Malformed::Framing)?;
+            let event = postcard::from_bytes(bytes).map_err(|_| Malformed::Event(key))?;
+            visit(Entry::Event(Envelope { key, to, event }))
+        }),
+    }
+}
+
+#[inline]
+fn visit_wide<E: Event>(
+    table: usize,
+    rows: &[[u32; WIDE]],
+    visit: &mut impl FnMut(Entry<E>) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    let (form, is_on_link) = ((table / 2) as u8, table % 2 == 1);
+    for row in rows {
+        let Envelope { key, to, event: fields } = row::to_fields(row);
+        let event = E::unpack(&Packed { form, is_on_link, fields }).ok_or(Malformed::Event(key))?;
+        visit(Entry::Event(Envelope { key, to, event }))?;
+    }
+    Ok(())
+}
+
+/// Writes the tables that have any rows, and empties them.
+fn write_plain<const N: usize>(tables: &mut [Table<N>], frame: &mut Vec<u8>) {
+    for table in tables.iter_mut().filter(|table| !table.rows.is_empty()) {
+        plain::write(&table.rows, frame);
+        table.rows.clear();
     }
 }
 

@@ -26,8 +26,9 @@ const AHEAD: usize = 8;
 /// Room for writing and reading tables.
 #[derive(Default)]
 pub(super) struct Table<const N: usize> {
-    /// Those that are to be written, and the literals that were last read.
+    /// Those that are to be written, and those that were last read.
     pub rows: Vec<[u32; N]>,
+    pub rows_read: Vec<[u32; N]>,
     literals: Vec<[u32; N]>,
     /// For each row on a known link, the link's number and then its own, in one number.
     order: Vec<u32>,
@@ -75,13 +76,13 @@ impl<const N: usize> Table<N> {
         write_rows(&self.differences, bits);
     }
 
-    /// Reads a table, and returns its rows.
+    /// Reads a table into [`Self::rows_read`].
     pub fn read(
         &mut self,
         links: &mut Links<N>,
         has_links: bool,
         bits: &mut Reader,
-    ) -> Result<impl Iterator<Item = &[u32; N]>, Malformed> {
+    ) -> Result<(), Malformed> {
         let bits_before = bits.bits_left();
         read_rows(&mut self.literals, bits)?;
         self.literals.iter_mut().for_each(|row| row::restore(&mut links.last_literal, row));
@@ -95,17 +96,18 @@ impl<const N: usize> Table<N> {
             *step = link;
             prefetch_one(links.last_rows.get(link as usize).ok_or(Malformed::Framing)?);
         }
-        read_rows(&mut self.differences, bits)?;
+        read_rows(&mut self.rows_read, bits)?;
         // No two rows are the same, so each takes a bit at least. A short frame can't hold a vast batch.
         let is_too_short = bits_before - bits.bits_left() < self.literals.len() + self.steps.len();
-        if self.differences.len() != self.steps.len() || is_too_short {
+        if self.rows_read.len() != self.steps.len() || is_too_short {
             return Err(Malformed::Framing);
         }
-        for (row, &[link]) in self.differences.iter_mut().zip(&self.steps) {
+        for (row, &[link]) in self.rows_read.iter_mut().zip(&self.steps) {
             row::restore(&mut links.last_rows[link as usize], row);
         }
         links.make_room_for(MOST_ROWS);
-        Ok(self.literals.iter().chain(&self.differences))
+        self.rows_read.extend_from_slice(&self.literals);
+        Ok(())
     }
 
     /// A radix sort, which takes a third of the time of comparing.

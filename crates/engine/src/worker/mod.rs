@@ -151,7 +151,7 @@ impl<'p, M: Model> Worker<'p, M> {
             enter_arena: &|_| {},
             phase: Phase::Claiming,
             workspace: Workspace::new(model, pool, me),
-            codec: Box::default(),
+            codec: Box::new(Codec::new(pool.tuning.compresses)),
             origin,
             shards: Vec::new(),
             diagnostic: None,

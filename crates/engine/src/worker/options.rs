@@ -77,6 +77,8 @@ pub struct Tuning {
     pub speculation: usize,
     /// A round with no more events and blocks than this is quicker if one worker does all of it.
     pub solo_round: u64,
+    /// Whether frames for other hosts are compressed, which pays only on a slow network.
+    pub compresses: bool,
     /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
     pub shortest_period: Duration,
 }
@@ -90,6 +92,7 @@ impl Default for Tuning {
             least_step: 64,
             speculation: 4096,
             solo_round: 48,
+            compresses: true,
             shortest_period: Duration::from_millis(1),
         }
     }

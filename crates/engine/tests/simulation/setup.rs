@@ -107,6 +107,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             speculation: random.size(64),
             solo_round: random.pick(&[0, 0, 8, 24, u64::MAX]),
             cache: random.pick(&[0, 0, 0, usize::MAX]),
+            compresses: random.chance(0.5),
             shortest_period: Duration::from_micros(random.pick(&[0, 16, 4096])),
         },
     }
