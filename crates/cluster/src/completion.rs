@@ -40,6 +40,7 @@ pub(crate) async fn publish(
     let publish = offload(move || write().map_err(Error::Other).and_then(|()| show_published(&here)));
     match context.say_if_slow(format!("{} to write the run's files", context.me), publish).await {
         Ok(mut completion) => {
+            tracing::info!("published");
             let members = plan.members.iter().map(|member| member.host).take(completion.quota());
             completion.keepers.extend(members.filter(|&host| host != context.me));
             context.tell(Input::Published(completion.to_bytes()));

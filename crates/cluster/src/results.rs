@@ -62,6 +62,7 @@ pub(crate) async fn send_to_leader(
     (mut worker_result, diagnostic): (WorkerResult, Option<Diagnostic>),
     pieces: PieceRange,
 ) -> Result<(), Failure> {
+    tracing::info!("the workers are done");
     let last_rows = rows::pack(context, std::mem::take(&mut worker_result.rows)).await;
     worker_result.usage.cpu += Usage::own().cpu + Usage::of_past_children();
     let earlier_stats = context.earlier_stats.lock().map(|stats| *stats).unwrap_or_default();
@@ -73,6 +74,7 @@ pub(crate) async fn send_to_leader(
         return Ok(());
     }
     let payload = postcard::to_stdvec(&result).expect("it is plain data");
+    tracing::info!(bytes = payload.len(), "sending the result");
     let send = bulk::ask(context, plan.leader, Request::HostResult(plan.epoch), &payload);
     context
         .say_if_slow(format!("{} to take the results of {}", plan.leader, context.me), send)
@@ -110,6 +112,7 @@ impl Collector {
         } else if let Some(bug) = self.results.values().find_map(|result| result.diagnostic.clone()) {
             context.raise(Event::Collected(epoch, Outcome::Halted(bug)));
         } else if self.results.values().any(|result| !result.worker_result.ledgers.is_empty()) {
+            tracing::info!("all hosts have sent their results");
             let inherited = plan.inherited_rows().iter().map(|at| (at.pieces, at.holders.clone()));
             let new = self
                 .results
