@@ -200,9 +200,12 @@ impl Work {
         self.subtasks.spawn(async move {
             let ((checkpoints, to_store), (endings, mut ended)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            let pass_on = move |marker, pieces| match marker {
+            let pass_on = move |marker, pieces, last_rows| match marker {
                 Marker::Checkpoint(checkpoint, pause) => _ = checkpoints.send((checkpoint, pause, pieces)),
-                Marker::Done(worker_result) => _ = endings.send((*worker_result, pieces)),
+                Marker::Done(mut done) => {
+                    done.0.rows.extend(&last_rows);
+                    _ = endings.send((*done, pieces));
+                }
             };
             let send_result = async {
                 let Some((worker_result, pieces)) = ended.recv().await else { return Ok(()) };
@@ -255,7 +258,7 @@ impl Work {
                     }
                     PoolEvent::Halted(bug) if bug.is_out_of_time() => return Err(Failure::Fatal(explain_end_of_time(&bug))),
                     PoolEvent::Halted(bug) => diagnostic = Some(bug),
-                    PoolEvent::Done(worker_result) => _ = log.send(Entry::Marker(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
+                    PoolEvent::Done(worker_result) => _ = log.send(Entry::Ending(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
                     PoolEvent::HookPanicked(why) => return Err(Failure::Fatal(why)),
                     PoolEvent::Failed { worker: Some(worker), .. } => {
                         return Err(diagnose(context, plan, tokio::task::block_in_place(|| workers.cause_of_death(worker))));

@@ -14,7 +14,7 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::{Usage, WorkerResult, WorkerStats};
 
 use crate::bulk::{self, Request};
-use crate::context::{Context, Event};
+use crate::context::{Context, Event, offload};
 use crate::{replication, rows};
 
 /// Writes the files of an outcome into the run's folder.
@@ -64,6 +64,14 @@ pub(crate) async fn send_to_leader(
 ) -> Result<(), Failure> {
     tracing::info!("the workers are done");
     let last_rows = rows::pack(context, std::mem::take(&mut worker_result.rows)).await;
+    if plan.leader != context.me && worker_result.ledgers.len() > 1 {
+        let (simulation, ledgers) = (context.simulation.clone(), std::mem::take(&mut worker_result.ledgers));
+        let merge =
+            move || simulation.merge_ledgers(&Vec::from_iter(ledgers.iter().map(|ledger| ledger.as_slice())));
+        let merged =
+            offload(merge).await.map_err(|error| Failure::Crashed(format!("adding up ledgers: {error}")))?;
+        worker_result.ledgers.push(merged.into());
+    }
     worker_result.usage.cpu += Usage::own().cpu + Usage::of_past_children();
     let earlier_stats = context.earlier_stats.lock().map(|stats| *stats).unwrap_or_default();
     let traffic = context.network.as_ref().map_or((0, 0), |network| network.sent());

@@ -22,22 +22,28 @@ use warpsim_store::{DataFile, FileId};
 use crate::context::{Context, offload};
 use crate::replication::{self, FETCHES};
 
+/// The leader holds the rows that come with the hosts' results in memory, packed. They have at most so many cells.
+const CELLS_WITH_RESULTS: usize = 64 << 20;
+
 /// What a host's workers produce, in order.
 pub(crate) enum Entry<M> {
     Rows(RowBatch),
-    /// A checkpoint or the ending, which must wait until all earlier rows are durable.
+    /// A checkpoint, which must wait until all earlier rows are durable.
     Marker(M),
+    /// The ending. The last rows go with it straight to the leader and not to three disks, unless they are many.
+    Ending(M),
 }
 
-/// Writes this host's `log`. Each marker is passed on with the pieces that precede it.
+/// Writes this host's `log`. Each marker is passed on with the pieces that precede it, and the ending also with
+/// the rows that are in none.
 pub(crate) async fn write_log<M>(
     context: &Context,
     plan: &Plan,
     mut log: PieceRange,
     mut entries: mpsc::UnboundedReceiver<Entry<M>>,
-    mut pass_on: impl FnMut(M, PieceRange),
+    mut pass_on: impl FnMut(M, PieceRange, Rows),
 ) -> Result<(), Failure> {
-    let (collected, mut to_store) = mpsc::channel::<(Rows, Option<M>)>(1);
+    let (collected, mut to_store) = mpsc::channel::<(Rows, Option<(M, Rows)>)>(1);
     let collect = async move {
         let mut rows = Rows::default();
         while let Some(entry) = entries.recv().await {
@@ -46,7 +52,10 @@ pub(crate) async fn write_log<M>(
                     rows.extend(&batch.rows);
                     None
                 }
-                Entry::Marker(marker) => Some(marker),
+                Entry::Ending(marker) if rows.cell_count() * plan.working().count() <= CELLS_WITH_RESULTS => {
+                    Some((marker, std::mem::take(&mut rows)))
+                }
+                Entry::Marker(marker) | Entry::Ending(marker) => Some((marker, Rows::default())),
             };
             if marker.is_some() || rows.cell_count() >= CELLS_IN_A_PIECE {
                 _ = collected.send((std::mem::take(&mut rows), marker)).await;
@@ -62,7 +71,7 @@ pub(crate) async fn write_log<M>(
                     .await?;
                 log.end += 1;
             }
-            marker.into_iter().for_each(|marker| pass_on(marker, log));
+            marker.into_iter().for_each(|(marker, last_rows)| pass_on(marker, log, last_rows));
         }
         Ok(())
     };
@@ -91,13 +100,13 @@ pub(crate) async fn gather(
         last_rows.iter().try_for_each(|piece| sorter.add_piece(piece)).map(|()| sorter)
     };
     let mut sorter = offload(start).await.map_err(fatal)?;
-    for (range, holders) in stored {
-        let fetches = range.ids().map(|id| replication::fetch(context, FileId::Piece(id), &holders, None));
-        let mut pieces = stream::iter(fetches).buffer_unordered(FETCHES).boxed();
-        while let Some(piece) = pieces.try_next().await? {
-            let add = move || sorter.add_piece(piece.rows().map_err(io::Error::other)?).map(|()| sorter);
-            sorter = offload(add).await.map_err(fatal)?;
-        }
+    let fetches = Vec::from_iter(stored.iter().flat_map(|(range, holders)| {
+        range.ids().map(|id| replication::fetch(context, FileId::Piece(id), holders, None))
+    }));
+    let mut pieces = stream::iter(fetches).buffer_unordered(FETCHES).boxed();
+    while let Some(piece) = pieces.try_next().await? {
+        let add = move || sorter.add_piece(piece.rows().map_err(io::Error::other)?).map(|()| sorter);
+        sorter = offload(add).await.map_err(fatal)?;
     }
     Ok(sorter)
 }

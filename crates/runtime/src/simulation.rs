@@ -41,6 +41,9 @@ pub trait Simulation: Send + Sync {
     /// Does the work of a worker process.
     fn work(&self, template: Template) -> io::Result<()>;
 
+    /// Adds up the [ledgers](crate::WorkerResult::ledgers) of some workers, so that one need be sent in their place.
+    fn merge_ledgers(&self, ledgers: &[&[u8]]) -> io::Result<Vec<u8>>;
+
     /// Draws the conclusions from the [ledgers](crate::WorkerResult::ledgers) of all of a run's workers.
     fn conclude(&self, ledgers: &[&[u8]]) -> io::Result<Verdict>;
 
@@ -156,6 +159,10 @@ impl<M: Model> Simulation for M {
         let mut whole = merge_encoded(ledgers)?;
         whole.output.stop_at(until);
         Ok(Conclusion::new(self, whole))
+    }
+
+    fn merge_ledgers(&self, ledgers: &[&[u8]]) -> io::Result<Vec<u8>> {
+        postcard::to_stdvec(&merge_encoded::<M::Statistics>(ledgers)?).map_err(io::Error::other)
     }
 }
 

@@ -33,8 +33,6 @@ const CHECK_PAUSE_POINT_EVERY: Duration = Duration::from_millis(2);
 /// Rows go to the host once they have this many cells. Such a batch fits in the socket's buffer, so the
 /// worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
-/// At the end of a run so many may wait for the result, which takes them straight to the leader and not to three disks.
-const CELLS_WITH_A_RESULT: usize = 1 << 17;
 
 /// A worker's part of the ledger, if the run ended well.
 type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
@@ -183,7 +181,7 @@ impl<M: Model> WorkerLoop<'_, M> {
 
     /// Records the time of a step, and passes on the rows that it committed.
     fn record_work(&mut self, work: Work) -> io::Result<()> {
-        self.send_rows(if work == Work::Saving { CELLS_WITH_A_RESULT } else { CELLS_IN_A_BATCH })?;
+        self.send_rows(CELLS_IN_A_BATCH)?;
         let lap = self.stopwatch.lap();
         let saving =
             self.worker.take_saving_time(if work == Work::Speculation { lap } else { Duration::ZERO });
