@@ -106,7 +106,7 @@ impl Work {
             std::io::ErrorKind::Deadlock => Failure::Fatal(error.to_string()),
             _ => Failure::Crashed(format!("it can't start workers: {error}")),
         })?;
-        tracing::info!("the workers have started");
+        tracing::info!(round_trip = ?self.context.network.as_ref().and_then(|network| network.round_trip()), "the workers have started");
         inbox.send_replace(Some(workers.inbox()));
         let is_reported = self.report_start(workers.pids());
         let log = self.start_storing(rank as u32, owners, is_reported.clone());
