@@ -1,12 +1,13 @@
 //! Evening out the load between the hosts that work.
 //!
 //! Two partitions are kept ready. One gives each host a single range of LPs, which keeps neighbours together and
-//! suits a load that stays where it is. The other deals them out, which suits one that wanders.
+//! suits a load that stays where it is. The other deals them out, which suits one that wanders, and may cut
+//! a group that is too hot for one host.
 
 use std::time::Duration;
 
-use warpsim_engine::partition::Partition;
 use warpsim_engine::{Load, Owners, Profile};
+use warpsim_model::Time;
 
 use crate::regret::Regret;
 use crate::speeds::Speeds;
@@ -28,8 +29,8 @@ const MEMORY: Duration = Duration::from_secs(1);
 const GRAIN: usize = 2048;
 
 pub(crate) struct Evening {
-    /// The epoch's own partition, once it has been needed, and the rounds of GVT that it takes for a picosecond.
-    current: Option<(Owners, f64)>,
+    /// The epoch's own partition, once it has been needed.
+    current: Option<Division>,
     speeds: Speeds,
     /// The recent load, while it is uneven.
     profile: Option<Profile>,
@@ -42,10 +43,28 @@ pub(crate) struct Evening {
 /// A way to even out the recent load.
 struct Candidate {
     sharing: Sharing,
-    owners: Owners,
-    /// If it cuts shorter links: how many more rounds it needs for a picosecond.
-    more_rounds: f64,
+    division: Division,
     regret: Regret,
+}
+
+/// What matters here of a partition.
+struct Division {
+    owners: Owners,
+    /// How many rounds it needs for a picosecond: within a host, and between hosts.
+    rounds: f64,
+    exchanges: f64,
+}
+
+impl Division {
+    fn new(sharing: &Sharing, Placement { layout, working, .. }: &Placement) -> Self {
+        let (partition, rounds) =
+            (sharing.partition(layout, working), |lookahead: Time| (lookahead.0.max(1) as f64).recip());
+        Self {
+            owners: partition.owners().clone(),
+            rounds: rounds(partition.lookahead()),
+            exchanges: rounds(partition.between_hosts().unwrap_or(Time::MAX)),
+        }
+    }
 }
 
 impl Evening {
@@ -56,7 +75,7 @@ impl Evening {
 
     /// Takes each working host's load in the `span` since the last review.
     pub fn review(&mut self, placement: &Placement, loads: &[&Load], span: Duration) {
-        let Placement { layout, working, sharing } = placement;
+        let Placement { working, sharing, .. } = placement;
         let has_regret = self.candidates.iter().flatten().any(|candidate| !candidate.regret.total.is_zero());
         self.even_reviews = self.even_reviews.saturating_add((!has_regret).into());
         let mut fading = span.div_duration_f64(span + MEMORY);
@@ -76,34 +95,34 @@ impl Evening {
         let totals = Vec::from_iter(loads.iter().map(|load| load.profile.total() as f64));
         let (most, mean) =
             (heaviest(&totals), totals.iter().sum::<f64>() / capacities.iter().sum::<usize>() as f64);
-        if mean == 0.0 || mean > most * (1.0 - MARGIN) {
+        // A hot group that was cut may have cooled, so an even load may still be better off with longer lookahead.
+        if loads.len() < 2 || mean == 0.0 || mean > most * (1.0 - MARGIN) && !sharing.is_dealt {
             return (self.profile, self.candidates) = Default::default();
         }
         let holding_up = |(load, &workers): (&&Load, &usize)| {
             load.busy.min(load.work * MOST_UNEVEN_WORKERS / workers as u32)
         };
         let busy = loads.iter().zip(&shape.workers).map(holding_up).max().unwrap_or_default().as_secs_f64();
-        let describe = |partition: Partition| {
-            (partition.owners().clone(), (partition.lookahead().0.max(1) as f64).recip())
-        };
-        let (current, current_rounds) =
-            self.current.get_or_insert_with(|| describe(sharing.partition(layout, working)));
-        let latest = Profile::of_hosts(current, &Vec::from_iter(loads.iter().map(|load| &load.profile)));
+        let waiting =
+            1.0 - loads.iter().map(|load| load.busy).max().unwrap_or_default().as_secs_f64().min(1.0);
+        let current = self.current.get_or_insert_with(|| Division::new(sharing, placement));
+        let latest =
+            Profile::of_hosts(&current.owners, &Vec::from_iter(loads.iter().map(|load| &load.profile)));
 
-        for candidate in self.candidates.iter_mut().flatten() {
-            let would_be = heaviest(&latest.by_host(&candidate.owners));
-            let added_rounds = candidate.more_rounds * loads[0].stride.0 as f64 * ROUND.as_secs_f64();
-            candidate.regret.add(busy * (1.0 - would_be / most - MARGIN) - added_rounds, span);
+        for Candidate { division, regret, .. } in self.candidates.iter_mut().flatten() {
+            let would_be = heaviest(&latest.by_host(&division.owners));
+            let added_rounds =
+                (division.rounds - current.rounds).max(0.0) * loads[0].stride.0 as f64 * ROUND.as_secs_f64();
+            let added_exchanges = waiting * (division.exchanges / current.exchanges - 1.0);
+            regret.add(busy * (1.0 - would_be / most - MARGIN) - added_rounds - added_exchanges, span);
             // The worse the old measurements have foretold this one, the less they are worth.
             fading = fading.max(1.0 - mean / would_be);
         }
         self.profile = Some(self.profile.as_ref().unwrap_or(&latest).blend(&latest, fading, GRAIN));
         for (candidate, is_dealt) in self.candidates.iter_mut().zip([false, true]) {
             let sharing = Sharing { profile: self.profile.clone(), is_dealt, ..measured.clone() };
-            let (owners, rounds) = describe(sharing.partition(layout, working));
             let regret = candidate.as_ref().map_or(Regret::default(), |last| last.regret);
-            *candidate =
-                Some(Candidate { sharing, owners, more_rounds: (rounds - *current_rounds).max(0.0), regret });
+            *candidate = Some(Candidate { division: Division::new(&sharing, placement), sharing, regret });
         }
     }
 
@@ -124,7 +143,7 @@ impl Evening {
 #[cfg(test)]
 mod tests {
     use warpsim_engine::HostId;
-    use warpsim_model::{Segment, Time};
+    use warpsim_model::Segment;
 
     use super::*;
 

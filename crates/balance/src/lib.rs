@@ -119,8 +119,7 @@ impl Balancer {
         let (sharing, regret) = self.evening.best()?;
         let pace = if self.evening.has_load_changed() { MISFIT } else { (1.0 - regret.gain).clamp(0.0, 1.0) };
         let (price, patience) = self.price(now, pace, Duration::ZERO);
-        // Half of what was measured is the wait for a first measurement, or work that is not lost.
-        regret.is_worth(price / 2).then(|| Migration { sharing: sharing.clone(), patience })
+        regret.is_worth(price).then(|| Migration { sharing: sharing.clone(), patience })
     }
 
     /// The best other number of hosts, up to `most`, if changing to it is worth its price.

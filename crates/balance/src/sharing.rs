@@ -27,9 +27,9 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    /// For a run that has measured nothing yet, and is to start with so many hosts at most.
-    pub fn among(most_working: usize) -> Self {
-        Self { most_working: Some(most_working), ..Self::default() }
+    /// For a run that is to start with so many hosts at most, and has measured only its network's `round_trip`.
+    pub fn among(most_working: usize, round_trip: Duration) -> Self {
+        Self { most_working: Some(most_working), round_trip, ..Self::default() }
     }
 
     /// Divides the LPs among the `working` hosts, each of which has so many workers.

@@ -124,6 +124,13 @@ fn a_host_with_a_slow_processor_gets_a_share_that_suits_it() {
 }
 
 #[test]
+fn a_group_that_is_too_hot_for_one_host_is_cut_unless_the_added_exchanges_cost_more() {
+    let shares = |near| Run::new(4, [750, near], EXCHANGE).go_on(|_| (0..8, 200_000)).shares(0..8);
+    assert_eq!(shares(250), [2; 4]);
+    assert!(shares(5).contains(&8));
+}
+
+#[test]
 fn thin_rounds_go_to_one_host_and_dense_ones_come_back_to_all() {
     let mut run = Run::new(8, GROUPS, EXCHANGE);
     assert_eq!((run.go_on(|_| (0..LPS, 1)).moves, run.working().len()), (1, 1));

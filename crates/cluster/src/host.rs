@@ -190,7 +190,10 @@ impl Supervisor {
         if let Some(scaling) = &self.scaling
             && let Some(round_trip) = network.as_ref().and_then(|network| network.round_trip())
         {
-            self.node.handle(clock, Input::UsefulHosts(settings.useful_hosts(config, scaling, round_trip)));
+            self.node.handle(
+                clock,
+                Input::NetworkMeasured(round_trip, settings.useful_hosts(config, scaling, round_trip)),
+            );
         }
     }
 

@@ -13,9 +13,8 @@ use warpsim_transport::{Hosts, Identity, Secret};
 
 use crate::Completion;
 
-/// So many machines always get work at first. The forecast of a scenario's rounds is rough, and with so few there
-/// is little to lose by measuring them.
-const USED_AT_FIRST: usize = 8;
+/// So many machines get work in any case, if the run can't correct its forecast by measuring its rounds.
+const USED_UNMEASURED: usize = 8;
 
 /// What all hosts of a run are told alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +94,7 @@ impl Settings {
             return hosts;
         }
         let useful = scaling.useful_hosts(machines, config.workers as usize * hosts / machines, round_trip);
-        hosts.min(useful.max(USED_AT_FIRST) * hosts / machines)
+        hosts.min(useful.max(if config.may_resize { 1 } else { USED_UNMEASURED }) * hosts / machines)
     }
 
     /// This host's share of the workers, or of its machine's cores. It is never none.

@@ -17,8 +17,8 @@ pub enum Input {
     Tick,
     /// The run is about to be stopped, so checkpoints are wanted without delay.
     Hurry,
-    /// A better [`Config::most_working`](crate::Config::most_working), now that the network has been measured.
-    UsefulHosts(usize),
+    /// The round trip to other hosts so far, and the [`Config::most_working`](crate::Config::most_working) that suits it.
+    NetworkMeasured(Duration, usize),
     /// A message from another host.
     Message(HostId, Message),
     /// That host is not running, so there is no need to wait for its timeout.

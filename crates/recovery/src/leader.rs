@@ -186,8 +186,10 @@ impl Leader {
                 self.evictions.note_silence((member.host, member.incarnation), *epoch, last.len(), cx.out);
             }
         }
-        plan.sharing =
-            self.sharing.get_or_insert_with(|| Sharing::among(cx.config.most_working).into()).clone();
+        plan.sharing = self
+            .sharing
+            .get_or_insert_with(|| Sharing::among(cx.config.most_working, cx.me.round_trip).into())
+            .clone();
         plan.set_spares_aside();
         if !cx.config.shared_store {
             plan.assign_replicas();

@@ -104,7 +104,9 @@ impl Node {
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
         match (input, &mut self.role) {
             (Input::Hurry, _) => self.config.checkpoint_every = Some(heartbeat),
-            (Input::UsefulHosts(count), _) => self.config.most_working = count,
+            (Input::NetworkMeasured(round_trip, hosts), _) => {
+                (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
+            }
             (Input::Message(from, message), _) => self.receive(from, message),
             (Input::Gone(host), Role::Leading(leading)) => _ = leading.0.followers.remove(&host),
             (Input::Gone(host), Role::Finished(shutdown)) => _ = shutdown.awaited.remove(&host),

@@ -33,6 +33,8 @@ pub(crate) struct Participant {
     retention: Option<Retention>,
     resumption: Resumption,
     announced: Option<Time>,
+    /// The round trip to other hosts, as it was measured before work began.
+    pub round_trip: Duration,
     /// How far the workers of this epoch had got when they last said so.
     pub progress: Option<Reading>,
     /// When this host last recorded a checkpoint.

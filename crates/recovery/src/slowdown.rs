@@ -9,6 +9,9 @@ use std::time::Duration;
 /// The rate before a checkpoint is taken from so many readings at most, since a run's pace changes.
 const READINGS: usize = 10;
 
+/// A run's pace varies by about one part in so many by itself, so no smaller slowdown can be told from none.
+const NOISE: u32 = 4;
+
 /// A time, and how many events the whole run had committed by then.
 pub(crate) type Reading = (Duration, u64);
 
@@ -47,7 +50,7 @@ impl SlowdownMeter {
         let (&(first, at_first), &(last, at_last)) = self.undisturbed.front().zip(self.undisturbed.back())?;
         let events = |from: u64, to: u64| to.saturating_sub(from) as f64;
         let needed = (last - first).as_secs_f64() * events(at_last, committed) / events(at_first, at_last);
-        Some((now - last).saturating_sub(Duration::try_from_secs_f64(needed).ok()?))
+        Some((now - last).saturating_sub(Duration::try_from_secs_f64(needed).ok()?).max((now - last) / NOISE))
     }
 
     /// What a checkpoint costs, as far as is known. One that is still being measured may have cost all of its time.
@@ -72,7 +75,7 @@ mod tests {
     }
 
     #[test]
-    fn a_checkpoint_costs_the_time_by_which_it_holds_the_run_back_however_long_its_copies_take() {
-        assert_eq!([0, 50, 100, 150].map(cost_at), [1000, 500, 0, 0]);
+    fn a_checkpoint_costs_the_time_by_which_it_holds_the_run_back_and_at_least_a_quarter_of_its_time() {
+        assert_eq!([0, 50, 100, 150].map(cost_at), [1000, 500, 250, 250]);
     }
 }

@@ -96,7 +96,7 @@ impl Partition {
         Self::divide(layout, shape, Some(profile), false)
     }
 
-    /// Deals it by a measured load, even if that sends more events between hosts.
+    /// Deals it by a measured load, even if that sends more events between hosts, or if a hot group must be cut.
     pub fn dealt(layout: &[Segment], shape: &Shape, profile: &Profile) -> Self {
         Self::divide(layout, shape, Some(profile), true)
     }
@@ -104,10 +104,12 @@ impl Partition {
     fn divide(layout: &[Segment], shape: &Shape, profile: Option<&Profile>, must_deal: bool) -> Self {
         let (mut seams, all, capacities) = (Seams::new(layout), 0..layout.len(), shape.capacities());
         let mut cuts = seams.split(all.clone(), &shape.workers, HOST_SLACK, Time::ZERO);
-        let least = seams.least_lookahead(&cuts);
+        let mut least = seams.least_lookahead(&cuts);
         if let Some(profile) = profile {
             seams.weigh(profile);
-            cuts = seams.split(all, &capacities, HOST_SLACK, least.unwrap_or(Time::ZERO));
+            cuts =
+                seams.split(all, &capacities, HOST_SLACK, least.filter(|_| !must_deal).unwrap_or(Time::ZERO));
+            least = seams.least_lookahead(&cuts).into_iter().chain(least).min();
         }
         let deal: Deal = match least.filter(|&least| must_deal || seams.has_groups(least)) {
             Some(least) => seams.deal(&capacities, least),
