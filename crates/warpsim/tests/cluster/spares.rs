@@ -1,9 +1,14 @@
 //! Machines that a scenario can't use.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Read};
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::files::json_in;
-use crate::site::Site;
+use crate::site::{SCENARIO, Site, WARPSIM};
 use crate::wiring::Wiring;
 
 fn working(site: &Site) -> BTreeSet<u64> {
@@ -28,4 +33,64 @@ fn without_a_number_of_workers_machines_too_many_are_spares_and_stand_in_for_one
     // A busy machine may have starved some hosts, which then are no spares.
     assert_eq!(count("spare_hosts"), 1_usize.saturating_sub(count("relieved_hosts")));
     assert_eq!(account["hosts"], 8.min(9 - count("relieved_hosts")));
+}
+
+/// A run with only a few events in each round, and enough rounds for many minutes.
+struct ThinRun {
+    child: Child,
+    _folder: TempDir,
+}
+
+impl ThinRun {
+    fn start(flags: &[&str]) -> Self {
+        let (folder, mut command) = (TempDir::new().unwrap(), Command::new(WARPSIM));
+        command.args([
+            "run",
+            SCENARIO,
+            "--json",
+            "--set",
+            "traffic.0.messages=100000",
+            "--set",
+            "traffic.0.load=0.002",
+        ]);
+        command.args(flags).arg("--out").arg(folder.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        Self { child: command.spawn().unwrap(), _folder: folder }
+    }
+
+    fn lines(&mut self) -> impl Iterator<Item = Value> + use<> {
+        lines(self.child.stdout.take().unwrap()).map(|line| serde_json::from_str(&line).unwrap())
+    }
+}
+
+impl Drop for ThinRun {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+fn lines(stream: impl Read) -> impl Iterator<Item = String> {
+    BufReader::new(stream).lines().map(Result::unwrap)
+}
+
+#[test]
+fn a_run_with_thin_rounds_moves_to_one_host_by_itself_and_commits_what_a_sequential_run_does() {
+    let mut run = ThinRun::start(&["--hosts", "3"]);
+    let mut lines = run.lines().skip_while(|line| line["reason"] != "resize" || line["working"] != 1);
+    let started = lines.find(|line| line["type"] == "started").expect("it moves");
+    assert!(started["workers"].as_array().unwrap().iter().all(|worker| worker["host"] == started["leader"]));
+    let commit = lines.find(|line| line["type"] == "commit").unwrap();
+    drop(run);
+    let mut sequential = ThinRun::start(&["--sequential", "--until", &format!("{}ps", commit["time_ps"])]);
+    assert_eq!(sequential.lines().find(|line| line["type"] == "commit"), Some(commit));
+}
+
+#[test]
+fn a_run_that_was_given_too_many_workers_keeps_them_and_says_why_fewer_hosts_would_be_quicker() {
+    let mut run = ThinRun::start(&["--hosts", "3", "--workers", "3"]);
+    let (errors, mut progress) = (run.child.stderr.take().unwrap(), run.lines());
+    let has_moved = std::thread::spawn(move || progress.any(|line| line["reason"] == "resize"));
+    let advice = lines(errors).find(|line| line.contains("would now be quicker on")).expect("it says so");
+    assert!(advice.contains("a faster network"), "{advice}");
+    drop(run);
+    assert!(!has_moved.join().unwrap());
 }
