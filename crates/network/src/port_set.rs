@@ -1,26 +1,19 @@
 //! Some of a router's ports, as a bit for each.
 
+use std::cmp::Ordering;
+use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
 use crate::ids::PortId;
 
-/// Ports below 64 times this number need no allocation.
-const INLINE_WORDS: usize = 4;
-
-/// A set of one router's ports.
-#[derive(Clone, Debug)]
+/// A set of one router's ports. Ports below 256 need no allocation, and those below 64 are quickest.
+#[derive(Clone, Debug, Default)]
 pub struct PortSet {
-    /// Port `p` is bit `p % 64` of word `p / 64`.
-    words: SmallVec<[u64; INLINE_WORDS]>,
-}
-
-impl Default for PortSet {
-    #[inline]
-    fn default() -> Self {
-        Self { words: SmallVec::from_buf([0; INLINE_WORDS]) }
-    }
+    /// Port `p` is bit `p % 64` of word `p / 64`, and this is word 0.
+    low: u64,
+    high: SmallVec<[u64; 3]>,
 }
 
 impl PortSet {
@@ -32,96 +25,120 @@ impl PortSet {
 
     /// The ports with these numbers.
     #[inline]
-    pub fn range(Range { mut start, end }: Range<u32>) -> Self {
-        let mut set = Self::default();
-        while start < end {
-            let count = (end - start).min(64 - start % 64);
-            *set.word_mut(start as usize / 64) = u64::MAX >> (64 - count) << (start % 64);
-            start += count;
-        }
-        set
+    pub fn range(Range { start, end }: Range<u32>) -> Self {
+        let below = |port: u32| if port >= 64 { u64::MAX } else { (1 << port) - 1 };
+        let word = |first: u32| below(end.saturating_sub(first)) & !below(start.saturating_sub(first));
+        Self::from_words(word(0), (1..end.div_ceil(64)).map(|place| word(64 * place)))
     }
 
-    /// The ports whose bits are set, where port `p` is bit `p % 64` of word `p / 64`.
-    #[inline]
-    pub fn from_words(words: impl IntoIterator<Item = u64>) -> Self {
-        let mut set = Self::default();
-        words.into_iter().enumerate().for_each(|(place, word)| *set.word_mut(place) = word);
+    /// The ports that cost least, of some that may come more than once.
+    #[inline(always)]
+    pub fn cheapest_of(ports: impl IntoIterator<Item = (PortId, u32)>) -> Self {
+        let (mut low, mut high, mut least) = (0, Self::default(), u32::MAX);
+        for (port, cost) in ports {
+            low = select(cost < least, 0, low) | u64::from((cost <= least) & (port.0 < 64)) << (port.0 % 64);
+            if port.0 >= 64 || !high.high.is_empty() {
+                high.offer(port, cost.cmp(&least));
+            }
+            least = least.min(cost);
+        }
+        Self { low, ..high }
+    }
+
+    /// Takes a port that is cheaper than those in the set in place of them, and one that ties beside them.
+    #[inline(never)]
+    fn offer(&mut self, port: PortId, cost: Ordering) {
+        if cost.is_lt() {
+            self.high.clear();
+        }
+        if cost.is_le() {
+            self.insert(port);
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn from_words(low: u64, high: impl Iterator<Item = u64>) -> Self {
+        let mut set = Self { low, high: SmallVec::new() };
+        high.for_each(|word| set.high.push(word));
         set
     }
 
     /// Adds a port.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, port: PortId) {
-        *self.word_mut(port.index() / 64) |= 1 << (port.0 % 64);
+        if port.0 < 64 { self.low |= 1 << port.0 } else { self.insert_high(port) }
     }
 
-    /// Takes a port out.
-    #[inline]
-    pub fn remove(&mut self, port: PortId) {
-        *self.word_mut(port.index() / 64) &= !(1 << (port.0 % 64));
+    #[inline(never)]
+    fn insert_high(&mut self, port: PortId) {
+        while self.high.len() < port.index() / 64 {
+            self.high.push(0);
+        }
+        self.high[port.index() / 64 - 1] |= 1 << (port.0 % 64);
     }
 
     /// Whether it has a port.
-    #[inline]
+    #[inline(always)]
     pub fn contains(&self, port: PortId) -> bool {
-        self.words.get(port.index() / 64).is_some_and(|word| word >> (port.0 % 64) & 1 == 1)
+        let word =
+            if port.0 < 64 { self.low } else { self.high.get(port.index() / 64 - 1).copied().unwrap_or(0) };
+        word >> (port.0 % 64) & 1 == 1
     }
 
     /// Its port, if it has just one.
-    #[inline]
+    #[inline(always)]
     pub fn sole(&self) -> Option<PortId> {
-        sole_bit(self.words.iter().copied())
+        sole_bit(self.low, self.high.iter().copied())
     }
 
     /// Its ports, in ascending order.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = PortId> {
-        let words = self.words.iter().enumerate();
-        words.flat_map(|(place, &word)| bits(word).map(move |bit| PortId(64 * place as u16 + bit as u16)))
+        let words = [self.low].into_iter().chain(self.high.iter().copied()).enumerate();
+        words.flat_map(|(place, word)| bits(word).map(move |bit| port(place, bit)))
     }
 
     /// Keeps the ports that cost least. One whose cost is `u64::MAX` is never kept.
     #[inline(always)]
     pub fn keep_cheapest(&mut self, mut cost: impl FnMut(PortId) -> u64) {
-        let (words, mut least) = (&mut self.words[..], u64::MAX - 1);
-        for place in 0..words.len() {
-            let (mut kept, least_before) = (0, least);
-            // No branch depends on a cost, since among dozens of ports each would be mispredicted now and then.
-            for bit in bits(words[place]) {
-                let cost = cost(PortId(64 * place as u16 + bit as u16));
-                kept =
-                    std::hint::select_unpredictable(cost < least, 0, kept) | u64::from(cost <= least) << bit;
-                least = least.min(cost);
-            }
-            words[place] = kept;
-            if place > 0 && least < least_before {
-                words[..place].fill(0);
+        let mut least = u64::MAX - 1;
+        self.low = cheapest_in_word(0, self.low, &mut least, &mut cost);
+        for place in 0..self.high.len() {
+            let least_before = least;
+            self.high[place] = cheapest_in_word(place + 1, self.high[place], &mut least, &mut cost);
+            if least < least_before {
+                self.low = 0;
+                self.high[..place].fill(0);
             }
         }
     }
 
-    #[inline]
-    pub(crate) fn words(&self) -> &[u64] {
-        &self.words
-    }
-
-    #[inline]
-    fn word_mut(&mut self, place: usize) -> &mut u64 {
-        if place >= self.words.len() {
-            self.grow(place + 1);
-        }
-        &mut self.words[place]
-    }
-
-    #[cold]
-    fn grow(&mut self, words: usize) {
-        self.words.resize(words.next_power_of_two(), 0);
+    /// Word 0, and the others.
+    #[inline(always)]
+    pub(crate) fn words(&self) -> (u64, &[u64]) {
+        (self.low, &self.high)
     }
 }
 
+/// The ports of a word that cost least, unless that is more than `least`, which it lowers.
+#[inline(always)]
+fn cheapest_in_word(place: usize, word: u64, least: &mut u64, cost: &mut impl FnMut(PortId) -> u64) -> u64 {
+    // No branch depends on a cost, since among dozens of ports each would be mispredicted now and then.
+    bits(word).fold(0, |kept, bit| {
+        let cost = cost(port(place, bit));
+        let kept = select(cost < *least, 0, kept) | u64::from(cost <= *least) << bit;
+        *least = cost.min(*least);
+        kept
+    })
+}
+
+#[inline(always)]
+fn port(place: usize, bit: u32) -> PortId {
+    PortId(64 * place as u16 + bit as u16)
+}
+
 impl FromIterator<PortId> for PortSet {
-    #[inline]
+    #[inline(always)]
     fn from_iter<I: IntoIterator<Item = PortId>>(ports: I) -> Self {
         let mut set = Self::default();
         ports.into_iter().for_each(|port| set.insert(port));
@@ -131,15 +148,13 @@ impl FromIterator<PortId> for PortSet {
 
 /// The port whose bit is set in the words of a [`PortSet`], if just one is.
 #[inline(always)]
-pub fn sole_bit(words: impl Iterator<Item = u64>) -> Option<PortId> {
-    let mut found = None;
-    for (place, word) in words.enumerate().filter(|&(_, word)| word != 0) {
-        if found.is_some() || word & (word - 1) != 0 {
-            return None;
-        }
-        found = Some(PortId(64 * place as u16 + word.trailing_zeros() as u16));
+pub fn sole_bit(low: u64, high: impl Iterator<Item = u64>) -> Option<PortId> {
+    let (mut place, mut word, mut overlap) = (0, low, false);
+    for (before, next) in high.enumerate() {
+        overlap |= (word != 0) & (next != 0);
+        (place, word) = (select(next != 0, before + 1, place), word | next);
     }
-    found
+    (!overlap & word.is_power_of_two()).then(|| port(place, word.trailing_zeros()))
 }
 
 /// The positions of a word's set bits, in ascending order.
@@ -164,6 +179,24 @@ mod tests {
     fn a_range_has_just_its_ports() {
         for range in [0..0, 0..1, 0..64, 63..65, 5..700, 65_000..65_535] {
             assert_eq!(numbers(&PortSet::range(range.clone())), Vec::from_iter(range));
+        }
+    }
+
+    #[test]
+    fn it_agrees_with_a_list_of_ports() {
+        let mut random = warpsim_model::Random::new(1, 0);
+        for _ in 0..5000 {
+            let radix = 1 + random.below(400);
+            let offers = Vec::from_iter(
+                (0..random.below(6)).map(|_| (PortId(random.below(radix) as u16), random.below(3) as u32)),
+            );
+            let least = offers.iter().map(|offer| offer.1).min();
+            let cheapest = offers.iter().filter(|offer| Some(offer.1) == least).map(|offer| offer.0);
+            let (set, list) =
+                (PortSet::cheapest_of(offers.clone()), std::collections::BTreeSet::from_iter(cheapest));
+            assert!(set.iter().eq(list.iter().copied()));
+            assert_eq!(set.sole(), list.first().copied().filter(|_| list.len() == 1));
+            assert!(offers.iter().all(|(port, _)| set.contains(*port) == list.contains(port)));
         }
     }
 

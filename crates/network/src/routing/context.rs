@@ -87,7 +87,7 @@ impl<'a> RouteContext<'a> {
     /// One of the live `ports`, if any. It is random, but the same for the same `salt`.
     #[inline]
     pub fn pick(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
-        let winner = self.draw(ports, salt)?;
+        let winner = ports.sole().or_else(|| self.draw(ports, salt))?;
         if self.is_live(winner) { Some(winner) } else { self.pick_among_live(ports, salt) }
     }
 
@@ -99,13 +99,16 @@ impl<'a> RouteContext<'a> {
     /// The least loaded of the live `ports`, if any. Ties go as in [`Self::pick`].
     #[inline]
     pub fn least_loaded(&mut self, mut ports: PortSet, salt: u64) -> Option<PortId> {
+        if let Some(port) = ports.sole() {
+            return self.is_live(port).then_some(port);
+        }
         // No port can beat an idle one that wins every tie, so most choices read just one.
         let winner = self.draw(&ports, salt)?;
         if self.switch.cost(winner) == 0 {
             return Some(winner);
         }
         self.switch.keep_least_loaded(&mut ports);
-        if ports.contains(winner) { Some(winner) } else { self.draw(&ports, salt) }
+        ports.sole().or_else(|| if ports.contains(winner) { Some(winner) } else { self.draw(&ports, salt) })
     }
 
     #[inline]

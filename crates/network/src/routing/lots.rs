@@ -13,29 +13,38 @@ use crate::ids::PortId;
 use crate::port_set::{PortSet, bits};
 
 /// The port with the lowest `mix(seed ^ port)`, if there are any.
-#[inline]
+#[inline(always)]
 pub fn draw(ports: &PortSet, seed: u64) -> Option<PortId> {
-    let mut lowest = None;
-    for (place, &word) in ports.words().iter().enumerate().filter(|(_, word)| **word != 0) {
-        let lot = lowest_in_word(word, seed ^ (64 * place as u64));
-        lowest = Some(lot.min(lowest.unwrap_or(u64::MAX)));
+    match ports.words() {
+        (0, []) => None,
+        (low, []) => Some(lowest_in_word(low, seed).1),
+        (low, high) => draw_from_words(low, high, seed),
     }
-    Some(PortId((unmix(lowest?) ^ seed) as u16))
 }
 
+#[inline(never)]
+fn draw_from_words(low: u64, high: &[u64], seed: u64) -> Option<PortId> {
+    let mut lowest = (low != 0).then(|| lowest_in_word(low, seed));
+    for (first, &word) in (1..).map(|place| 64 * place).zip(high).filter(|(_, word)| **word != 0) {
+        let (lot, PortId(bit)) = lowest_in_word(word, seed ^ first as u64);
+        lowest = lowest.filter(|lowest| lowest.0 < lot).or(Some((lot, PortId(first as u16 + bit))));
+    }
+    Some(lowest?.1)
+}
+
+/// The lowest lot of a word that has some bit set, and that bit.
 #[inline(always)]
-fn lowest_in_word(word: u64, seed: u64) -> u64 {
+fn lowest_in_word(word: u64, seed: u64) -> (u64, PortId) {
     #[cfg(target_arch = "x86_64")]
     if has_many_bits(word) && is_x86_feature_detected!("avx512dq") {
         // SAFETY: the processor has just been found to have the feature.
-        return unsafe { lowest_by_eights(word, seed) };
+        let lot = unsafe { lowest_by_eights(word, seed) };
+        return (lot, PortId((unmix(lot) ^ seed) as u16));
     }
-    lowest_one_by_one(word, seed)
-}
-
-#[inline(always)]
-fn lowest_one_by_one(word: u64, seed: u64) -> u64 {
-    bits(word).fold(u64::MAX, |lowest, bit| lowest.min(mix(seed ^ u64::from(bit))))
+    bits(word).fold((u64::MAX, PortId(0)), |lowest, bit| {
+        let lot = mix(seed ^ u64::from(bit & 63));
+        std::hint::select_unpredictable(lot <= lowest.0, (lot, PortId(bit as u16)), lowest)
+    })
 }
 
 /// More than three.
@@ -67,9 +76,11 @@ fn lowest_by_eights(mut word: u64, seed: u64) -> u64 {
 }
 
 /// What [`mix`] multiplies by.
+#[cfg(target_arch = "x86_64")]
 const FACTORS: [u64; 2] = [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb];
 
 /// Undoes [`mix`].
+#[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn unmix(mut x: u64) -> u64 {
     x = (x ^ (x >> 31) ^ (x >> 62)).wrapping_mul(const { inverse(FACTORS[1]) });
@@ -78,6 +89,7 @@ fn unmix(mut x: u64) -> u64 {
 }
 
 /// The number whose wrapping product with an odd one is 1. Each step of Newton's method doubles the right bits.
+#[cfg(target_arch = "x86_64")]
 const fn inverse(odd: u64) -> u64 {
     let mut guess = odd;
     while odd.wrapping_mul(guess) != 1 {

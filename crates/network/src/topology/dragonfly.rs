@@ -97,6 +97,15 @@ impl Dragonfly {
         })
     }
 
+    /// Where several links join two groups: the hop over the only one that this router has, unless another might tie
+    /// with it by landing at the destination.
+    #[inline(never)]
+    fn own_exit(&self, (group, here): (u32, u32), (goal, there): (u32, u32)) -> Option<(PortId, u8)> {
+        let own = self.global_links.ports_between(group, goal, here);
+        let is_sole = own.len() == 1 && self.global_links.ports_between(goal, group, there).is_empty();
+        is_sole.then_some((PortId((self.group_size.get() + own.start) as u16), 1))
+    }
+
     /// The path over each link between the groups of two routers, each given as its group and its place.
     #[inline]
     fn exits(&self, (group, here): (u32, u32), (goal, there): (u32, u32)) -> impl Iterator<Item = Exit> {
@@ -132,9 +141,7 @@ impl Topology for Dragonfly {
         if from.0 == to.0 {
             return PortSet::only(PortId(to.1 as u16));
         }
-        let fewest = self.exits(from, to).map(|exit| exit.links).min();
-        let shortest = self.exits(from, to).filter(|exit| Some(exit.links) == fewest);
-        shortest.map(|exit| PortId(exit.port as u16)).collect()
+        PortSet::cheapest_of(self.exits(from, to).map(|exit| (PortId(exit.port as u16), exit.links)))
     }
 
     fn class(&self, _: Trip, previous: Option<Previous>, output: PortId) -> u8 {
@@ -143,7 +150,9 @@ impl Topology for Dragonfly {
 
     fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
         let ((group, here), (goal, there)) = (self.group_size.split(at.0), self.group_size.split(to.0));
-        let &(gateway, port) = self.sole_exits.get((goal + self.groups - group) as usize)?.as_ref()?;
+        let Some((gateway, port)) = *self.sole_exits.get((goal + self.groups - group) as usize)? else {
+            return self.own_exit((group, here), (goal, there));
+        };
         let is_global = u32::from(gateway) == here;
         let output = select(group == goal, there as u16, select(is_global, port, gateway));
         Some((PortId(output), previous.class | u8::from(is_global)))

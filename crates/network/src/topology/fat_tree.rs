@@ -108,13 +108,14 @@ impl FatTree {
     /// The port that leads down towards a leaf, if that lies below the switch.
     #[inline]
     fn way_down(&self, at: RouterId, leaf: RouterId) -> Option<PortId> {
-        match (self.switch(at), self.pod_of(leaf.0)) {
-            (Switch::Top(_), (goal, _)) => Some(PortId(goal as u16)),
-            (Switch::Middle { pod, .. }, (goal, place)) if pod == goal => {
-                Some(PortId((self.half.get() + place) as u16))
-            }
-            _ => None,
-        }
+        let middle = at.0.checked_sub(self.leaves)?;
+        let ((goal, place), half) = (self.pod_of(leaf.0), self.half.get());
+        let is_top = middle >= self.middles;
+        (is_top || middle.wrapping_sub(goal * half) < half).then_some(PortId(if is_top {
+            goal
+        } else {
+            half + place
+        } as u16))
     }
 
     fn first_top(&self) -> u32 {

@@ -23,6 +23,9 @@ pub struct Lattice {
     /// Those longer than one router. The first varies fastest.
     pub axes: Vec<Axis>,
     pub link: LinkKind,
+    /// By the difference of two routers' numbers, the first dimension in which they differ. They agree up to an axis
+    /// if that difference is a multiple of its `stride`.
+    first_dimensions: Vec<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -87,7 +90,15 @@ impl Lattice {
             stride *= length;
             first_port += ports(length);
         }
-        Ok((Self { axes, link: blueprint.link_if(shape.routers > 1, Tier::Local)? }, shape))
+        let mut first_dimensions = vec![u8::MAX; routers as usize];
+        for (dimension, axis) in (0..).zip(&axes) {
+            first_dimensions
+                .iter_mut()
+                .step_by(axis.stride as usize)
+                .skip(1)
+                .for_each(|first| *first = dimension);
+        }
+        Ok((Self { axes, link: blueprint.link_if(routers > 1, Tier::Local)?, first_dimensions }, shape))
     }
 
     /// The fewest links that a plane across the middle of one axis cuts, if it cuts `in_row(axis)` in each row.
@@ -118,10 +129,7 @@ impl Lattice {
     /// The first dimension in which two routers differ, found with no branch that depends on the routers.
     #[inline(always)]
     pub fn first_offset(&self, at: RouterId, to: RouterId) -> Option<Offset> {
-        // Two routers agree up to an axis if their numbers differ by a multiple of `stride` × `length`.
-        let difference = u64::from(at.0.abs_diff(to.0));
-        let agrees = |axis: &&Axis| difference.wrapping_mul(axis.reciprocal) < axis.reciprocal;
-        let dimension = self.axes.iter().filter(agrees).count();
+        let dimension = usize::from(*self.first_dimensions.get(at.0.abs_diff(to.0) as usize)?);
         let axis = *self.axes.get(dimension)?;
         Some(Offset { dimension, axis, here: axis.coordinate(at.0), there: axis.coordinate(to.0) })
     }

@@ -8,16 +8,18 @@ pub struct PathTable {
     rows: Vec<u8>,
     /// The bytes of a row.
     width: usize,
-    /// The bits of a row's last word that belong to that row.
-    last_word: u64,
+    /// For each word of a row, the bits that stand for ports.
+    first_mask: u64,
+    later_masks: Box<[u64]>,
 }
 
 impl PathTable {
     /// A table with no paths in it yet.
     pub fn new(routers: usize, ports: usize) -> Self {
         let width = ports.div_ceil(8);
-        let last_word = u64::MAX >> (8 * (width.next_multiple_of(8) - width));
-        Self { rows: vec![0; routers * width + 7], width, last_word }
+        let all = PortSet::range(0..ports as u32);
+        let (first_mask, later_masks) = all.words();
+        Self { rows: vec![0; routers * width + 8], width, first_mask, later_masks: later_masks.into() }
     }
 
     /// The memory that such a table takes.
@@ -39,20 +41,22 @@ impl PathTable {
 
     #[inline]
     pub fn ports(&self, to: RouterId) -> PortSet {
-        PortSet::from_words(self.words(to))
+        let (low, high) = self.words(to);
+        PortSet::from_words(low, high)
     }
 
     /// The port that begins every shortest path to a router, if one does.
     #[inline]
     pub fn sole_port(&self, to: RouterId) -> Option<PortId> {
-        sole_bit(self.words(to))
+        let (low, high) = self.words(to);
+        sole_bit(low, high)
     }
 
     #[inline(always)]
-    fn words(&self, to: RouterId) -> impl Iterator<Item = u64> {
-        let count = self.width.div_ceil(8);
-        let (words, _) = self.rows[to.index() * self.width..][..8 * count].as_chunks();
-        let mask = move |place| if place + 1 == count { self.last_word } else { u64::MAX };
-        words.iter().enumerate().map(move |(place, &word)| u64::from_le_bytes(word) & mask(place))
+    fn words(&self, to: RouterId) -> (u64, impl Iterator<Item = u64>) {
+        let (words, _) = self.rows[to.index() * self.width..].as_chunks();
+        let later =
+            words[1..].iter().zip(&self.later_masks).map(|(&word, mask)| u64::from_le_bytes(word) & mask);
+        (u64::from_le_bytes(words[0]) & self.first_mask, later)
     }
 }
