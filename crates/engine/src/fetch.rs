@@ -2,13 +2,13 @@
 
 use std::borrow::Borrow;
 
-use warpsim_model::{Envelope, Model, prefetch_one};
+use warpsim_model::{Envelope, LpId, Model, prefetch_one};
 
 use crate::execution::Process;
 use crate::panics::hook;
 
 /// How many events ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
-const AHEAD: usize = 4;
+pub(crate) const AHEAD: usize = 4;
 
 /// Fetches for the events that are a few places away. `ahead` gives the one that has so many before it.
 /// The engine has `lps`, from the one that is numbered `first` on.
@@ -19,18 +19,28 @@ pub(crate) fn fetch_ahead<'e, M: Model>(
     lps: &[impl Borrow<Process<M>>],
     first: u32,
 ) {
-    let ahead = |places: usize| {
-        let envelope = ahead(places - 1)?;
-        Some((lps.get(envelope.to.0.wrapping_sub(first) as usize)?, &envelope.event))
-    };
-    if let Some((far, _)) = ahead(2 * AHEAD) {
-        prefetch_one(far);
-    }
-    if let Some((near, event)) = ahead(AHEAD) {
+    ahead(2 * AHEAD - 1).inspect(|far| fetch_lp(far.to, lps, first));
+    ahead(AHEAD - 1).inspect(|near| anticipate(model, near, lps, first));
+}
+
+#[inline(always)]
+pub(crate) fn fetch_lp<L>(lp: LpId, lps: &[L], first: u32) {
+    lps.get(lp.0.wrapping_sub(first) as usize).inspect(|&lp| prefetch_one(lp));
+}
+
+/// Has the model fetch what the event's LP points to.
+#[inline(always)]
+pub(crate) fn anticipate<M: Model>(
+    model: &M,
+    envelope: &Envelope<M::Event>,
+    lps: &[impl Borrow<Process<M>>],
+    first: u32,
+) {
+    if let Some(lp) = lps.get(envelope.to.0.wrapping_sub(first) as usize) {
         hook(
             "`anticipate`",
             #[inline(always)]
-            || model.anticipate(&near.borrow().state, event),
+            || model.anticipate(&lp.borrow().state, &envelope.event),
         );
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::kernel::{Counters, Effects, Lane};
-use crate::{Envelope, Event, Key, LpId, Model, Output, Portable, Random, Time};
+use crate::{Credit, Envelope, Key, LpId, Model, Output, Portable, Random, Time};
 
 /// A handler's view of the simulation: the time, its own identity, and the means to act.
 pub struct Context<'a, M: Model> {
@@ -30,6 +30,11 @@ impl Link {
     #[inline(always)]
     pub fn lp(self) -> LpId {
         LpId(self.0 % LpId::LIMIT)
+    }
+
+    #[inline(always)]
+    fn closeness(self) -> usize {
+        (self.0 >> Self::CLOSENESS_SHIFT) as usize
     }
 }
 
@@ -98,7 +103,7 @@ impl<M: Model> Context<'_, M> {
     /// As [`Self::send`], to the LP that a link leads to.
     #[inline(always)]
     pub fn send_over(&mut self, link: Link, delay: Time, event: M::Event) {
-        self.post(link.lp(), delay, event, (link.0 >> Link::CLOSENESS_SHIFT) as usize);
+        self.post(link.lp(), delay, event, link.closeness());
     }
 
     /// Makes `event` happen at this LP, `delay` from now.
@@ -107,23 +112,34 @@ impl<M: Model> Context<'_, M> {
         self.post(self.me, delay, event, crate::kernel::Quantum::<M::Event>::ITSELF);
     }
 
-    /// Writes the event as if its send were [routine](crate::kernel::Quantum). If it is not, the key is mended afterwards.
+    /// As [`Self::send_over`], for [a credit](crate::Event::from_credit), which the engine can then count in bulk.
+    #[inline(always)]
+    pub fn send_credit(&mut self, link: Link, delay: Time, credit: Credit) {
+        let (key, list) = self.address(link.lp(), delay, link.closeness());
+        if self.effects.quantum.credits.write(list, Envelope { key, to: link.lp(), event: credit }) {
+            self.follow_up(Lane::Credits, list);
+        }
+    }
+
     #[inline(always)]
     fn post(&mut self, to: LpId, delay: Time, event: M::Event, closeness: usize) {
-        let (quantum, count) = (&mut self.effects.quantum, self.counters.issued);
+        let (key, list) = self.address(to, delay, closeness);
+        if self.effects.quantum.events.write(list, Envelope { key, to, event }) {
+            self.follow_up(Lane::Events, list);
+        }
+    }
+
+    /// The key of the next send if it is [routine](crate::kernel::Quantum), and the list to write it to. If it is not,
+    /// the key is mended afterwards.
+    #[inline(always)]
+    fn address(&mut self, to: LpId, delay: Time, closeness: usize) -> (Key, usize) {
+        let (quantum, count) = (&self.effects.quantum, self.counters.issued);
         self.counters.issued = count + 1;
         let key = Key::routine(Time(self.key.time().0.wrapping_add(delay.0)), self.me, count);
-        let list =
-            quantum.list_for(to, key.time(), quantum.is_routine(delay, closeness) && Key::is_routine(count));
-        match event.as_credit() {
-            Some(credit) if quantum.credits.write(list, Envelope { key, to, event: credit }) => {
-                self.follow_up(Lane::Credits, list)
-            }
-            None if quantum.events.write(list, Envelope { key, to, event }) => {
-                self.follow_up(Lane::Events, list)
-            }
-            _ => {}
-        }
+        (
+            key,
+            quantum.list_for(to, key.time(), quantum.is_routine(delay, closeness) && Key::is_routine(count)),
+        )
     }
 
     /// Follows a write that has filled a page, or that was not routine.

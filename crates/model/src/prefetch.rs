@@ -27,6 +27,15 @@ pub fn prefetch_one<T>(value: &T) {
     }
 }
 
+/// The same for the first two lines of a value.
+#[inline(always)]
+pub fn prefetch_head<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    (0..size_of::<T>().min(2 * CACHE_LINE))
+        .step_by(CACHE_LINE)
+        .for_each(|offset| fetch_line(start.wrapping_add(offset)));
+}
+
 /// Starts to bring in the place where a list's next items will go.
 #[inline(always)]
 pub fn prefetch_end<T>(list: &[T]) {

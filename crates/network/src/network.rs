@@ -125,7 +125,7 @@ impl Model for Network {
         matches!(device, Device::Endpoint(_)).into()
     }
 
-    #[inline]
+    #[inline(always)]
     fn anticipate(&self, device: &Device, event: &Event) {
         match device {
             Device::Router(router) => router.anticipate(event, self),
@@ -141,7 +141,7 @@ impl Model for Network {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn tally(&self, observation: Observation, output: &mut Output<Tally>) {
         report::tally(observation, self, output);
     }

@@ -84,6 +84,12 @@ impl Packet {
         Self::new(self.destination, self.source, self.transmission, 0, 0)
     }
 
+    /// The packet as it crosses its next link. A copy that was changed afterwards would go by way of the stack.
+    #[inline(always)]
+    pub fn on_link(&self, input: PortId, hops: u16, class: u8, channel: Channel) -> Self {
+        Self { input, hops, class, channel, ..*self }
+    }
+
     #[inline]
     pub fn is_ack(&self) -> bool {
         self.payload() == 0

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{LpId, Segment, Time};
 
+use crate::divisor::Divisor;
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::link::Links;
 use crate::numbering::Numbering;
@@ -29,9 +30,33 @@ struct Site {
     endpoints: u32,
 }
 
+/// Routers in the order of their numbers, with equally many endpoints, in clusters of one size.
+#[derive(Clone, Copy)]
+struct Regular {
+    lps_each: u32,
+    cluster_size: Divisor,
+}
+
+impl Regular {
+    fn of(sites: &[Site]) -> Option<Self> {
+        let first = sites.first()?;
+        let cluster_size = sites.iter().take_while(|site| site.cluster == first.cluster).count();
+        let formula = Self { lps_each: 1 + first.endpoints, cluster_size: Divisor::new(cluster_size as u32) };
+        let mut routers = (0..).map(RouterId).zip(sites);
+        routers.all(|(router, site)| formula.locate(router) == (site.lp, site.cluster)).then_some(formula)
+    }
+
+    #[inline(always)]
+    fn locate(self, RouterId(router): RouterId) -> (LpId, u32) {
+        (LpId(router.wrapping_mul(self.lps_each)), self.cluster_size.split(router).0)
+    }
+}
+
 pub struct Placement {
     /// By router.
     sites: Vec<Site>,
+    /// A formula for the LPs and the clusters of those, if there is one, since a large table is slow to read.
+    regular: Option<Regular>,
     order: Vec<RouterId>,
     pub numbering: Numbering,
     /// A copy of [`Topology::endpoint_numbers`].
@@ -61,6 +86,7 @@ impl Placement {
         });
         let near = links.shortest();
         Self {
+            regular: Regular::of(&sites),
             sites,
             order,
             numbering: Numbering::new(topology),
@@ -95,7 +121,16 @@ impl Placement {
 
     #[inline]
     pub fn router_lp(&self, router: RouterId) -> LpId {
-        self.sites[router.index()].lp
+        self.locate(router).0
+    }
+
+    /// A router's LP and its cluster.
+    #[inline(always)]
+    fn locate(&self, router: RouterId) -> (LpId, u32) {
+        match self.regular {
+            Some(formula) => formula.locate(router),
+            None => (self.sites[router.index()].lp, self.sites[router.index()].cluster),
+        }
     }
 
     #[inline]
@@ -118,7 +153,7 @@ impl Placement {
     pub fn separation(&self, a: RouterId, b: RouterId) -> Time {
         if a == b {
             Time::ZERO
-        } else if self.sites[a.index()].cluster == self.sites[b.index()].cluster {
+        } else if self.locate(a).1 == self.locate(b).1 {
             self.near
         } else {
             self.far

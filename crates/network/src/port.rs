@@ -55,8 +55,9 @@ pub enum Far {
 pub struct Port {
     /// The bytes of each far buffer that are spoken for.
     pub credits: Credits,
-    /// A packet that waits no more picoseconds than this for the link, with none waiting for credit, sets no record.
-    record_wait: u32,
+    /// A packet that waits fewer picoseconds than this for the link sets no record, and can't be lost. It is zero while
+    /// any waits for credit.
+    uneventful_wait: u32,
     /// When the last packet that was booked will have left.
     pub free_at: Time,
     pub bytes_sent: u64,
@@ -135,10 +136,8 @@ impl Port {
     /// Whether there is nothing to a packet's slot but to [book](Self::book) it and [send](Self::send) the packet.
     #[inline(always)]
     pub fn is_uneventful(&self, slot: Slot, now: Time, network: &Network) -> bool {
-        (slot.start - now).0 <= self.record_wait.into()
+        (slot.start - now).0 < self.uneventful_wait.into()
             && slot.end <= network.recording.window.edge(self.edges_passed)
-            && self.waiting == 0
-            && !self.fragile
     }
 
     #[inline(always)]
@@ -152,9 +151,7 @@ impl Port {
     #[inline(always)]
     pub fn send(&self, packet: &Packet, slot: Slot, hop: Hop, network: &Network, cx: &mut Context) {
         let due = select_unpredictable(self.far == Far::Router, slot.start + network.router.delay, slot.end);
-        let mut onward = *packet;
-        (onward.input, onward.hops, onward.class, onward.channel) =
-            (self.peer_port, hop.hops, hop.class, hop.channel);
+        let onward = packet.on_link(self.peer_port, hop.hops, hop.class, hop.channel);
         cx.send_over(self.peer, due - cx.now() + slot.latency, Event::Arrival(onward));
     }
 
@@ -230,7 +227,21 @@ impl Port {
     pub fn note_queue(&mut self, counters: &mut PortCounters, ahead: Time, network: &Network) {
         let queue = network.links[self.link].bytes_in(ahead) + counters.waiting;
         counters.peak_queue = counters.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
-        self.record_wait = self.record_wait.max(ahead.0.try_into().unwrap_or(u32::MAX));
+        if self.waiting == 0 && !self.fragile {
+            self.uneventful_wait =
+                self.uneventful_wait.max(ahead.0.saturating_add(1).try_into().unwrap_or(u32::MAX));
+        }
+    }
+
+    #[inline]
+    pub fn set_waiting(&mut self, bytes: u64) {
+        (self.waiting, self.uneventful_wait) = (bytes.try_into().unwrap_or(u32::MAX), 0);
+    }
+
+    /// Whether the far buffer of one of the channels that it counts itself has room for so many `bytes`.
+    #[inline(always)]
+    pub fn has_credit(&self, channel: Channel, bytes: u32, network: &Network, cx: &Context) -> bool {
+        self.credits.owed(channel.0, cx) + bytes <= network.router.buffer
     }
 
     /// How congested it is: the bytes queued here or in the next router, leaving out those that

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, prefetch};
+use warpsim_model::Portable;
 
 const FEW: usize = 8;
 
@@ -73,11 +73,6 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
             self.many = BTreeMap::new();
         }
         value
-    }
-
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch(&self.few);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {

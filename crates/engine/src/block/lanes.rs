@@ -5,7 +5,7 @@
 
 use warpsim_model::Model;
 
-use super::calendar::sorting::RANK_BITS;
+use super::calendar::sorting::{RANK_BITS, Ticket};
 
 /// The bits of an LP's position.
 pub(super) const POSITION_BITS: u32 = RANK_BITS / 2;
@@ -23,11 +23,11 @@ pub(super) struct Lane {
     /// Its LPs, by their places in the block.
     members: Vec<u32>,
     /// The first position after its own.
-    pub end: u32,
+    end: u32,
     /// How many events it has had in this turn.
-    pub events: usize,
+    events: usize,
     /// Whether its LPs were all brought into the cache for this turn, so that its events need not fetch ahead.
-    pub is_warm: bool,
+    is_warm: bool,
 }
 
 impl Lanes {
@@ -56,4 +56,20 @@ impl Lanes {
             }
         }
     }
+}
+
+/// Counts each lane's events among a quantum's `tickets`, whose digits have so many `bits`. Returns the tickets from
+/// the first lane that is not warm on.
+#[inline]
+pub(super) fn from_first_cold_lane<'t>(lanes: &mut [Lane], tickets: &'t [Ticket], bits: u32) -> &'t [Ticket] {
+    let (mut start, mut first_cold) = (0, tickets.len());
+    for lane in lanes {
+        let end = tickets.partition_point(|ticket| ticket.rank < lane.end >> (POSITION_BITS - bits) << bits);
+        lane.events += end - start;
+        if !lane.is_warm {
+            first_cold = first_cold.min(start);
+        }
+        start = end;
+    }
+    &tickets[first_cold..]
 }

@@ -57,6 +57,9 @@ use crate::{Diagnostic, Ledger};
 /// The committed history that a worker keeps is small enough to stay in its cache.
 const KEPT_BYTES: u64 = 256 << 10;
 
+/// After a turn of so many events, it pays to warm the calendar up for the next.
+const BUSY_TURN: u64 = 512;
+
 /// Each worker has so many bits for the marks of its [early credits](warpsim_model::kernel::EarlyCredits).
 const MARK_BITS: u32 = 50;
 
@@ -300,7 +303,10 @@ impl<M: Model> Turn<'_, M> {
         self.block.calendar.least_delay = self.worker.lookaheads[2];
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
         if self.pool.outgrows_cache {
-            let Block { lanes, lps, .. } = self.block;
+            let Block { lanes, lps, calendar, last_cost, .. } = self.block;
+            if *last_cost >= BUSY_TURN {
+                calendar.warm_up(self.plan.horizon);
+            }
             hook("`warm_up`", || lanes.warm_up(self.model, |lp| &lps[lp].process.state));
         }
     }

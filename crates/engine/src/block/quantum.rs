@@ -18,10 +18,10 @@ use warpsim_model::{Credit, Envelope, Event, Impossible, Key, LpId, Model, Time}
 
 use super::calendar::Taken;
 use super::calendar::sorting::{Sorter, Ticket, digit_bits, time_digits};
-use super::lanes::{Lanes, POSITION_BITS};
+use super::lanes::{Lanes, POSITION_BITS, from_first_cold_lane};
 use super::{Lp, Turn, Workspace};
 use crate::current_event::CurrentEvent;
-use crate::fetch::fetch_ahead;
+use crate::fetch::{AHEAD, anticipate, fetch_lp};
 use crate::lookahead::Lookaheads;
 use crate::panics::{attempt, catch, hook};
 use crate::{Diagnostic, Totals};
@@ -106,6 +106,11 @@ impl<M: Model> Turn<'_, M> {
             false => sorter.sort(events, |event, bits| time_digits(event, shift, 2 * bits)),
         };
 
+        let cold = match (self.pool.outgrows_cache, is_independent) {
+            (false, _) => &[],
+            (true, false) => tickets,
+            (true, true) => from_first_cold_lane(lanes, tickets, bits),
+        };
         block.quanta = block.quanta.wrapping_add(1);
         let takes_census = block.quanta.is_multiple_of(CENSUS_EVERY);
         let files = !takes_census && block.calendar.is_filed_after(limit);
@@ -125,21 +130,13 @@ impl<M: Model> Turn<'_, M> {
             unusual,
             limit,
             in_hand: 0,
+            unfetched: &[],
             totals: Totals::default(),
             recalled: 0,
             bug: None,
         };
-        let mut rest = tickets;
-        if is_independent && self.pool.outgrows_cache {
-            for lane in lanes {
-                let end = lane.end >> (POSITION_BITS - bits) << bits;
-                let own =
-                    rest.split_off(..rest.partition_point(|ticket| ticket.rank < end)).unwrap_or_default();
-                lane.events += own.len();
-                run.run(own, !lane.is_warm);
-            }
-        }
-        run.run(rest, self.pool.outgrows_cache);
+        run.fetch_for(cold, tickets.len() - cold.len());
+        run.run(tickets);
         run.run_late_before(None);
         let Run { totals, recalled, bug, .. } = run;
         CurrentEvent::installed().clear();
@@ -165,6 +162,9 @@ fn count_early<M: Model>(
 ) -> Totals {
     let mut totals = Totals::default();
     for (mark, (envelope, previous)) in (first_mark..).zip(credits.iter().zip(previous)) {
+        if let Some(later) = credits.get((mark - first_mark) as usize + 4 * AHEAD) {
+            lps.get(later.to.0.wrapping_sub(first_lp) as usize).inspect(|&lp| kernel::prefetch_head(lp));
+        }
         let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize].process.state;
         let count = || kernel::count_early(model.credits(lp, envelope.event.port())?, envelope.event, mark);
         // If the model panics here, it will again in the credit's turn, as it would in any engine.
@@ -211,6 +211,8 @@ struct Run<'a, M: Model> {
     limit: Key,
     /// Which of its streak's tickets is that of the event that is running, or that ran last.
     in_hand: usize,
+    /// Each event fetches for the first of these, whose LP has been fetched already.
+    unfetched: &'a [Ticket],
     totals: Totals,
     /// How many of the events are credits that had been counted already.
     recalled: usize,
@@ -218,10 +220,23 @@ struct Run<'a, M: Model> {
     bug: Option<(Key, Box<Diagnostic>)>,
 }
 
-impl<M: Model> Run<'_, M> {
+impl<'a, M: Model> Run<'a, M> {
+    /// Begins to fetch for the `cold` events. The `warm` ones before them need nothing, so the memory works while they run.
+    #[inline]
+    fn fetch_for(&mut self, cold: &'a [Ticket], warm: usize) {
+        let first_lp = self.groups.first_lp;
+        for ticket in cold.iter().take(AHEAD) {
+            fetch_lp(self.events[ticket.place as usize].to, self.lps, first_lp);
+        }
+        self.unfetched = cold;
+        for _ in warm..AHEAD {
+            fetch_next(self.call.model, &mut self.unfetched, self.events, self.lps, first_lp);
+        }
+    }
+
     /// Runs the events that have these tickets, and the late ones that come among them.
     #[inline]
-    fn run(&mut self, mut tickets: &[Ticket], fetches_ahead: bool) {
+    fn run(&mut self, mut tickets: &[Ticket]) {
         while let Some(next) = tickets.first() {
             if self.bug.is_some() {
                 return self.set_aside(tickets);
@@ -232,7 +247,7 @@ impl<M: Model> Run<'_, M> {
                 first_late.and_then(|late| tickets.iter().position(|ticket| self.turn_of(ticket) > late));
             let stop = stop.unwrap_or(tickets.len());
             if self.bug.is_none() {
-                tickets = &tickets[self.run_streak(tickets, stop, fetches_ahead)..];
+                tickets = &tickets[self.run_streak(&tickets[..stop])..];
             }
         }
     }
@@ -244,7 +259,7 @@ impl<M: Model> Run<'_, M> {
             && ticket.is_none_or(|ticket| self.bug.is_none() && (group, key) < self.turn_of(ticket))
         {
             self.late.pop();
-            self.run_streak(&[Ticket { rank: 0, place }], 1, false);
+            self.run_streak(&[Ticket { rank: 0, place }]);
         }
     }
 
@@ -254,15 +269,12 @@ impl<M: Model> Run<'_, M> {
         (self.groups.of(envelope.to), envelope.key)
     }
 
-    /// Runs the events of the first few tickets, and at most up to `stop`. Returns how many.
+    /// Runs the events of the first few tickets, and returns how many.
     #[inline(never)]
-    fn run_streak(&mut self, tickets: &[Ticket], stop: usize, fetches_ahead: bool) -> usize {
-        let Self { call, lps, events, totals, in_hand, groups, .. } = self;
-        let streak = Streak { events, tickets, stop, first_lp: groups.first_lp };
-        let run = || match fetches_ahead {
-            true => streak.run::<M, true>(call, lps, totals, in_hand),
-            false => streak.run::<M, false>(call, lps, totals, in_hand),
-        };
+    fn run_streak(&mut self, tickets: &[Ticket]) -> usize {
+        let Self { call, lps, events, totals, in_hand, groups, unfetched, .. } = self;
+        let streak = Streak { events, tickets, unfetched, first_lp: groups.first_lp };
+        let run = || streak.run(call, lps, totals, in_hand);
         let verdict = catch("the handler", run).flatten();
         let last = tickets[self.in_hand].place as usize;
         if let Err(reason) = verdict.and_then(|()| self.attend(last)) {
@@ -329,31 +341,42 @@ impl<M: Model> Run<'_, M> {
     }
 }
 
-/// The innermost loop. It ends at `stop`, or after an event that needs attention.
-struct Streak<'a, E> {
+#[inline(always)]
+fn fetch_next<M: Model>(
+    model: &M,
+    unfetched: &mut &[Ticket],
+    events: &[Envelope<M::Event>],
+    lps: &[Lp<M>],
+    first_lp: u32,
+) {
+    if let Some(near) = unfetched.split_off_first() {
+        unfetched.get(AHEAD - 1).inspect(|far| fetch_lp(events[far.place as usize].to, lps, first_lp));
+        anticipate(model, &events[near.place as usize], lps, first_lp);
+    }
+}
+
+/// The innermost loop. It ends early after an event that needs attention.
+struct Streak<'a, 'run, E> {
     events: &'a [Envelope<E>],
     tickets: &'a [Ticket],
-    stop: usize,
+    unfetched: &'a mut &'run [Ticket],
     first_lp: u32,
 }
 
-impl<E: Event> Streak<'_, E> {
+impl<E: Event> Streak<'_, '_, E> {
     #[inline(never)]
-    fn run<M: Model<Event = E>, const FETCHES_AHEAD: bool>(
+    fn run<M: Model<Event = E>>(
         self,
         call: &mut Call<M>,
         lps: &mut [Lp<M>],
         totals: &mut Totals,
         in_hand: &mut usize,
     ) -> Result<(), Impossible> {
-        let (Self { events, tickets, stop, first_lp }, note_event) =
+        let (Self { events, tickets, unfetched, first_lp }, note_event) =
             (self, CurrentEvent::installed().marker());
         let mut own = Totals::default();
-        for (nth, ticket) in tickets[..stop].iter().enumerate() {
-            if FETCHES_AHEAD {
-                let ahead = |places: usize| events.get(tickets.get(nth + 1 + places)?.place as usize);
-                fetch_ahead(call.model, ahead, lps, first_lp);
-            }
+        for (nth, ticket) in tickets.iter().enumerate() {
+            fetch_next(call.model, unfetched, events, lps, first_lp);
             *in_hand = nth;
             let envelope = &events[ticket.place as usize];
             let process = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize].process;

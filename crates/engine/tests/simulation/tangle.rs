@@ -212,7 +212,7 @@ impl Tangle {
         if matches!(message, Message::Token { hops: 1.., .. }) && dice.chance(self.design.earning) {
             for _ in 0..dice.size(8) {
                 let to = self.design.destination(cx.me(), dice);
-                self.send(to, Message::Credit(random_sum(dice)), dice, cx);
+                cx.send_credit(cx.link_to(to), self.design.delay(cx.me(), to, dice), random_sum(dice));
             }
         }
         if dice.chance(self.design.auditing) {

@@ -11,9 +11,10 @@
 
 use std::mem::{MaybeUninit, offset_of};
 use std::num::NonZero;
+use std::ops::Range;
 use std::ptr::NonNull;
 
-use crate::{Envelope, Key, prefetch_one};
+use crate::{Envelope, Key, touch};
 
 /// How many buckets the ring holds. Bucket `b` shares its place with bucket `b + RING`.
 pub const RING: u64 = 1024;
@@ -239,7 +240,36 @@ impl<E: Copy> Buckets<E> {
         self.take_list((bucket % RING) as usize, read);
     }
 
-    /// The same for the events that a quantum has sent elsewhere.
+    /// Empties a bucket onto the end of a list.
+    #[inline]
+    pub fn take_into(&mut self, bucket: u64, list: &mut Vec<Envelope<E>>) {
+        self.take(bucket, |page| {
+            list.reserve(page.len());
+            // SAFETY: there is room for the page's events, which are `Copy`. The compiler would copy them field by field.
+            unsafe {
+                page.as_ptr().copy_to_nonoverlapping(list.as_mut_ptr().add(list.len()), page.len());
+                list.set_len(list.len() + page.len());
+            }
+        });
+    }
+
+    /// Brings the pages of some buckets into the cache. It follows their chains side by side, since each link of one
+    /// has to wait for the memory.
+    pub fn warm_up(&self, buckets: Range<u64>) {
+        const SIDE_BY_SIDE: usize = 16;
+        let mut lists = buckets.take(RING as usize).map(|bucket| self.chain((bucket % RING) as usize));
+        loop {
+            let mut chains: [_; SIDE_BY_SIDE] = std::array::from_fn(|_| lists.next());
+            if chains[0].is_none() {
+                return;
+            }
+            // SAFETY: as in `pages`.
+            let warm = |(_, events): (_, *mut [Envelope<E>])| touch(unsafe { &*events });
+            while chains.iter_mut().flatten().filter_map(|chain| chain.next().map(warm)).count() > 0 {}
+        }
+    }
+
+    /// As [`Self::take`], for the events that a quantum has sent elsewhere.
     #[inline]
     pub fn take_unfiled(&mut self, read: impl FnMut(&[Envelope<E>])) {
         self.take_list(UNFILED, read);
@@ -256,7 +286,6 @@ impl<E: Copy> Buckets<E> {
         for (page, events) in chain {
             // SAFETY: the list no longer has these pages, each of which came from a `Box`.
             unsafe {
-                page.as_ref().previous.inspect(|previous| prefetch_one(previous.as_ref()));
                 read(&*events);
                 self.spare.0.push(Box::from_raw(page.as_ptr().cast()));
             }

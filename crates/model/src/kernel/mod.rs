@@ -15,3 +15,4 @@ pub use span::{LpSpan, Neighbours};
 
 pub use crate::context::{Call, context};
 pub use crate::credits::{count_early, deliver, recall};
+pub use crate::prefetch::prefetch_head;

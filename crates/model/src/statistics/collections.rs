@@ -86,6 +86,11 @@ impl<K: Copy + Ord, S: Statistics> Keyed<K, S> {
         &mut self.values[place]
     }
 
+    #[inline]
+    pub(super) fn last_key(&self) -> Option<K> {
+        self.last.map(|(key, _)| key)
+    }
+
     #[inline(never)]
     fn look_up(&mut self, key: K) -> usize {
         let place = *self.places.entry(key).or_insert_with(|| {

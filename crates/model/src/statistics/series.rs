@@ -37,6 +37,20 @@ impl<S: Statistics> Series<S> {
         self.open.at(start)
     }
 
+    /// The same for the interval that holds `time`, where one begins at each multiple of `length`.
+    #[inline(always)]
+    pub fn containing(&mut self, time: Time, length: Time) -> &mut S {
+        match self.open.last_key() {
+            Some(start) if time.0.wrapping_sub(start.0) < length.0 => self.open.at(start),
+            _ => self.begin(time, length),
+        }
+    }
+
+    #[inline(never)]
+    fn begin(&mut self, time: Time, length: Time) -> &mut S {
+        self.at(Time(time.0 - time.0 % length.0))
+    }
+
     #[cold]
     fn pack_older_half(&mut self) {
         let mut older = Vec::from_iter(std::mem::take(&mut self.open).into_entries());

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Portable, Random, Time, prefetch};
+use warpsim_model::{Bytes, Portable, Random, Time};
 
 use super::outbox::Outgoing;
 use crate::Network;
@@ -35,7 +35,8 @@ pub struct Flow {
 /// Messages in the order of their creation.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Backlog {
-    /// The oldest messages. It is empty only if the whole queue is.
+    /// The oldest message, which every packet looks at, and the next few.
+    front: Option<Outgoing>,
     stored: VecDeque<Outgoing>,
     compressed: Option<Box<Compressed>>,
 }
@@ -43,23 +44,25 @@ pub struct Backlog {
 impl Backlog {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.stored.is_empty()
+        self.front.is_none()
     }
 
     #[inline]
     pub fn front(&self) -> Option<&Outgoing> {
-        self.stored.front()
+        self.front.as_ref()
     }
 
     #[inline]
     pub fn front_mut(&mut self) -> Option<&mut Outgoing> {
-        self.stored.front_mut()
+        self.front.as_mut()
     }
 
     /// Adds a message. Only one that finds the queue empty may be partly sent already.
     #[inline]
     pub fn push(&mut self, message: Outgoing, flow: Flow, network: &Network) {
-        if self.compressed.is_none() && self.stored.len() < STORED {
+        if self.front.is_none() {
+            self.front = Some(message);
+        } else if self.compressed.is_none() && 1 + self.stored.len() < STORED {
             self.stored.push_back(message);
         } else {
             self.compressed.get_or_insert_with(|| Compressed::new(flow, &message)).push(message, network);
@@ -68,8 +71,8 @@ impl Backlog {
 
     #[inline]
     pub fn pop(&mut self, network: &Network) -> Option<Outgoing> {
-        let message = self.stored.pop_front();
-        if self.compressed.is_some() && self.stored.is_empty() {
+        let message = std::mem::replace(&mut self.front, self.stored.pop_front());
+        if self.compressed.is_some() && self.front.is_none() {
             self.refill(network);
         }
         message
@@ -77,18 +80,17 @@ impl Backlog {
 
     #[cold]
     fn refill(&mut self, network: &Network) {
-        self.stored.extend(self.compressed.as_mut().and_then(|compressed| compressed.pop(network)));
+        self.front = self.compressed.as_mut().and_then(|compressed| compressed.pop(network));
         self.compressed.take_if(|compressed| compressed.messages == 0);
-    }
-
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch(self.stored.as_slices().0);
     }
 
     pub fn messages(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
         let mut rest = self.compressed.clone();
-        self.stored.iter().copied().chain(std::iter::from_fn(move || rest.as_mut()?.pop(network)))
+        self.front
+            .iter()
+            .chain(&self.stored)
+            .copied()
+            .chain(std::iter::from_fn(move || rest.as_mut()?.pop(network)))
     }
 }
 

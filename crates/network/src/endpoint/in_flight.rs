@@ -19,7 +19,8 @@ pub struct InFlight {
     recovery: Option<Box<Recovery>>,
 }
 
-#[derive(Debug, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+#[repr(C, packed(4))]
 struct Attempt {
     transmission: Time,
     /// Its payload is zero once it has been acknowledged, while older attempts keep it in the list.
@@ -47,10 +48,10 @@ impl InFlight {
     /// The piece that an acknowledgement settles, unless another attempt's has already done so.
     #[inline]
     pub fn acknowledge(&mut self, transmission: Time) -> Result<Option<Piece>, Impossible> {
-        let place = match self.recent.front() {
-            Some(oldest) if oldest.transmission == transmission => Some(0),
-            _ => self.recent.binary_search_by_key(&transmission, |attempt| attempt.transmission).ok(),
-        };
+        // It is nearly always for one of the oldest.
+        let place = self.recent.iter().take(8).position(|attempt| { attempt.transmission } == transmission);
+        let place = place
+            .or_else(|| self.recent.binary_search_by_key(&transmission, |attempt| attempt.transmission).ok());
         if let Some(place) = place.filter(|&place| self.recent[place].piece.payload > 0) {
             let piece = self.recent[place].piece;
             self.recent[place].piece.payload = 0;

@@ -10,6 +10,8 @@ mod transport;
 mod unanswered;
 mod windows;
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, impossible, prefetch};
 
@@ -32,7 +34,7 @@ pub struct Endpoint {
     pub nic: Nic,
     inbox: Inbox,
     /// Its part in each of the traffic entries that it has one in, in their order.
-    roles: Vec<(EntryId, AnyState)>,
+    roles: Box<[(EntryId, AnyState)]>,
     pub messages_received: u64,
     /// Payload.
     pub bytes_received: u64,
@@ -159,19 +161,12 @@ impl Endpoint {
         })
     }
 
-    /// Prefetches the lists that an event will probably use.
-    #[inline]
+    /// Prefetches the lists that its next few events will probably use. To choose among them would cost a branch
+    /// that is often guessed wrong.
+    #[inline(always)]
     pub fn anticipate(&self, event: &Event) {
-        match event {
-            Event::Credit { .. } => {}
-            Event::Arrival(packet) if !packet.is_ack() => self.inbox.prefetch(),
-            Event::Manifest(_) => self.inbox.prefetch(),
-            Event::Traffic { .. } => {
-                prefetch(&self.roles);
-                self.nic.prefetch();
-            }
-            _ => self.nic.prefetch(),
-        }
+        self.nic.prefetch();
+        prefetch(select_unpredictable(matches!(event, Event::Traffic { .. }), &*self.roles, &[]));
     }
 
     /// The messages that it knows to be incomplete. Each is known to just one endpoint.

@@ -7,7 +7,6 @@ use warpsim_model::{Bytes, Impossible, Portable, Random, Time, impossible};
 
 use super::in_flight::InFlight;
 use super::outbox::{Outbox, Outgoing, Piece};
-use crate::capacity::ReleaseSpare;
 use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::Packet;
@@ -29,8 +28,9 @@ pub struct Nic {
     /// When the last data packet will have left. The next is not booked before then, so that
     /// acknowledgements can get in ahead of it.
     data_gone_at: Time,
-    /// Acknowledgements that wait for a credit.
-    acks: VecDeque<Packet>,
+    /// Acknowledgements that wait for a credit, if there are any.
+    #[expect(clippy::box_collection, reason = "it is rare, and an endpoint should be small")]
+    acks: Option<Box<VecDeque<Packet>>>,
     outbox: Outbox,
     in_flight: InFlight,
     /// When the retransmission timer will next go off, or [`Time::MAX`]. It is not moved when packets are
@@ -75,7 +75,7 @@ impl Nic {
             counters: PortCounters::default(),
             data_gone_at: Time::ZERO,
             status: Status::Idle,
-            acks: VecDeque::new(),
+            acks: None,
             outbox: Outbox::default(),
             in_flight: InFlight::default(),
             timeout_at: Time::MAX,
@@ -106,10 +106,10 @@ impl Nic {
 
     #[inline(always)]
     pub fn send_ack(&mut self, ack: Packet, network: &Network, cx: &mut Context) {
-        if self.acks.is_empty() && self.has_credit(0, network, cx) {
+        if self.acks.is_none() && self.has_credit(0, network, cx) {
             self.transmit(ack, network, cx);
         } else {
-            self.acks.push_back(ack);
+            self.acks.get_or_insert_default().push_back(ack);
         }
     }
 
@@ -120,11 +120,11 @@ impl Nic {
             .refund(CHANNEL.0, bytes, cx)
             .map_err(|owed| excess_credit(owed, bytes, PORT, CHANNEL))?;
         self.port.credits.stop_awaiting();
-        while !self.acks.is_empty()
+        while self.acks.is_some()
             && self.has_credit(0, network, cx)
-            && let Some(ack) = self.acks.pop_front()
+            && let Some(ack) = self.acks.as_mut().and_then(|acks| acks.pop_front())
         {
-            self.acks.release_spare();
+            self.acks.take_if(|acks| acks.is_empty());
             self.transmit(ack, network, cx);
         }
         if self.status == Status::Stalled {
@@ -190,7 +190,7 @@ impl Nic {
             if cx.now() < self.data_gone_at {
                 self.status = Status::Sending;
                 cx.schedule(self.data_gone_at - cx.now(), Event::Wake(PORT));
-            } else if self.acks.is_empty() && self.has_credit(piece.payload, network, cx) {
+            } else if self.acks.is_none() && self.has_credit(piece.payload, network, cx) {
                 self.send_piece(piece, retry.is_some(), network, cx);
             } else {
                 self.counters.stalls =
@@ -238,8 +238,7 @@ impl Nic {
     /// Whether the router has room for a packet. If not, the next credit is awaited.
     #[inline(always)]
     fn has_credit(&mut self, payload: u32, network: &Network, cx: &mut Context) -> bool {
-        let fits = self.port.credits.owed(CHANNEL.0, cx) + network.transport.wire_bytes(payload)
-            <= network.router.buffer;
+        let fits = self.port.has_credit(CHANNEL, network.transport.wire_bytes(payload), network, cx);
         if !fits {
             self.port.credits.await_credit(cx);
         }
@@ -263,7 +262,6 @@ impl Nic {
 
     #[inline]
     pub fn prefetch(&self) {
-        self.outbox.prefetch();
         self.in_flight.prefetch();
     }
 

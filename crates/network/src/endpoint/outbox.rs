@@ -158,11 +158,6 @@ impl Outbox {
         self.blocked.is_some()
     }
 
-    #[inline]
-    pub fn prefetch(&self) {
-        self.queue.prefetch();
-    }
-
     /// The messages of which nothing has been sent.
     pub fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
         let set_aside = self.blocked.iter().flat_map(|blocked| blocked.messages.values());

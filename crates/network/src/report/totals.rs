@@ -75,9 +75,9 @@ impl Messages {
 
 impl Tally {
     /// The interval of the time series that holds `time`.
-    #[inline]
+    #[inline(always)]
     fn sample(&mut self, time: Time, network: &Network) -> &mut SampleTally {
-        self.series.at(Time(time.0 - time.0 % network.recording.sample_every.0))
+        self.series.containing(time, network.recording.sample_every)
     }
 
     #[inline]
@@ -101,7 +101,7 @@ impl Tally {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub fn tally(observation: Observation, network: &Network, output: &mut Output<Tally>) {
     let (totals, recording) = (&mut output.statistics, &network.recording);
     match observation {

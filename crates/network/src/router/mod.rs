@@ -177,6 +177,8 @@ impl Router {
 
     #[inline(always)]
     fn on_arrival(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        // Its credit will need that port.
+        prefetch_one(&self.ports[packet.input]);
         let (goal, place) = network.placement.home(packet.destination);
         let (output, class, channel) = if goal == self.id {
             (PortId(self.first_endpoint_port + place as u16), packet.class, Channel(0))
@@ -265,7 +267,7 @@ impl Router {
     }
 
     /// Prefetches the ports that an event will probably use.
-    #[inline]
+    #[inline(never)]
     pub fn anticipate(&self, event: &Event, network: &Network) {
         let fetch = |port: u16| self.ports.all.get(usize::from(port)).map_or((), prefetch_one);
         match *event {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credits, Impossible, Portable, Time, ensure};
+use warpsim_model::{Credit, Credits, Impossible, Portable, Time, ensure};
 
 use super::per_channel::PerChannel;
 use crate::event::Event;
@@ -57,11 +57,10 @@ impl Ports {
         network: &Network,
         cx: &Context,
     ) -> bool {
-        let owed = match channel.index() < Credits::CHANNELS {
-            true => self[output].credits.owed(channel.0, cx),
-            false => *self.more_owed.at(output, channel),
-        };
-        owed + bytes <= network.router.buffer
+        match channel.index() < Credits::CHANNELS {
+            true => self[output].has_credit(channel, bytes, network, cx),
+            false => *self.more_owed.at(output, channel) + bytes <= network.router.buffer,
+        }
     }
 
     #[inline]
@@ -119,12 +118,12 @@ impl Ports {
     /// Does the same if the packet has its credit and its slot is [uneventful](Port::is_uneventful), and says whether it did.
     #[inline(always)]
     pub fn try_forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> bool {
-        if hop.channel.index() >= Credits::CHANNELS || !self.has_credit(hop, network, cx) {
-            return false;
-        }
         let port = &mut self[hop.output];
         let slot = port.next_slot(hop.bytes, cx.now(), network);
-        if !port.is_uneventful(slot, cx.now(), network) {
+        if hop.channel.index() >= Credits::CHANNELS
+            || !port.is_uneventful(slot, cx.now(), network)
+            || !port.has_credit(hop.channel, hop.bytes, network, cx)
+        {
             return false;
         }
         port.book(slot, hop);
@@ -145,12 +144,18 @@ impl Ports {
     ) {
         let Port { peer, peer_port, link, .. } = self[packet.input];
         let delay = gone_at - cx.now() + network.router.credit_delay + network.links[link].latency;
-        let credit = Event::Credit { port: peer_port, channel: packet.channel, bytes };
-        cx.send_over(peer, delay, credit);
-        if self.duplicates_next_credit {
-            std::hint::cold_path();
-            self.duplicates_next_credit = false;
-            cx.send_over(peer, delay, credit);
+        match Credit::new(peer_port.0, packet.channel.0, bytes) {
+            Some(credit) if !self.duplicates_next_credit => cx.send_credit(peer, delay, credit),
+            _ => self.return_unusual_credit(packet, bytes, delay, cx),
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn return_unusual_credit(&mut self, packet: &Packet, bytes: u32, delay: Time, cx: &mut Context) {
+        let Port { peer, peer_port, .. } = self[packet.input];
+        for _ in 0..1 + u8::from(std::mem::take(&mut self.duplicates_next_credit)) {
+            cx.send_over(peer, delay, Event::Credit { port: peer_port, channel: packet.channel, bytes });
         }
     }
 
@@ -197,7 +202,7 @@ impl Ports {
     fn add_waiting(&mut self, output: PortId, bytes: i64) -> (&mut Port, &mut PortCounters) {
         let (port, counters) = (&mut self.all[output.index()], &mut self.counters[output.index()]);
         counters.waiting = counters.waiting.wrapping_add_signed(bytes);
-        port.waiting = counters.waiting.try_into().unwrap_or(u32::MAX);
+        port.set_waiting(counters.waiting);
         (port, counters)
     }
 }

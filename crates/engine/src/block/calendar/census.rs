@@ -15,7 +15,7 @@ pub(super) struct Census {
 impl Census {
     /// A census long enough to pay for refiling so many `events`.
     pub fn new(events: usize) -> Self {
-        Self { delays: [0; 65], early: 0, remaining: 1024 + 2 * events }
+        Self { delays: [0; 65], early: 0, remaining: 1024 + 32 * events }
     }
 
     /// Counts a delay that stands for so many `events`.

@@ -251,7 +251,7 @@ impl<E: Event> Calendar<E> {
     fn open(&mut self, bucket: u64) {
         self.next_bucket = bucket + 1;
         let (sorter, unsorted) = &mut *self.sorting;
-        self.events.take(bucket, |page| unsorted.extend_from_slice(page));
+        self.events.take_into(bucket, unsorted);
         self.credits.take(bucket, |page| unsorted.extend(page.iter().map(as_event)));
         let tickets = sorter.sort(unsorted, |envelope, bits| time_digits(envelope, self.shift, 2 * bits));
         self.current.extend(tickets.iter().rev().map(|ticket| unsorted[ticket.place as usize]));
@@ -265,6 +265,13 @@ impl<E: Event> Calendar<E> {
             (Some(events), Some(credits)) => Some(events.min(credits)),
             (events, credits) => events.or(credits),
         }
+    }
+
+    /// Brings what is due before `horizon` into the cache.
+    pub fn warm_up(&self, horizon: Key) {
+        let due = self.next_bucket..self.bucket_of(horizon).saturating_add(1);
+        self.events.warm_up(due.clone());
+        self.credits.warm_up(due);
     }
 
     /// Borrows a worker's room at the start of a turn, or gives it back at the end.
@@ -349,8 +356,8 @@ impl<E: Event> Calendar<E> {
     /// Refiles everything if another length of bucket would do better, or if the ring has run ahead of the events.
     #[cold]
     fn tune(&mut self) {
-        let events = self.len();
-        let census = std::mem::replace(&mut self.census, Census::new(events));
+        let next = Census::new(self.len());
+        let census = std::mem::replace(&mut self.census, next);
         let shift = census.best_shift(self.shift, self.least_delay);
         let has_run_ahead = census.has_many_early() && self.next_bucket > (self.now >> self.shift) + 1;
         if shift == self.shift && !has_run_ahead {
@@ -391,7 +398,7 @@ fn take_before<E: Copy>(
     limit: Option<Key>,
     taken: &mut Vec<Envelope<E>>,
 ) {
-    buckets.take(bucket, |page| taken.extend(page));
+    buckets.take_into(bucket, taken);
     if let Some(limit) = limit {
         // With no branch for each event: those that are due gather at the front, and the others after them all.
         let size = taken.len();
