@@ -39,6 +39,8 @@ pub struct Design {
     pub revival: f64,
     /// The chance that a state is impossible, whether speculation or the design leads to it.
     pub fragility: f64,
+    /// Whether many of the tokens that come among credits are impossible too.
+    pub is_brittle: bool,
     pub fuses: Vec<Fuse>,
     /// Whether impossible states are met with a panic.
     pub panics: bool,
@@ -100,14 +102,14 @@ impl Design {
             period: Time((stride.0 * random.size(8) as u64).div_ceil(2)),
             revival: random.pick(&[0.0, 0.05, 0.3, 1.0]),
             fragility: random.pick(&[0.0, 0.0, 0.0, 0.0, 0.001, 0.005]),
+            is_brittle: false,
             panics: random.chance(0.2),
             earning: random.pick(&[0.0, 0.0, 0.2, 1.0]),
             spending: random.pick(&[0.0, 0.2, 1.0]),
             auditing: random.pick(&[0.0, 0.1, 0.5]),
         };
         // Few events have credits counted early at their LP, so for some of those to fail, many must.
-        let is_brittle = design.earning == 1.0 && random.chance(0.3);
-        Self { fragility: if is_brittle { 0.05 } else { design.fragility }, ..design }
+        Self { is_brittle: design.earning == 1.0 && random.chance(0.4), ..design }
     }
 
     /// Where `from` sends an event.

@@ -160,7 +160,9 @@ impl Tangle {
                     self.send_token(node, 0, &mut dice, cx);
                 }
             }
-            Message::Token { hops: 0, .. } => {}
+            Message::Token { hops: 0, .. } => {
+                ensure!(!(self.design.is_brittle && dice.chance(0.1)), "a token broke")
+            }
             Message::Token { hops, .. } => {
                 self.send_token(node, hops - 1, &mut dice, cx);
                 if dice.chance(0.1) {
@@ -210,10 +212,12 @@ impl Tangle {
     fn trade(&self, node: &mut Node, message: Message, dice: &mut Random, cx: &mut Context<Self>) {
         // The tokens that purchases start have no hops left, and so earn nothing, or the run might never end.
         if matches!(message, Message::Token { hops: 1.., .. }) && dice.chance(self.design.earning) {
+            let to = self.design.destination(cx.me(), dice);
             for _ in 0..dice.size(8) {
-                let to = self.design.destination(cx.me(), dice);
                 cx.send_credit(cx.link_to(to), self.design.delay(cx.me(), to, dice), random_sum(dice));
             }
+            // It comes among them, so that a handler meets credits that were counted early.
+            self.send(to, Message::Token { hops: 0, stamp: node.stamp, padding: Padding(0) }, dice, cx);
         }
         if dice.chance(self.design.auditing) {
             self.witness().audited_ahead |= node.is_ahead(cx);
