@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, Warning, schema_of};
 
-use crate::endpoint::Transport;
+use crate::endpoint::transport::Transport;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::Inventory;
@@ -13,7 +13,7 @@ use crate::link::Links;
 use crate::placement::Placement;
 use crate::registry::KindTable;
 use crate::report::Recording;
-use crate::router::{Hello, RouterDesign};
+use crate::router::design::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
 use crate::scenario::FaultKind;
 use crate::traffic::{AnyPattern, Fabric, Volume};

@@ -4,9 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use warpsim_model::{Inputs, Invalid, LpId, Random, Time};
+use warpsim_model::{Context, Inputs, Invalid, LpId, Model, Random, Time};
 
-use crate::Context;
 use crate::event::{Event, Fault};
 use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
@@ -55,7 +54,7 @@ impl Faults {
     }
 
     /// Schedules the faults of the LP that is starting.
-    pub fn plan(&self, cx: &mut Context) {
+    pub fn plan(&self, cx: &mut Context<impl Model<Event = Event>>) {
         let mine = (cx.me(), Time::ZERO, Fault::Failure)..(cx.me(), HORIZON, Fault::Failure);
         for &(_, at, fault) in self.events.range(mine) {
             cx.plan(at, Event::Fault(fault));

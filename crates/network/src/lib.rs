@@ -26,6 +26,7 @@ mod kinds;
 mod link;
 mod loss;
 mod meter;
+mod model;
 mod network;
 mod numbering;
 mod packet;

@@ -7,7 +7,15 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
 use crate::Network;
-use crate::port::Port;
+use crate::link::LinkKind;
+
+/// How far a port has booked its link.
+#[derive(Clone, Copy)]
+pub struct Booked {
+    pub link: LinkKind,
+    pub free_at: Time,
+    pub bytes_sent: u64,
+}
 
 /// A port's count at the window's end, less that at its start. Each is zero until the link is booked that far,
 /// so the difference wraps round while the window is open.
@@ -30,7 +38,7 @@ impl Meter {
     /// Reads the count at the edges that the port's latest packet, of so many `bytes`, has passed.
     #[cold]
     #[inline(never)]
-    pub fn read(&mut self, port: &Port, was_free_at: Time, bytes: u32, network: &Network) {
+    pub fn read(&mut self, port: Booked, was_free_at: Time, bytes: u32, network: &Network) {
         let count_at = |edge: Time| {
             let unsent = || network.links[port.link].bytes_in(port.free_at - edge).min(bytes.into());
             if passes(edge, was_free_at, port.free_at) { port.bytes_sent - unsent() } else { 0 }
@@ -41,7 +49,7 @@ impl Meter {
 
     /// The bytes that `port` sent within the window and before `until`: the window's end, or the time at which
     /// the run was stopped.
-    pub fn measured_bytes(self, port: &Port, until: Time, network: &Network) -> u64 {
+    pub fn measured_bytes(self, port: Booked, until: Time, network: &Network) -> u64 {
         let window = network.recording.window;
         let is_open = window.from() < port.free_at && port.free_at <= window.end();
         let booked = self.0.wrapping_add(if is_open { port.bytes_sent } else { 0 });

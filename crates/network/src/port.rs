@@ -13,7 +13,7 @@ use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::link::{LinkKind, Tier};
 use crate::loss::drop_packet;
-use crate::meter::Meter;
+use crate::meter::{Booked, Meter};
 use crate::packet::Packet;
 use crate::{Context, Network};
 
@@ -191,7 +191,7 @@ impl Port {
         self.note_queue(counters, was_free_at.saturating_sub(now), network);
         let window = network.recording.window;
         if self.free_at > window.edge(self.edges_passed) {
-            counters.meter.read(self, was_free_at, bytes, network);
+            counters.meter.read(self.booked(), was_free_at, bytes, network);
             self.edges_passed =
                 u8::from(self.free_at > window.edge(0)) + u8::from(self.free_at > window.edge(1));
         }
@@ -255,6 +255,11 @@ impl Port {
     /// For diagnostics.
     pub fn is_idle(&self, f: &fmt::Formatter) -> bool {
         !self.dead && self.waiting == 0 && self.credits.is_settled(f)
+    }
+
+    #[inline(always)]
+    pub fn booked(&self) -> Booked {
+        Booked { link: self.link, free_at: self.free_at, bytes_sent: self.bytes_sent }
     }
 
     pub fn tier(&self, network: &Network) -> Tier {

@@ -14,7 +14,7 @@ use std::fmt::{self, Debug};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Portable, Random, Time};
 
-use super::outbox::Outgoing;
+use super::outgoing::Outgoing;
 use crate::Network;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId};

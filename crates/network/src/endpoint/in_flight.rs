@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, impossible, prefetch};
 
-use super::Transport;
-use super::outbox::Piece;
+use super::outgoing::Piece;
+use super::transport::Transport;
 use super::unanswered::{Answer, Unanswered};
 use crate::capacity::ReleaseSpare;
 use crate::keys::HORIZON;

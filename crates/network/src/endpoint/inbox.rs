@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
-use super::Transport;
+use super::transport::Transport;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
 use crate::packet::Packet;

@@ -6,7 +6,8 @@ mod in_flight;
 mod inbox;
 mod nic;
 mod outbox;
-mod transport;
+mod outgoing;
+pub mod transport;
 mod unanswered;
 mod windows;
 
@@ -18,7 +19,6 @@ use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, impossible, prefe
 use self::host::HostView;
 use self::inbox::{Closed, Inbox};
 use self::nic::Nic;
-pub use self::transport::Transport;
 use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Impossible, Portable, Random, Time, impossible};
 
 use super::in_flight::InFlight;
-use super::outbox::{Outbox, Outgoing, Piece};
+use super::outbox::Outbox;
+use super::outgoing::{Outgoing, Piece};
 use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::Packet;

@@ -5,47 +5,17 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Random};
+use warpsim_model::Portable;
 
-use super::Transport;
 use super::backlog::{Backlog, Flow};
 use super::in_flight::InFlight;
+use super::outgoing::{Outgoing, Piece};
+use super::transport::Transport;
 use super::windows::Windows;
 use crate::Network;
 use crate::capacity::ReleaseSpare;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
-
-/// A packet's worth of a message.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
-pub struct Piece {
-    pub destination: EndpointId,
-    pub sequence: u32,
-    pub payload: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
-pub struct Outgoing {
-    pub manifest: Manifest,
-    pub destination: EndpointId,
-    pub packets_sent: u32,
-    /// The endpoint's random numbers, from which a [`Backlog`] can generate the messages that follow: as they
-    /// were before an open-loop source drew this message, or after any other did.
-    pub random: Random,
-}
-
-impl Outgoing {
-    #[inline]
-    fn unsent(&self, transport: &Transport) -> u64 {
-        self.manifest.size.0 - u64::from(self.packets_sent) * u64::from(transport.mtu)
-    }
-
-    #[inline]
-    fn next_piece(&self, transport: &Transport) -> Piece {
-        let payload = self.unsent(transport).min(transport.mtu.into()) as u32;
-        Piece { destination: self.destination, sequence: self.manifest.first + self.packets_sent, payload }
-    }
-}
 
 /// The messages that have stepped aside.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
-use super::Transport;
-use super::outbox::Piece;
+use super::outgoing::Piece;
+use super::transport::Transport;
 use crate::ids::EndpointId;
 use crate::small_map::SmallMap;
 

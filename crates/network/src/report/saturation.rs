@@ -7,10 +7,9 @@
 //! Queues grow even under a load that a link can just carry, as a random walk does: with the square root of the time
 //! since they were empty. Only growth well beyond that counts. Less is left to [`not_steady`](super::steadiness).
 
-use super::Totals;
 use super::bottleneck::LinkName;
 use super::quarters::{FEWEST_MESSAGES, Quarter};
-use super::totals::Messages;
+use super::totals::{Messages, Totals};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::rounding::roughly;

@@ -4,9 +4,8 @@
 
 use warpsim_model::{Time, Warning};
 
-use super::Totals;
 use super::saturation::{Growth, LEAST_GROWTH, Saturation};
-use super::totals::Messages;
+use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
 use crate::ids::EntryId;

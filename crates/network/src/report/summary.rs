@@ -4,11 +4,11 @@ use serde_json::{Value, json};
 use warpsim_model::{FromScenario, Histogram, Output, Summary, Time};
 
 use super::series::Sample;
-use super::totals::Messages;
+use super::tables;
+use super::totals::{Messages, Totals};
 use super::utilisation::publish_as_shares;
 use super::warnings::{self, Ending};
 use super::window::Window;
-use super::{Totals, tables};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::link::utilisation;
@@ -16,7 +16,7 @@ use crate::rounding::roughly;
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
-    publish_as_shares(&super::tables(network), network, output);
+    publish_as_shares(&tables::tables(network), network, output);
     tables::record_series(network, output);
     tables::record_latency(output);
     tables::record_outages(end, network, output);

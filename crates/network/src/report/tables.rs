@@ -1,10 +1,11 @@
 //! The tables' columns and rows.
 
-use warpsim_model::{Cell, Column, LpId, Output, Table, TableId, Time};
+use warpsim_model::{Cell, Column, Output, Table, TableId, Time};
 
 use super::bottleneck::LinkName;
+use super::records::{NODES, node, record_message};
 use super::series::Sample;
-use super::{Message, Observation, Tally, Totals};
+use super::totals::{Tally, Totals};
 use crate::Network;
 use crate::endpoint::Endpoint;
 use crate::event::Event;
@@ -19,9 +20,7 @@ const ENDPOINTS: TableId = TableId(1);
 const SERIES: TableId = TableId(2);
 const LATENCY: TableId = TableId(3);
 const OUTAGES: TableId = TableId(4);
-const MESSAGES: TableId = TableId(5);
 const MEASURED: &[&str] = &["packet", "message"];
-const NODES: &[&str] = &["router", "endpoint"];
 
 /// Intervals in which nothing happened get a row too, unless there would be more rows than this.
 const MOST_SAMPLES: u64 = 100_000;
@@ -87,14 +86,6 @@ pub fn tables(network: &Network) -> Vec<Table> {
     tables
 }
 
-/// An LP as a place in [`NODES`] and a designer's number.
-fn node(lp: LpId, network: &Network) -> [Cell; 2] {
-    match network.placement.node(lp) {
-        Node::Router(router) => [Cell(0), router.0.into()],
-        Node::Endpoint(endpoint) => [Cell(1), endpoint.0.into()],
-    }
-}
-
 /// Notes how busy a sender's port was, and returns its cell for the column of utilisations.
 fn measure(
     (from, number): (Node, PortId),
@@ -103,7 +94,7 @@ fn measure(
     output: &mut Output<Tally>,
 ) -> Cell {
     let window = network.recording.window.so_far(output.stopped_at());
-    let bytes = counters.meter.measured_bytes(port, window.end(), network);
+    let bytes = counters.meter.measured_bytes(port.booked(), window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
     output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
     super::utilisation::cell(port, bytes, network, output)
@@ -222,43 +213,4 @@ pub(super) fn record_outages(end: Time, network: &Network, output: &mut Output<T
             output.record(OUTAGES, &[router.0.into(), Cell(port.0.into()), outage.start.0.into(), up.into()]);
         }
     }
-}
-
-#[inline]
-pub(super) fn record_message(message: &Message, network: &Network, output: &mut Output<Tally>) {
-    if network.recording.messages {
-        let &Message { source, destination, entry, size, created, delivered } = message;
-        let delivered = (delivered != Time::MAX).then_some(delivered.0);
-        output.record(
-            MESSAGES,
-            &[
-                created.0.into(),
-                source.0.into(),
-                destination.0.into(),
-                Cell(entry.0.into()),
-                size.0.into(),
-                delivered.into(),
-                delivered.map(|delivered| delivered - created.0).into(),
-            ],
-        );
-    }
-}
-
-#[cold]
-pub(super) fn record_event(observation: Observation, network: &Network, output: &mut Output<Tally>) {
-    let Observation::Event { time, sender, receiver, kind, bytes, ends } = observation else { return };
-    let ([receiver_kind, receiver], [sender_kind, sender]) = (node(receiver, network), node(sender, network));
-    let [source, destination] = [0, 1].map(|end| ends.map(|ends| ends[end].0).into());
-    let row = [
-        time.0.into(),
-        receiver_kind,
-        receiver,
-        sender_kind,
-        sender,
-        Cell(kind.into()),
-        bytes.into(),
-        source,
-        destination,
-    ];
-    output.record(TableId(MESSAGES.0 + usize::from(network.recording.messages)), &row);
 }

@@ -7,7 +7,7 @@ use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
 use super::series::SampleTally;
 use super::window_stalls::StallTally;
-use super::{Delivery, Observation, tables};
+use super::{Delivery, Observation, records};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::packet::Leg;
@@ -127,12 +127,12 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                     messages.quarters[quarter].add_created(latency);
                 }
             }
-            tables::record_message(&message, network, output);
+            records::record_message(&message, network, output);
         }
         Observation::Failed { message, tag } => {
             totals.entries.at(message.entry).lost += 1;
             network.traffic[message.entry.index()].note_failed(tag, totals.patterns.at(message.entry));
-            tables::record_message(&message, network, output);
+            records::record_message(&message, network, output);
         }
         Observation::Answered { entry, asked, answered } => {
             if recording.window.contains(asked) {
@@ -140,6 +140,6 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
             }
         }
         Observation::WindowStall(stall) => totals.window_stalls.add(stall),
-        Observation::Event { .. } => tables::record_event(observation, network, output),
+        Observation::Event { .. } => records::record_event(observation, network, output),
     }
 }

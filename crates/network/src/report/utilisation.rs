@@ -5,7 +5,7 @@
 
 use warpsim_model::{Cell, Output, Table, TableId, Time};
 
-use super::{Tally, Totals};
+use super::totals::{Tally, Totals};
 use crate::Network;
 use crate::link::utilisation;
 use crate::port::Port;

@@ -4,7 +4,8 @@ use warpsim_model::{FromScenario, Time, Warning};
 
 use super::saturation::Saturation;
 use super::series::Sample;
-use super::{Totals, late_faults, retransmissions, steadiness};
+use super::totals::Totals;
+use super::{late_faults, retransmissions, steadiness};
 use crate::Network;
 
 /// Losses are named as a cause of saturation if this share of the packets, or more, was dropped.
@@ -29,7 +30,7 @@ pub fn all(
     ending: Ending,
     network: &Network,
 ) -> Vec<Warning> {
-    let window_limited = totals.window_stalls.warning(totals, window, network);
+    let window_limited = totals.window_stalls.warning(totals.accepted, totals.capacity, window, network);
     let buffer_limited =
         totals.bottleneck.warning(network).filter(|_| !matches!(ending, Ending::Deadlocked(_)));
     let cause = if buffer_limited.is_some() {

@@ -8,12 +8,11 @@
 //! with long paths set the pace for the rest.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Keyed, Max, Portable, Sum, Time, Warning, statistics};
+use warpsim_model::{Bytes, Keyed, Max, Sum, Time, Warning, statistics};
 
-use super::Totals;
+use super::stall::{SenderStalls, WindowStall};
 use crate::ids::EndpointId;
 use crate::link::BIT_PICOSECONDS_PER_BYTE;
-use crate::packet::Packet;
 use crate::rounding::roughly;
 use crate::{Network, round_trip};
 
@@ -26,27 +25,7 @@ const LEAST_SHARE_LOST_BY_ONE: f64 = 0.1;
 /// Round trips are rounded to so many leading bits, which is within 2%.
 const ROUND_TRIP_BITS: u32 = 6;
 
-/// A time for which an endpoint had data and a free link, but no room in its window.
-#[derive(Clone, Copy, Debug, Portable)]
-pub struct WindowStall {
-    duration: Time,
-    /// Of the packet whose acknowledgement ended it.
-    round_trip: Time,
-    hops: u16,
-    flow: [EndpointId; 2],
-}
-
 impl WindowStall {
-    /// One that `ack` has ended `now`.
-    pub fn new(ack: &Packet, idle_since: Time, now: Time) -> Self {
-        Self {
-            duration: now - idle_since,
-            round_trip: now - ack.transmission,
-            hops: ack.hops,
-            flow: [ack.destination, ack.source],
-        }
-    }
-
     fn class(&self) -> StallClass {
         let dropped_bits = (self.round_trip.0.max(1).ilog2() + 1).saturating_sub(ROUND_TRIP_BITS);
         let middle = (self.round_trip.0 >> dropped_bits << dropped_bits) + (1 << dropped_bits) / 2;
@@ -69,24 +48,6 @@ impl StallClass {
             let stretch = (f64::from(self.hops) / f64::from(idle.hops)).max(1.0);
             self.round_trip.0 as f64 <= UNCONGESTED * stretch * idle.time.0 as f64
         })
-    }
-}
-
-/// The stalls of one sender, which it adds up itself so that the run's totals need no entry for each.
-#[derive(Debug, Default, Serialize, Deserialize, Portable)]
-pub struct SenderStalls {
-    duration: Time,
-    /// The sum of their round trips, each times its duration.
-    weighted_round_trips: u128,
-    /// The hops and the ends of the longest path among them.
-    longest: (u16, [EndpointId; 2]),
-}
-
-impl SenderStalls {
-    pub fn add(&mut self, stall: WindowStall) {
-        self.duration += stall.duration;
-        self.weighted_round_trips += u128::from(stall.round_trip.0) * u128::from(stall.duration.0);
-        self.longest = self.longest.max((stall.hops, stall.flow));
     }
 }
 
@@ -126,8 +87,9 @@ impl StallTally {
 }
 
 impl Stalls {
-    /// For a measuring `window` of this length.
-    pub fn warning(&self, totals: &Totals, window: Time, network: &Network) -> Option<Warning> {
+    /// For a measuring `window` of this length, in which so many wire bytes were `accepted` by endpoints whose links
+    /// carry `capacity` bits a second.
+    pub fn warning(&self, accepted: u64, capacity: u128, window: Time, network: &Network) -> Option<Warning> {
         let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
         for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
             if class.is_uncongested(flow, network) {
@@ -138,8 +100,8 @@ impl Stalls {
             }
         }
         let stalled: u128 = self.classes.values().map(|class| class.picoseconds).sum();
-        let mean_bandwidth = totals.capacity as f64 / f64::from(network.topology.shape().endpoints);
-        let sending = totals.accepted as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / mean_bandwidth;
+        let mean_bandwidth = capacity as f64 / f64::from(network.topology.shape().endpoints);
+        let sending = accepted as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / mean_bandwidth;
         let share = lost / (stalled as f64 + sending).max(1.0);
         let (waited, sender) = self.worst_sender;
         let share_of_one = ((waited.0 as f64).min(lost) / window.0.max(1) as f64).min(1.0);

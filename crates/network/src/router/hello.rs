@@ -9,33 +9,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Invalid, Portable, Time, ensure};
+use warpsim_model::{Impossible, Portable, Time, ensure};
 
+use super::design::Hello;
 use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
-use crate::keys::{HORIZON, Keys};
+use crate::keys::HORIZON;
 use crate::placement::Node;
 use crate::port::{Far, Port};
 use crate::topology::far_end;
-use crate::{Context, Network, scenario};
-
-#[derive(Clone, Copy)]
-pub struct Hello {
-    every: Time,
-    dead_after: u64,
-    /// How far ahead of its time a greeting's event is sent.
-    pub lead: Time,
-}
+use crate::{Context, Network};
 
 impl Hello {
-    /// The lead is to be `wanted_lead`, unless greetings are too frequent for that.
-    pub fn new(given: &scenario::Hello, wanted_lead: Time) -> Result<Self, Invalid> {
-        let keys = Keys("hello");
-        let dead_after = keys.within("dead_after", Some(given.dead_after), 1..=u32::MAX.into())?;
-        let every = keys.period("every", Some(given.every))?;
-        Ok(Self { every, dead_after, lead: wanted_lead.min(Time(every.0 / 2)) })
-    }
-
     /// The round in which a router gives up on a link, if it hears nothing after greeting `heard`.
     /// A greeting is missed only once it has had time to arrive.
     fn verdict_round(&self, heard: u64, latency: Time) -> u64 {

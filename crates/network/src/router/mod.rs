@@ -5,6 +5,7 @@
 //!  Credit ◀── when the packet's last bit has left ──┘    ▲── Credit
 //! ```
 
+pub mod design;
 mod fifo;
 mod hello;
 mod per_channel;
@@ -13,10 +14,9 @@ mod route_view;
 mod voq;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Invalid, Portable, Time, prefetch_one};
+use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
 use self::fifo::Fifos;
-pub use self::hello::Hello;
 use self::hello::HelloState;
 pub use self::ports::Buffered;
 use self::ports::Ports;
@@ -24,66 +24,13 @@ use self::route_view::RouteView;
 use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
-use crate::keys::Keys;
-use crate::link::{Link, Links, Tier};
 use crate::loss::drop_packet;
 use crate::packet::Packet;
 use crate::port::{Far, Hop, Port, PortCounters};
-use crate::scenario::{self, Queueing};
+use crate::scenario::Queueing;
 use crate::state::AnyState;
 use crate::topology::Previous;
 use crate::{Context, Network};
-
-const LARGEST_BUFFER: Bytes = Bytes(1 << 30);
-
-/// What all routers have in common.
-pub struct RouterDesign {
-    pub delay: Time,
-    pub credit_delay: Time,
-    /// The bytes of each virtual channel of each input.
-    pub buffer: u32,
-    pub queueing: Queueing,
-}
-
-impl RouterDesign {
-    pub fn new(given: &scenario::Router, largest_packet: u32) -> Result<Self, Invalid> {
-        let keys = Keys("router");
-        let packet = Bytes(largest_packet.into());
-        if given.buffer < packet {
-            let problem = format!("a buffer of {} is smaller than a packet", given.buffer);
-            return Err(keys.invalid(
-                "buffer",
-                problem,
-                format!("make it at least `mtu` + `header`, which is {packet}"),
-            ));
-        }
-        let buffer = keys.within("buffer", Some(given.buffer), packet..=LARGEST_BUFFER)?.0 as u32;
-        Ok(Self {
-            delay: keys.delay("delay", Some(given.delay))?,
-            credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
-            buffer,
-            queueing: given.queueing,
-        })
-    }
-
-    /// The least time that anything takes from one router to the next, beyond the link's latency. A packet has
-    /// the router's delay to go through, and a credit waits for its packet's last bit and then for the credit delay.
-    pub fn least_overhead(&self, links: &Links, smallest_packet: u32) -> Time {
-        self.delay.min(least_time_on_wire(links, smallest_packet) + self.credit_delay)
-    }
-
-    /// The least time that any event takes from one device to another, where routers add the `overhead` between them.
-    pub fn least_delay(&self, links: &Links, smallest_packet: u32, overhead: Time) -> Time {
-        let on_wire = least_time_on_wire(links, smallest_packet);
-        let over = |link: &Link| link.latency + if link.tier == Tier::Endpoint { on_wire } else { overhead };
-        // Endpoints of one router send each other word in its delay.
-        links.kinds().iter().map(over).fold(self.delay, Time::min)
-    }
-}
-
-fn least_time_on_wire(links: &Links, bytes: u32) -> Time {
-    links.kinds().iter().map(|link| link.time_for(bytes)).min().unwrap_or_default()
-}
 
 /// What every packet looks at comes first.
 #[derive(Debug, Serialize, Deserialize, Portable)]

@@ -100,10 +100,6 @@ fn there_are_no_circles_of_imports() {
     }) {
         left.remove(&module);
     }
-    // The routers, the endpoints and the report still reach each other by way of `Network`.
-    left.retain(|module, _| {
-        ["topology", "routing", "traffic", "kinds"].iter().any(|part| module.contains(part))
-    });
     let names = BTreeSet::from_iter(left.keys().cloned());
     left.values_mut().for_each(|imported| imported.retain(|other| names.contains(other)));
     assert!(left.is_empty(), "these modules import each other: {left:#?}");

@@ -1,0 +1,156 @@
+//! The model as the engines see it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Credits, Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
+
+use crate::endpoint::Endpoint;
+use crate::event::Event;
+use crate::placement::Node;
+use crate::report::totals::{self, Tally, Totals};
+use crate::report::{Observation, summary, tables};
+use crate::router::Router;
+use crate::{Context, Network};
+
+/// The state of one LP.
+#[derive(Serialize, Deserialize, Portable)]
+#[repr(u8)]
+pub enum Device {
+    Router(Router),
+    Endpoint(Endpoint),
+}
+
+impl fmt::Debug for Device {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Router(router) => router.fmt(f),
+            Self::Endpoint(endpoint) => endpoint.fmt(f),
+        }
+    }
+}
+
+impl Network {
+    #[cold]
+    fn observe_event(&self, event: Event, cx: &mut Context) {
+        let (bytes, ends) = match event {
+            Event::Arrival(packet) => {
+                (self.transport.wire_bytes(packet.payload()), Some([packet.source, packet.destination]))
+            }
+            Event::Credit { bytes, .. } => (bytes, None),
+            _ => (0, None),
+        };
+        cx.observe(Observation::Event {
+            time: cx.now(),
+            sender: cx.sender(),
+            receiver: cx.me(),
+            kind: event.kind(),
+            bytes,
+            ends,
+        });
+    }
+}
+
+impl Model for Network {
+    type Lp = Device;
+    type Event = Event;
+    type Observation = Observation;
+    type Statistics = Tally;
+
+    fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    fn layout(&self) -> Vec<Segment> {
+        self.placement.layout(&*self.topology)
+    }
+
+    fn start(&self, cx: &mut Context) -> Device {
+        self.faults.plan(cx);
+        match self.placement.node(cx.me()) {
+            Node::Router(id) => Device::Router(Router::start(id, self, cx)),
+            Node::Endpoint(id) => Device::Endpoint(Endpoint::start(id, self, cx)),
+        }
+    }
+
+    #[inline(always)]
+    fn handle(&self, device: &mut Device, event: &Event, cx: &mut Context) -> Result<(), Impossible> {
+        if self.recording.events {
+            self.observe_event(*event, cx);
+        }
+        match device {
+            Device::Router(router) => router.handle(event, self, cx),
+            Device::Endpoint(endpoint) => endpoint.handle(event, self, cx),
+        }
+    }
+
+    #[inline(always)]
+    fn credits<'lp>(&self, device: &'lp mut Device, port: u16) -> Option<&'lp mut Credits> {
+        let ports = match device {
+            Device::Router(router) => &mut router.ports.all[..],
+            Device::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
+        };
+        // A credit is recorded by its handler.
+        ports.get_mut(usize::from(port)).filter(|_| !self.recording.events).map(|port| &mut port.credits)
+    }
+
+    fn least_delay(&self) -> Time {
+        self.least_delay
+    }
+
+    fn lane(&self, device: &Device) -> u8 {
+        matches!(device, Device::Endpoint(_)).into()
+    }
+
+    #[inline(always)]
+    fn anticipate(&self, device: &Device, event: &Event) {
+        match device {
+            Device::Router(router) => router.anticipate(event, self),
+            Device::Endpoint(endpoint) => endpoint.anticipate(event),
+        }
+    }
+
+    #[inline]
+    fn warm_up(&self, device: &Device) {
+        match device {
+            Device::Router(router) => warpsim_model::touch(&router.ports.all),
+            Device::Endpoint(endpoint) => endpoint.anticipate(&Event::Timeout),
+        }
+    }
+
+    #[inline(always)]
+    fn tally(&self, observation: Observation, output: &mut Output<Tally>) {
+        totals::tally(observation, self, output);
+    }
+
+    fn finish(&self, _: LpId, device: &Device, _: Time, output: &mut Output<Tally>) {
+        match device {
+            Device::Router(router) => tables::finish_router(router, self, output),
+            Device::Endpoint(endpoint) => tables::finish_endpoint(endpoint, self, output),
+        }
+    }
+
+    fn conclude(&self, end: Time, output: &mut Output<Totals>) -> Summary {
+        summary::conclude(end, self, output)
+    }
+
+    fn tables(&self) -> Vec<Table> {
+        tables::tables(self)
+    }
+
+    fn name(&self, lp: LpId) -> String {
+        match self.placement.node(lp) {
+            Node::Router(router) => format!("{router:?}"),
+            Node::Endpoint(endpoint) => format!("{endpoint:?}"),
+        }
+    }
+
+    fn expected_end(&self) -> Option<Time> {
+        let last = self.traffic.iter().map(|pattern| pattern.volume().end).max()?;
+        Some(if self.transport.reliable { last + self.transport.rto(0) } else { last })
+    }
+
+    fn expected_events(&self) -> Option<u64> {
+        Some(crate::workload::expected_events(self))
+    }
+}

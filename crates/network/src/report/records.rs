@@ -1,0 +1,58 @@
+//! The rows of the tables that `output.records` asks for, which are written as things happen.
+
+use warpsim_model::{Cell, LpId, Output, Statistics, TableId, Time};
+
+use super::{Message, Observation};
+use crate::Network;
+use crate::placement::Node;
+
+/// It follows the tables that every run has.
+const MESSAGES: TableId = TableId(5);
+pub const NODES: &[&str] = &["router", "endpoint"];
+
+/// An LP as a place in [`NODES`] and a designer's number.
+pub fn node(lp: LpId, network: &Network) -> [Cell; 2] {
+    match network.placement.node(lp) {
+        Node::Router(router) => [Cell(0), router.0.into()],
+        Node::Endpoint(endpoint) => [Cell(1), endpoint.0.into()],
+    }
+}
+
+#[inline]
+pub fn record_message(message: &Message, network: &Network, output: &mut Output<impl Statistics>) {
+    if network.recording.messages {
+        let &Message { source, destination, entry, size, created, delivered } = message;
+        let delivered = (delivered != Time::MAX).then_some(delivered.0);
+        output.record(
+            MESSAGES,
+            &[
+                created.0.into(),
+                source.0.into(),
+                destination.0.into(),
+                Cell(entry.0.into()),
+                size.0.into(),
+                delivered.into(),
+                delivered.map(|delivered| delivered - created.0).into(),
+            ],
+        );
+    }
+}
+
+#[cold]
+pub fn record_event(observation: Observation, network: &Network, output: &mut Output<impl Statistics>) {
+    let Observation::Event { time, sender, receiver, kind, bytes, ends } = observation else { return };
+    let ([receiver_kind, receiver], [sender_kind, sender]) = (node(receiver, network), node(sender, network));
+    let [source, destination] = [0, 1].map(|end| ends.map(|ends| ends[end].0).into());
+    let row = [
+        time.0.into(),
+        receiver_kind,
+        receiver,
+        sender_kind,
+        sender,
+        Cell(kind.into()),
+        bytes.into(),
+        source,
+        destination,
+    ];
+    output.record(TableId(MESSAGES.0 + usize::from(network.recording.messages)), &row);
+}

@@ -1,0 +1,77 @@
+//! What all routers have in common, as the scenario sets it.
+
+use warpsim_model::{Bytes, Invalid, Time};
+
+use crate::keys::Keys;
+use crate::link::{Link, Links, Tier};
+use crate::scenario::{self, Queueing};
+
+const LARGEST_BUFFER: Bytes = Bytes(1 << 30);
+
+/// What all routers have in common.
+pub struct RouterDesign {
+    pub delay: Time,
+    pub credit_delay: Time,
+    /// The bytes of each virtual channel of each input.
+    pub buffer: u32,
+    pub queueing: Queueing,
+}
+
+impl RouterDesign {
+    pub fn new(given: &scenario::Router, largest_packet: u32) -> Result<Self, Invalid> {
+        let keys = Keys("router");
+        let packet = Bytes(largest_packet.into());
+        if given.buffer < packet {
+            let problem = format!("a buffer of {} is smaller than a packet", given.buffer);
+            return Err(keys.invalid(
+                "buffer",
+                problem,
+                format!("make it at least `mtu` + `header`, which is {packet}"),
+            ));
+        }
+        let buffer = keys.within("buffer", Some(given.buffer), packet..=LARGEST_BUFFER)?.0 as u32;
+        Ok(Self {
+            delay: keys.delay("delay", Some(given.delay))?,
+            credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
+            buffer,
+            queueing: given.queueing,
+        })
+    }
+
+    /// The least time that anything takes from one router to the next, beyond the link's latency. A packet has
+    /// the router's delay to go through, and a credit waits for its packet's last bit and then for the credit delay.
+    pub fn least_overhead(&self, links: &Links, smallest_packet: u32) -> Time {
+        self.delay.min(least_time_on_wire(links, smallest_packet) + self.credit_delay)
+    }
+
+    /// The least time that any event takes from one device to another, where routers add the `overhead` between them.
+    pub fn least_delay(&self, links: &Links, smallest_packet: u32, overhead: Time) -> Time {
+        let on_wire = least_time_on_wire(links, smallest_packet);
+        let over = |link: &Link| link.latency + if link.tier == Tier::Endpoint { on_wire } else { overhead };
+        // Endpoints of one router send each other word in its delay.
+        links.kinds().iter().map(over).fold(self.delay, Time::min)
+    }
+}
+
+fn least_time_on_wire(links: &Links, bytes: u32) -> Time {
+    links.kinds().iter().map(|link| link.time_for(bytes)).min().unwrap_or_default()
+}
+
+/// The settings of the [hello protocol](super::hello).
+#[derive(Clone, Copy)]
+pub struct Hello {
+    pub(super) every: Time,
+    pub(super) dead_after: u64,
+    /// How far ahead of its time a greeting's event is sent.
+    pub lead: Time,
+}
+
+impl Hello {
+    /// The lead is to be `wanted_lead`, unless greetings are too frequent for that.
+    pub fn new(given: &scenario::Hello, wanted_lead: Time) -> Result<Self, Invalid> {
+        let keys = Keys("hello");
+        let dead_after = keys.within("dead_after", Some(given.dead_after), 1..=u32::MAX.into())?;
+        let every = keys.period("every", Some(given.every))?;
+        Ok(Self { every, dead_after, lead: wanted_lead.min(Time(every.0 / 2)) })
+    }
+}
