@@ -135,7 +135,7 @@ Now the parser borrows the text and fills the tables themselves, tables move in 
 | … from launch to exit | 14.6, 11.9 s | 8.4, 7.2 s |
 | 10 million lines of CSV in the order of time (245 MB), one run to 5 µs | 1,166 MiB, 6.6 s | 1,092 MiB, 6.4 s |
 
-The ring's peak is now its text and its tables, once each. The CSV file gains little, since its largest table is there twice while it is sorted by rank. The time that is left is parsing and the rehearsal.
+The ring's peak is now its text and its tables, once each. The CSV file gains little, since its largest table is there twice while it is sorted by rank. The time that is left is parsing and the dry run.
 A faster tokeniser and one search of a tree in place of two gained nothing that could be told from noise, and were dropped.
 
 ## What `check` predicts

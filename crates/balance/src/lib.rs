@@ -43,7 +43,7 @@ pub struct Migration {
     /// How it is to share the work.
     pub sharing: Sharing,
     /// How long a fresh checkpoint is worth waiting for. After that it is quicker to go back to the last one.
-    pub patience: Duration,
+    pub checkpoint_wait: Duration,
 }
 
 /// Another number of hosts that would be quicker, and the measurements that say so.
@@ -118,8 +118,8 @@ impl Balancer {
     pub fn even_out(&self, now: Duration) -> Option<Migration> {
         let (sharing, regret) = self.evening.best()?;
         let pace = if self.evening.has_load_changed() { MISFIT } else { (1.0 - regret.gain).clamp(0.0, 1.0) };
-        let (price, patience) = self.price(now, pace, Duration::ZERO);
-        regret.is_worth(price).then(|| Migration { sharing: sharing.clone(), patience })
+        let (price, checkpoint_wait) = self.price(now, pace, Duration::ZERO);
+        regret.is_worth(price).then(|| Migration { sharing: sharing.clone(), checkpoint_wait })
     }
 
     /// The best other number of hosts, up to `most`, if changing to it is worth its price.
@@ -132,7 +132,7 @@ impl Balancer {
             (hosts, regret, self.price(now, MISFIT, loading))
         });
         // A number that is cheap to reach is no bargain if a much better one will soon be worth its price too.
-        let (hosts, regret, (price, patience)) = priced.max_by_key(|(_, regret, _)| regret.total)?;
+        let (hosts, regret, (price, checkpoint_wait)) = priced.max_by_key(|(_, regret, _)| regret.total)?;
         let sharing = Sharing {
             most_working: Some(hosts),
             round_trip: self.sizing.round_trip,
@@ -141,7 +141,7 @@ impl Balancer {
         regret.is_worth(price).then_some(Resize {
             hosts,
             round: self.sizing.round,
-            migration: Migration { sharing, patience },
+            migration: Migration { sharing, checkpoint_wait },
         })
     }
 
@@ -150,7 +150,7 @@ impl Balancer {
     fn price(&self, now: Duration, pace: f64, loading: Duration) -> (Duration, Duration) {
         let redoing = (now - self.saved).mul_f64(pace);
         let price = self.start_time + self.checkpoint_time.min(redoing) + loading;
-        let patience = if redoing > self.checkpoint_time { redoing * 2 } else { Duration::ZERO };
-        (price * (1 << self.earlier_moves.min(MOST_DOUBLINGS)), patience)
+        let checkpoint_wait = if redoing > self.checkpoint_time { redoing * 2 } else { Duration::ZERO };
+        (price * (1 << self.earlier_moves.min(MOST_DOUBLINGS)), checkpoint_wait)
     }
 }

@@ -201,8 +201,8 @@ impl Epoch {
         if state.is_none_or(|state| state.epoch != *epoch) {
             let others = members.iter().map(|member| member.host).filter(|host| host != leader);
             // A few hosts that can't commit must not take that right from the rest.
-            let is_worthy = self.is_durable || config.is_majority(members.len());
-            return is_worthy
+            let may_start = self.is_durable || config.is_majority(members.len());
+            return may_start
                 .then(|| Proposal::StartEpoch(*epoch, [*leader].into_iter().chain(others).collect()));
         }
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();

@@ -26,7 +26,7 @@ impl Epoch {
     pub fn consider_migration(&mut self, followers: &Followers, evictions: &mut Evictions, cx: &mut Context) {
         let measured = self.measurements(followers);
         let slow = self.slow_hosts.find(&measured).filter(|(host, _)| !evictions.contains(*host));
-        let (patience, sharing) =
+        let (checkpoint_wait, sharing) =
             if let Some((host, why)) = slow.filter(|_| evictions.has_room(measured.len())) {
                 evictions.evict((host, followers[&host].incarnation), why, cx.out);
                 ((cx.now - self.recorded_at) / 4, None)
@@ -41,7 +41,7 @@ impl Epoch {
                     measured.iter().map(|(_, its)| its.load.as_deref()).collect::<Option<Vec<_>>>()
                 && let Some(better) = self.consider_sharing(&loads, cx)
             {
-                (better.patience, Some(Arc::new(better.sharing)))
+                (better.checkpoint_wait, Some(Arc::new(better.sharing)))
             } else {
                 return;
             };
@@ -49,7 +49,7 @@ impl Epoch {
         let least = timeouts::FIRST_CHECKPOINT * ((1 << cx.me.setbacks.min(16)) / 8);
         self.migration = Some(Migration {
             decided: cx.now,
-            deadline: cx.now.saturating_add(patience.max(least)),
+            deadline: cx.now.saturating_add(checkpoint_wait.max(least)),
             sharing,
         });
     }
