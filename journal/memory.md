@@ -119,7 +119,7 @@ For a ring of 10.75 million lines (258 MB):
 | 5 hosts, before | 1,274 MiB | 6.8 s | 23.5 s |
 | after | 110 MiB | under 0.1 s | 15.5 s |
 
-The rest of the start is the launcher, which parses and rehearses the trace and writes `job.json`, and then each host's own parse. Those processes still hold the text.
+The rest of the start is the launcher, which parses the trace, gives it a dry run and writes `job.json`, and then each host's own parse. Those processes still hold the text.
 On 200 random scenarios with all three formats, the latencies, counts and reports of waits were those of 47b31c8.
 
 ### Reading the file
