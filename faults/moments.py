@@ -57,7 +57,7 @@ class Moments:
         await asyncio.sleep(random.uniform(0, 0.4) ** 2)
 
     async def mid_checkpoint(self, random):
-        return await self._nth_write(random.randint(1, 12), random.choice(["/parcels", "/commits"]))
+        return await self._nth_write(random.randint(1, 12), random.choice(["/checkpoints", "/commits"]))
 
     async def mid_recovery(self, random):
         """Either while the last fault is being noticed, or as the new epoch begins."""

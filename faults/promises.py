@@ -9,7 +9,7 @@ from .record import VERDICTS, Record
 
 COPIES = 3
 TABLE_BUDGET = 8 << 20  # The bytes of tables that go to hosts other than the first three.
-SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*parcels/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
+SHARD = re.compile(r"(?P<disk>hosts/\d+|store)/.*checkpoints/(?P<time>\d+)-.*-(?P<first>\d+)-(?P<end>\d+)$")
 COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\d+$")
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
 WAIT_FOR_A_MAJORITY_S = 120

@@ -108,7 +108,7 @@ class Checker(unittest.TestCase):
         self.assertEqual(self.caught(), {SHARDS_UNSYNCED, RECORD_UNSYNCED})
 
     def test_a_commit_announced_before_its_third_copy_is_caught(self):
-        for folder, check in ("parcels", SHARDS_UNSYNCED), ("commits", RECORD_UNSYNCED):
+        for folder, check in ("checkpoints", SHARDS_UNSYNCED), ("commits", RECORD_UNSYNCED):
             late = re.compile(f"hosts/2/.*{folder}/")
             self.given(CRASHED).entries.sort(key=lambda entry: bool(late.search(entry.get("path", ""))))
             self.assertEqual(self.caught(), {check})

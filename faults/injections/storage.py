@@ -48,7 +48,7 @@ async def flip_bit(strike):
     """In each of a few files. A blackout follows, or the damage might never be read."""
     strike.cluster.kill(lambda _: True)
     strike.hides.append(strike.host)
-    pattern = strike.random.choice(["parcels/*", "parcels/*", "commits/*", "member/*/*"])
+    pattern = strike.random.choice(["checkpoints/*", "checkpoints/*", "commits/*", "member/*/*"])
     files = sorted(strike.cluster.root.glob(f"**/hosts/{strike.host}/**/{pattern}"))
     for path in [path for path in files if path.stat().st_size][-strike.random.randint(1, 4) :]:
         with path.open("r+b") as file:
@@ -65,7 +65,7 @@ async def flip_bit(strike):
 async def lose_every_shard(strike):
     strike.hides.extend(strike.everyone)
     await blackout(strike)
-    for folder in list(strike.cluster.root.glob("**/parcels")):
+    for folder in list(strike.cluster.root.glob("**/checkpoints")):
         disks.empty(folder)
         strike.cluster.disks.sync(folder)
 

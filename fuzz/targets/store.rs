@@ -35,7 +35,7 @@ async fn run(input: &[u8]) {
         header[TAG..].copy_from_slice(blake3::hash(contents).as_bytes());
     }
     let folder = scratch();
-    for part in ["parcels", "commits"].map(|part| folder.path().join(part)) {
+    for part in ["checkpoints", "commits"].map(|part| folder.path().join(part)) {
         fs::create_dir(&part).unwrap();
         _ = fs::write(part.join(name.replace('/', "")), &file);
     }

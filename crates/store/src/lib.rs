@@ -1,7 +1,7 @@
 //! Checkpoints at rest, on a host's disk, a shared folder or S3.
 //!
 //! ```text
-//! parcels/<time>-<epoch>-<rank>-<of>-<first>-<end>          a checkpoint file: the state of one host's LPs
+//! checkpoints/<time>-<epoch>-<rank>-<of>-<first>-<end>      a checkpoint file: the state of one host's LPs
 //! rows/<epoch>-<rank>-<index>                               a piece: rows of tables, which checkpoints list
 //! commits/<time>-<epoch>                                    the record that a checkpoint was stored whole
 //! joined                                                    says that this disk's host has worked with others

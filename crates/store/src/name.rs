@@ -6,7 +6,7 @@ use warpsim_model::Time;
 
 use crate::FileId;
 
-pub const CHECKPOINTS: &str = "parcels";
+pub const CHECKPOINTS: &str = "checkpoints";
 pub const COMMITS: &str = "commits";
 pub const ROWS: &str = "rows";
 /// The folders of a store.

@@ -88,7 +88,7 @@ async fn a_host_that_has_joined_has_something_to_show_before_its_first_checkpoin
 #[test]
 fn no_folder_is_left_for_a_writer_to_make_who_may_die_before_it_is_synced() {
     let (folder, _) = new_store();
-    assert!(["parcels", "rows", "commits"].iter().all(|part| folder.path().join(part).is_dir()));
+    assert!(["checkpoints", "rows", "commits"].iter().all(|part| folder.path().join(part).is_dir()));
 }
 
 #[tokio::test]

@@ -13,8 +13,8 @@ fn copies(site: &Site, time: u64) -> Vec<usize> {
     let records = whole(records_in(&site.path("")));
     let record = records.iter().find(|name| name.starts_with(&format!("{time:020}-"))).unwrap();
     let mut copies = Vec::new();
-    for parcel in whole(checkpoint_files_in(&site.path(""))) {
-        if let Some(rest) = parcel.strip_prefix(&format!("{record}-")) {
+    for file in whole(checkpoint_files_in(&site.path(""))) {
+        if let Some(rest) = file.strip_prefix(&format!("{record}-")) {
             let numbers: Vec<usize> = rest.split('-').map(|number| number.parse().unwrap()).collect();
             copies.resize(numbers[1], 0);
             copies[numbers[0]] += 1;
@@ -45,8 +45,8 @@ fn check_copies(mut site: Site) {
 
     let victim = (1..5).find(|host| !site.relieved().contains(host)).unwrap();
     fs::remove_dir_all(site.disk(victim)).unwrap();
-    let parcels = |site: &Site| whole(checkpoint_files_in(&site.path(""))).len();
-    let survivors = parcels(&site);
+    let files = |site: &Site| whole(checkpoint_files_in(&site.path(""))).len();
+    let survivors = files(&site);
     site.checkpoint_every = "1h";
     site.skip_lines();
     (0..5).for_each(|host| site.start(host));
@@ -57,7 +57,7 @@ fn check_copies(mut site: Site) {
     site.finish();
     // Only a fresh relief takes a further checkpoint, or makes more copies than were lost.
     if site.relieved().len() == reliefs {
-        assert_eq!(parcels(&site), survivors + 3);
+        assert_eq!(files(&site), survivors + 3);
     }
 }
 

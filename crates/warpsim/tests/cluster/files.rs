@@ -12,7 +12,7 @@ pub fn files_in(folder: &Path) -> Vec<PathBuf> {
 }
 
 pub fn checkpoint_files_in(folder: &Path) -> Vec<PathBuf> {
-    part_of_stores(folder, "parcels")
+    part_of_stores(folder, "checkpoints")
 }
 
 /// The files that hold rows of tables.

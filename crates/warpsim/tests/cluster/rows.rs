@@ -49,14 +49,14 @@ fn tables_are_whole_after_crashes_and_changes_in_the_number_of_workers() {
 
 #[test]
 fn checkpoints_do_not_hold_rows() {
-    let largest_parcel = |mut site: Site| {
+    let largest_file = |mut site: Site| {
         site.unleash();
         site.checkpoint_every = "1h";
         site.run(&["--workers", "2", "--until", "300us"]);
         site.await_exit(0);
         largest(checkpoint_files_in(&site.disk(0)))
     };
-    let (with, without) = (largest_parcel(recording_site(1)), largest_parcel(Site::new(Wiring::loopback(1))));
+    let (with, without) = (largest_file(recording_site(1)), largest_file(Site::new(Wiring::loopback(1))));
     assert!(0 < with && with < without * 11 / 10, "{with} bytes with records, and {without} without");
 }
 
