@@ -47,17 +47,6 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
         }
     }
 
-    /// Where entries stand for disjoint ranges that begin at their keys: the one that `covers` `key`.
-    #[inline]
-    pub fn covering(&mut self, key: K, covers: impl Fn(K, &V) -> bool) -> Option<(K, &mut V)> {
-        let few =
-            self.few.iter_mut().map(|(key, value)| (*key, value)).find(|(key, value)| covers(*key, value));
-        few.or_else(|| {
-            let (&key, value) = self.many.range_mut(..=key).next_back()?;
-            covers(key, value).then_some((key, value))
-        })
-    }
-
     #[inline]
     pub fn remove(&mut self, key: K) -> Option<V> {
         match self.position(key) {

@@ -1,5 +1,6 @@
 //! The transmissions that an endpoint has had no acknowledgement of, and their retries.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,10 @@ use super::transport::Transport;
 use super::unanswered::{Answer, Unanswered};
 use crate::capacity::ReleaseSpare;
 use crate::keys::HORIZON;
+
+/// A list of so many attempts is searched from its start. A longer one gets a few guesses, and is then bisected.
+const SHORT: usize = 16;
+const GUESSES: usize = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct InFlight {
@@ -48,10 +53,7 @@ impl InFlight {
     /// The piece that an acknowledgement settles, unless another attempt's has already done so.
     #[inline]
     pub fn acknowledge(&mut self, transmission: Time) -> Result<Option<Piece>, Impossible> {
-        // It is nearly always for one of the oldest.
-        let place = self.recent.iter().take(8).position(|attempt| { attempt.transmission } == transmission);
-        let place = place
-            .or_else(|| self.recent.binary_search_by_key(&transmission, |attempt| attempt.transmission).ok());
+        let place = self.place_of(transmission);
         if let Some(place) = place.filter(|&place| self.recent[place].piece.payload > 0) {
             let piece = self.recent[place].piece;
             self.recent[place].piece.payload = 0;
@@ -70,6 +72,32 @@ impl InFlight {
                 "a duplicate or unknown acknowledgement: no packet sent at {transmission} is waiting for one"
             )
         })
+    }
+
+    /// Where a first attempt is among the recent ones.
+    #[inline]
+    fn place_of(&self, transmission: Time) -> Option<usize> {
+        let sent_at = |attempt: &Attempt| attempt.transmission;
+        if self.recent.len() <= SHORT {
+            return self.recent.iter().position(|attempt| sent_at(attempt) == transmission);
+        }
+        // Each probe of a long list misses the cache. A busy sender's attempts are about evenly spaced, so a guess
+        // from their times is seldom far off.
+        let (mut low, mut high) = (0, self.recent.len() - 1);
+        for _ in 0..GUESSES {
+            let (first, last) = (sent_at(&self.recent[low]), sent_at(&self.recent[high]));
+            if !(first..=last).contains(&transmission) {
+                return None;
+            }
+            let share = (transmission - first).0 as f64 / (last - first).0.max(1) as f64;
+            let guess = low + (share * (high - low) as f64 + 0.5) as usize;
+            match sent_at(&self.recent[guess]).cmp(&transmission) {
+                Ordering::Equal => return Some(guess),
+                Ordering::Less => low = guess + 1,
+                Ordering::Greater => high = guess - 1,
+            }
+        }
+        self.recent.binary_search_by_key(&transmission, sent_at).ok()
     }
 
     #[inline]

@@ -10,7 +10,6 @@ use super::transport::Transport;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
 use crate::packet::Packet;
-use crate::small_map::SmallMap;
 
 /// So many open messages are kept in the endpoint's own cache lines. Few endpoints have more.
 const SLOTS: usize = 3;
@@ -25,7 +24,7 @@ pub struct Inbox {
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct More {
     /// The open messages that found no slot, by source and the sequence number of the first packet.
-    open: SmallMap<(EndpointId, u32), Incoming>,
+    open: BTreeMap<(EndpointId, u32), Incoming>,
     /// The packets that a later one of their message has overtaken or that have been dropped, by source and
     /// sequence number, and how often each has been dropped.
     gaps: BTreeMap<(EndpointId, u32), u32>,
@@ -70,7 +69,7 @@ impl Inbox {
         let message = Incoming { source, manifest, packets, reached: first, missing: packets, failed: false };
         match self.slots.iter_mut().find(|slot| slot.is_none()) {
             Some(free) => *free = Some(message),
-            None => _ = self.more.get_or_insert_default().open.entry((source, first), || message),
+            None => _ = self.more.get_or_insert_default().open.insert((source, first), message),
         }
     }
 
@@ -136,13 +135,10 @@ impl Inbox {
     fn message_of(&mut self, source: EndpointId, sequence: u32) -> Option<&mut Incoming> {
         match self.slot_of(source, sequence) {
             slot @ ..SLOTS => self.slots[slot].as_mut(),
-            _ => Some(
-                self.more
-                    .as_mut()?
-                    .open
-                    .covering((source, sequence), |_, open| open.has(source, sequence))?
-                    .1,
-            ),
+            _ => {
+                let (_, before) = self.more.as_mut()?.open.range_mut(..=(source, sequence)).next_back()?;
+                Some(before).filter(|message| message.has(source, sequence))
+            }
         }
     }
 
@@ -152,7 +148,7 @@ impl Inbox {
             slot @ ..SLOTS => self.slots[slot].take(),
             _ => {
                 let first = self.message_of(source, sequence)?.manifest.first;
-                self.more.as_mut()?.open.remove((source, first))
+                self.more.as_mut()?.open.remove(&(source, first))
             }
         };
         message.map(|Incoming { manifest, failed, .. }| Closed { manifest, failed })
@@ -160,7 +156,7 @@ impl Inbox {
 
     /// Each unfinished message's source and manifest.
     pub fn unfinished(&self) -> impl Iterator<Item = (EndpointId, Manifest)> {
-        let more = self.more.iter().flat_map(|more| more.open.iter().map(|(_, message)| message));
+        let more = self.more.iter().flat_map(|more| more.open.values());
         self.slots.iter().flatten().chain(more).map(|message| (message.source, message.manifest))
     }
 }
