@@ -1,18 +1,28 @@
 //! The cost of saving states must stay in proportion to the events that are run, however large states grow.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize, Serializer};
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{Partition, Shape};
-use warpsim_engine::worker::{NoPeers, Options, Pool, Step, Worker};
+use warpsim_engine::worker::{NoPeers, Optimism, Options, Pool, Step, Worker};
 use warpsim_model::{Context, Event, Impossible, Model, Portable, Segment, Time};
 
 const LOOKAHEAD: Time = Time(10);
 const ARRIVALS: usize = 10_000;
 
-static ITEMS_SAVED: AtomicU64 = AtomicU64::new(0);
+/// The made-up times, in nanoseconds, that it takes to save an item and to close a round.
+const SAVING: u64 = 10;
+const ROUND: u64 = 10_000;
+
+static NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+
+fn clock() -> Instant {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    *START + Duration::from_nanos(NANOSECONDS.load(Relaxed))
+}
 
 /// Two queues that only ever grow.
 struct Overload;
@@ -22,7 +32,7 @@ struct Queue(Vec<u64>);
 
 impl Serialize for Queue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        ITEMS_SAVED.fetch_add(self.0.len() as u64, Relaxed);
+        NANOSECONDS.fetch_add(SAVING * self.0.len() as u64, Relaxed);
         self.0.serialize(serializer)
     }
 }
@@ -60,14 +70,27 @@ impl Model for Overload {
     }
 }
 
-#[test]
-fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare() {
+/// How long a run takes by the made-up clock, if workers wait for nine tenths of it, as they do for each other's saving.
+fn time_of(optimism: Optimism) -> Duration {
     let plan = Partition::new(&Overload.layout(), &Shape::even(1, 1)).plan(0, 1);
-    let pool = Pool::new(&Overload.layout(), &plan, Grid::new(1), &Options::default(), Time::ZERO);
+    let options = Options { optimism, ..Options::default() };
+    let pool = Pool::new(&Overload.layout(), &plan, Grid::new(1), &options, Time::ZERO);
     let mut worker = Worker::new(&Overload, &pool, 0, None);
-    while !matches!(worker.step(&mut NoPeers, false).unwrap(), Step::Outcome(_)) {
-        worker.note_wait(Duration::from_millis(1));
+    worker.set_clock(clock);
+    let start = clock();
+    loop {
+        let before = clock();
+        match worker.step(&mut NoPeers, false).unwrap() {
+            Step::Outcome(_) => return clock() - start,
+            Step::Closed(_) => _ = NANOSECONDS.fetch_add(ROUND, Relaxed),
+            _ => {}
+        }
+        worker.note_wait((clock() - before).mul_f64(0.9));
     }
-    let saved_per_event = ITEMS_SAVED.load(Relaxed) / worker.activity().processed;
-    assert!(saved_per_event < 10, "{saved_per_event} items were saved for each event");
+}
+
+#[test]
+fn saving_a_long_queue_does_not_slow_a_run_down_however_long_the_workers_wait() {
+    let [cautious, adaptive] = [Optimism::None, Optimism::Auto].map(time_of);
+    assert!(adaptive < cautious.mul_f64(1.25), "it took {adaptive:?}, and {cautious:?} with no speculation");
 }

@@ -51,7 +51,7 @@ use warpsim_model::{Key, LpId, Model, Output, Time};
 
 use crate::execution::Process;
 use crate::panics::hook;
-use crate::worker::{Activity, Optimism, Options, Pool, RoundOutput, RoundPlan};
+use crate::worker::{Activity, Options, Pool, RoundOutput, RoundPlan};
 use crate::{Diagnostic, Ledger};
 
 /// The committed history that a worker keeps is small enough to stay in its cache.
@@ -81,8 +81,6 @@ pub(crate) struct Block<M: Model> {
     pub load: u64,
 
     quota: Quota,
-    /// The safe events that it must run before it saves any more states.
-    saving_debt: usize,
     history: History<M>,
     /// The LPs that have been rolled back since fossils were last collected.
     stale: Vec<LpId>,
@@ -107,8 +105,6 @@ pub(crate) struct Quota {
     spare: usize,
     /// In one turn.
     work: usize,
-    /// Whether it holds back after saving a large state.
-    limits_saving: bool,
 }
 
 impl Quota {
@@ -120,7 +116,6 @@ impl Quota {
             kept: (options.memory.0 / 4).min(KEPT_BYTES) as usize / blocks,
             spare: options.memory.0 as usize / 8 / blocks,
             work: options.tuning.speculation.div_ceil(blocks),
-            limits_saving: options.optimism == Optimism::Auto,
         }
     }
 }
@@ -167,7 +162,6 @@ impl<M: Model> Block<M> {
             last_cost: 0,
             load: 0,
             quota,
-            saving_debt: 0,
             history: History::new(),
             stale: Vec::new(),
             unconfirmed: LazyCancellation::new(),

@@ -50,7 +50,6 @@ impl<M: Model> Turn<'_, M> {
         if self.block.lps[self.block.index(envelope.to)].has_history() && !self.settle(envelope) {
             return true;
         }
-        self.block.saving_debt = self.block.saving_debt.saturating_sub(1);
         match self.execute(&envelope, Certainty::Safe) {
             Ok(()) => {
                 self.worker.ledger.totals.count(&envelope);
@@ -66,7 +65,6 @@ impl<M: Model> Turn<'_, M> {
     pub(super) fn note_safe(&mut self, events: usize) {
         self.worker.activity.processed += events as u64;
         self.worker.work += events;
-        self.block.saving_debt = self.block.saving_debt.saturating_sub(events);
     }
 
     /// Runs one event, outside any quantum. A safe event's observations are tallied for good.

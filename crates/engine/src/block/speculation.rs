@@ -7,20 +7,11 @@ use super::rollback::Cause;
 use super::safe::Certainty;
 use super::{Turn, Workspace};
 
-/// Saving a state is allowed to take this much work, in events. Larger states are saved on credit: the
-/// block speculates no more until it has run [`REPAYMENT`] safe events for each one of the excess. So saving takes
-/// a bounded share of the time however long a queue grows.
-const FREE_SAVING: usize = 32;
-const REPAYMENT: usize = 8;
-
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.
     pub fn speculate(&mut self) {
         let end = self.worker.work + self.block.quota.work;
-        while self.worker.work < end
-            && self.block.saving_debt == 0
-            && self.block.calendar.has_before(self.plan.limit)
-        {
+        while self.worker.work < end && self.block.calendar.has_before(self.plan.limit) {
             if self.block.is_short_of_memory() {
                 self.worker.activity.memory_stalls += 1;
                 return;
@@ -60,7 +51,7 @@ impl<M: Model> Turn<'_, M> {
         }
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
-        self.note_saving(work);
+        self.worker.work += work;
         self.worker.activity.speculated += 1;
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
@@ -123,14 +114,5 @@ impl<M: Model> Turn<'_, M> {
         let Workspace { effects, last_real, .. } = self.worker;
         block.history.record(&mut block.lps[index], &envelope, (status, before), effects, *last_real);
         self.confirm_or_cancel(&envelope);
-    }
-
-    /// Counts the work of taking a snapshot, in events.
-    #[inline]
-    pub(super) fn note_saving(&mut self, work: usize) {
-        self.worker.work += work;
-        if self.block.quota.limits_saving {
-            self.block.saving_debt += REPAYMENT * work.saturating_sub(FREE_SAVING);
-        }
     }
 }

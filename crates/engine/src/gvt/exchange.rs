@@ -1,8 +1,8 @@
 //! A host's part in the rounds between hosts.
 //!
-//! A host begins a round by running all that is safe, and then it reports. The round has a step for each of the
-//! [`Grid`]'s dimensions. In each step a host sends some peers its report, waits for those of some others, and merges
-//! them for the next step. So every host is the root of a reduction tree, and none has more to do than another.
+//! A host begins a round by running all that is safe or in its window, and then it reports. The round has a step for
+//! each of the [`Grid`]'s dimensions. In each step a host sends some peers its report, waits for those of some others,
+//! and merges them for the next step. So every host is the root of a reduction tree, and none has more to do than another.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -34,6 +34,8 @@ pub(super) struct Coordinator {
     far: Time,
     /// This host's part in the rounds between hosts, if there are others.
     exchange: Option<Exchange>,
+    /// No other host can send anything before this.
+    safe: Key,
     /// The host reports when its own GVT reaches this goal, or gets no further than it had.
     goal: Key,
     reached: Key,
@@ -87,12 +89,13 @@ impl Coordinator {
             near: host.near,
             far: host.far,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
+            safe: Key::ZERO,
             goal: Key::ZERO,
             reached: Key::ZERO,
             sent_bytes: 0,
             recent_bytes: 0,
             termination,
-            window: Window::new(options.optimism, &options.tuning),
+            window: Window::new(options.optimism, &options.tuning, host.has_peers()),
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
@@ -193,9 +196,12 @@ impl Coordinator {
         }
         let (plan, gvt) = (&mut self.plan, self.termination.gvt());
         plan.barrier = self.termination.barrier();
-        self.goal = horizon(gvt, self.far).min(plan.barrier).min(self.window.ceiling(gvt));
-        plan.horizon = plan.horizon.max(self.goal.min(horizon(host_gvt, self.near)));
-        plan.limit = self.window.limit(gvt, plan.horizon).min(plan.barrier);
+        self.safe = horizon(gvt, self.far).min(plan.barrier).min(self.window.ceiling(gvt));
+        plan.horizon = plan.horizon.max(self.safe.min(horizon(host_gvt, self.near)));
+        plan.limit = self.window.limit(gvt, self.safe).min(plan.barrier);
+        // A host also finishes its window, and repairs what stragglers undid in it, before it reports. Its own rounds
+        // are much quicker than those between hosts, and whatever it sends only after its report waits for the next.
+        self.goal = if self.window.is_unbounded() { self.safe } else { self.safe.max(plan.limit) };
     }
 
     fn demand(&self, round: &Report, has_news: bool) -> Option<Demand> {
@@ -215,6 +221,14 @@ impl Coordinator {
     pub fn demand_while_waiting(&self) -> Demand {
         let is_much = self.plan.limit > self.plan.horizon || self.recent_bytes / RECENT >= WORTH_SHARING;
         if is_much { Demand::Many } else { Demand::Solo }
+    }
+
+    /// Whether the last round sent any mail. That of a host's only worker does not count while it repairs its window,
+    /// since it is either for the worker itself or leaves with the report.
+    pub fn has_mail_in_flight(&self) -> bool {
+        let is_repairing = self.exchange.as_ref().is_some_and(|exchange| !exchange.is_waiting())
+            && self.reached >= self.safe;
+        !(self.plan.senders.is_empty() || self.workers == 1 && is_repairing)
     }
 
     /// The peers that hold up the next GVT.

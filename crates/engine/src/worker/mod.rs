@@ -373,7 +373,7 @@ impl<'p, M: Model> Worker<'p, M> {
 
     /// Whether it has just [closed](Step::Closed) a round in which any mail was sent.
     pub fn has_mail_in_flight(&mut self) -> bool {
-        self.participant.closing().is_some_and(|(coordinator, _)| !coordinator.plan.senders.is_empty())
+        self.participant.closing().is_some_and(|(coordinator, _)| coordinator.has_mail_in_flight())
     }
 
     /// Asks all hosts to cut a checkpoint soon. The request goes out with the next round that this worker opens.

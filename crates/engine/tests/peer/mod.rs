@@ -12,7 +12,7 @@ use warpsim_model::{Event, Model, Time};
 #[derive(Default)]
 pub struct Peer {
     pub inbox: VecDeque<Vec<u8>>,
-    sent: Vec<Vec<u8>>,
+    pub sent: Vec<Vec<u8>>,
     dictionary: Dictionary,
 }
 

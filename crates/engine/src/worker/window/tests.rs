@@ -42,15 +42,21 @@ fn no_rounds() -> Report {
     Report { floor: Key::ZERO, pace: Pace { workers: 1, ..Pace::default() }, ..Report::EMPTY }
 }
 
+fn run_rounds(workload: &Workload, rounds: usize, window: &mut Window, run: &mut Report) {
+    for _ in 0..rounds {
+        workload.run_round(window.limit(Key::ZERO, Key::ZERO).time().0, run);
+        window.adapt(run, true);
+    }
+}
+
 /// Runs each workload for two seconds, and checks that the last went nearly as fast as with the best fixed window.
 fn assert_nearly_best(workloads: &[Workload]) {
-    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default()), no_rounds());
+    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), true), no_rounds());
     let mut share = 0.0;
     for workload in workloads {
         let start = run;
         while run.pace.elapsed < start.pace.elapsed + 2_000_000_000 {
-            workload.run_round(window.width, &mut run);
-            window.adapt(&run, true);
+            run_rounds(workload, 1, &mut window, &mut run);
         }
         let rate = (run.committed - start.committed) as f64 / 2e9;
         share = rate / workload.rate_at(0).max(workload.rate_at(workload.longest_stride - LOOKAHEAD));
@@ -72,4 +78,20 @@ fn it_stays_shut_when_speculation_is_undone_however_long_the_workers_wait() {
 fn it_follows_a_workload_that_changes() {
     assert_nearly_best(&[DENSE, THIN]);
     assert_nearly_best(&[THIN, DENSE]);
+}
+
+/// A large job on a cluster, and its tail. Its workers wait for nearly all of the time in both.
+const CLUSTER: Workload =
+    Workload { events_in_a_lookahead: 6000, round_time: 15_000_000, longest_stride: 1000 };
+const TAIL: Workload = Workload { events_in_a_lookahead: 50, round_time: 5_000_000, longest_stride: 8000 };
+
+#[test]
+fn a_dense_phase_never_speculates_and_its_tail_does_within_a_few_rounds() {
+    let (mut window, mut run) = (Window::new(Optimism::Auto, &Tuning::default(), true), no_rounds());
+    run_rounds(&CLUSTER, 400, &mut window, &mut run);
+    assert_eq!(run.rolled_back, 0);
+    let start = run.floor.time();
+    run_rounds(&TAIL, 100, &mut window, &mut run);
+    let strides = (run.floor.time() - start).0 / TAIL.longest_stride;
+    assert!(strides >= 55, "a hundred rounds covered only {strides} of the longest strides");
 }

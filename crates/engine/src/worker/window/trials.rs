@@ -1,0 +1,89 @@
+//! Whether the window is open or shut.
+//!
+//! Speculation buys fewer rounds, and pays with snapshots and rollbacks. Which is dearer depends on the model, the
+//! traffic and the machines, so both settings are timed, and the one under which GVT moves faster stays in force. Now and
+//! then the other is given a new trial, but so seldom that trials take little of the time.
+
+use std::time::Duration;
+
+use super::RECENT;
+use super::period::Period;
+
+/// The slower setting is tried again after so many times the time that a trial of it is expected to lose.
+const BACKOFF: f64 = 64.0;
+/// Speculation is not tried if each worker has so many events in a round, and works for most of the time.
+const AMPLE: f64 = 128.0;
+/// Nor is it with so many, however long they wait. They then wait for a slower host, which speculation slows further.
+const PLENTY: f64 = 2048.0;
+
+#[derive(Default)]
+pub(super) struct Trials {
+    pub is_open: bool,
+    /// The least time that a period takes, in nanoseconds.
+    shortest_period: f64,
+    /// The run's totals when the setting last changed, and when the period that is being timed began.
+    switched: Period,
+    period_began: Period,
+    /// What is known of the setting in force, and of the other.
+    own: Record,
+    rival: Record,
+}
+
+/// How the run went under one setting.
+#[derive(Clone, Copy, Default)]
+struct Record {
+    /// The sum of its periods, in which older ones count for less.
+    recent: Period,
+    /// How long it took to time the first of them, once that is known.
+    trial_time: Option<f64>,
+}
+
+impl Trials {
+    pub fn new(shortest_period: Duration) -> Self {
+        Self { shortest_period: shortest_period.as_nanos() as f64, ..Self::default() }
+    }
+
+    /// Takes the run's totals after a round, and may open or shut the window, whose `width` is that of when it was last open.
+    #[inline]
+    pub fn note_round(&mut self, now: Period, width: f64, is_routine: bool) {
+        // The first rounds after a switch fill or drain the window, and so are not typical of either setting.
+        if !is_routine || now.rounds <= self.switched.rounds + RECENT / 2.0 {
+            self.period_began = now;
+        }
+        let period = now.since(self.period_began);
+        if period.rounds >= RECENT && period.time >= self.shortest_period {
+            // GVT runs through what was speculated before the window shut with little work, which proves nothing.
+            let is_draining = !self.is_open && self.period_began.advance < self.switched.advance + width;
+            self.period_began = now;
+            if !is_draining || 2.0 * period.speed() < self.rival.recent.speed() {
+                self.end_period(now, period);
+            }
+        }
+    }
+
+    fn end_period(&mut self, now: Period, period: Period) {
+        let age = now.time - self.switched.time;
+        self.own.recent = period.add_weighted(self.own.recent, 1.0 - 2.0 / RECENT);
+        self.own.trial_time.get_or_insert(age);
+        if age >= self.time_in_force() && (self.is_open || self.is_underfed()) {
+            self.rival = std::mem::take(&mut self.own);
+            (self.is_open, self.switched) = (!self.is_open, now);
+        }
+    }
+
+    /// How long the setting in force is to be kept. That is no time at all if the other was faster.
+    fn time_in_force(&self) -> f64 {
+        let (own, rival) = (&self.own.recent, &self.rival.recent);
+        let loss = self.rival.trial_time.unwrap_or(0.0) * (1.0 - rival.speed() / own.speed());
+        // If traffic has thinned since the last trial, there are fewer events to undo, and each is less likely to be.
+        let thinning = if self.is_open { 1.0 } else { (own.density() / rival.density()).min(1.0) };
+        // A trial may have been unlucky, so one that came early in the run does not decide all of the rest.
+        (BACKOFF * loss * thinning * thinning).min(RECENT * self.switched.time)
+    }
+
+    /// Whether rounds without speculation hold so little work that longer ones might pay.
+    fn is_underfed(&self) -> bool {
+        let Period { rounds, time, waited, committed, .. } = self.own.recent;
+        committed < rounds * if waited > time / 2.0 { PLENTY } else { AMPLE }
+    }
+}
