@@ -45,6 +45,7 @@ use page::Mark;
 use quantum::QuantumRoom;
 pub(crate) use saving_time::SavingTime;
 pub use shard::{Checkpoint, Damaged, Shard};
+use speculation::Spent;
 use suspension::Suspension;
 use warpsim_model::kernel::{Call, Effects};
 use warpsim_model::{Key, LpId, Model, Output, Time};
@@ -91,8 +92,7 @@ pub(crate) struct Block<M: Model> {
     bug: Option<(Key, Box<Diagnostic>)>,
     /// A maintenance event that would send a real one, and waits to hear that the run has not ended.
     revival: Key,
-    /// A round of GVT, and how many maintenance events have run in it that are later than every known real event.
-    past_the_end: (u64, usize),
+    spent: Spent,
 }
 
 /// A block's share of what its worker may spend on speculation.
@@ -168,7 +168,7 @@ impl<M: Model> Block<M> {
             suspended: BTreeMap::new(),
             bug: None,
             revival: Key::ZERO,
-            past_the_end: (0, 0),
+            spent: Spent::default(),
         }
     }
 

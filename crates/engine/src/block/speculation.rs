@@ -5,12 +5,36 @@ use warpsim_model::{Envelope, Event, Model};
 use super::page::{Before, Mark, Status};
 use super::rollback::Cause;
 use super::safe::Certainty;
-use super::{Turn, Workspace};
+use super::{Block, Turn, Workspace};
+
+/// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
+const STORM_RATION: usize = 32;
+
+/// What a block has done on speculation in one round of GVT.
+#[derive(Default)]
+pub(super) struct Spent {
+    round: u64,
+    work: usize,
+    /// Maintenance events that are later than every known real event.
+    past_the_end: usize,
+}
 
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.
     pub fn speculate(&mut self) {
-        let end = self.worker.work + self.block.quota.work;
+        let Block { spent, quota, .. } = self.block;
+        if spent.round != self.plan.gvt_rounds {
+            *spent = Spent { round: self.plan.gvt_rounds, ..Spent::default() };
+        }
+        let ration = quota.work.div_ceil(STORM_RATION).saturating_sub(spent.work);
+        let (start, work) = (self.worker.work, if self.plan.is_storm { ration } else { quota.work });
+        self.speculate_until(start + work);
+        self.block.spent.work += self.worker.work - start;
+    }
+
+    /// Speculates until the worker's count of work reaches `end`.
+    #[inline]
+    fn speculate_until(&mut self, end: usize) {
         while self.worker.work < end && self.block.calendar.has_before(self.plan.limit) {
             if self.block.is_short_of_memory() {
                 self.worker.activity.memory_stalls += 1;
@@ -32,13 +56,11 @@ impl<M: Model> Turn<'_, M> {
         // Keep-alives never run out, so a block with nothing real to do would fill its memory with them
         // in every round, only for the next real event to undo them all.
         if envelope.event.is_maintenance() && envelope.key > last_real {
-            let (round, count) = block.past_the_end;
-            let count = if round == self.plan.gvt_rounds { count } else { 0 };
-            if count >= block.quota.work.div_ceil(8) {
+            if block.spent.past_the_end >= block.quota.work.div_ceil(8) {
                 block.calendar.push(envelope);
                 return None;
             }
-            block.past_the_end = (self.plan.gvt_rounds, count + 1);
+            block.spent.past_the_end += 1;
         }
         Some(envelope)
     }

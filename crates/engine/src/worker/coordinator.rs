@@ -81,6 +81,7 @@ impl Coordinator {
                 barrier: termination.barrier(),
                 last_real: Key::ZERO,
                 gvt_rounds: 0,
+                is_storm: false,
                 senders: Vec::new(),
                 reports: Vec::new(),
             },
@@ -183,6 +184,7 @@ impl Coordinator {
         self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
         let decision = self.termination.decide(run);
+        self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             self.window.adapt(run, decision == Decision::Continue);
         }

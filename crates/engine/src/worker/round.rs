@@ -19,6 +19,8 @@ pub(crate) struct RoundPlan {
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
+    /// Whether so much has been undone that blocks may speculate only a little in each round of GVT.
+    pub is_storm: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,
     /// The workers that sent mail in the round before.

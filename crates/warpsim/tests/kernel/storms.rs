@@ -31,3 +31,14 @@ fn a_thief_does_not_take_on_the_history_of_the_blocks_that_it_steals() {
     sched_setaffinity(None, &two).unwrap();
     assert_storm_is_bounded(6, 20);
 }
+
+#[test]
+fn a_mesh_with_short_links_undoes_only_a_small_share_of_its_events() {
+    let mesh = Program::warpsim("../../scenarios/optimism/on-chip-mesh.toml".as_ref());
+    let design =
+        "--set links.latency.local=1ns --set links.latency.endpoint=1ns --set traffic.0.messages=100";
+    let run = mesh.run(&format!("{design} --workers 4 --optimism unbounded"));
+    assert_eq!(run.result(), mesh.run(&format!("{design} --sequential")).result());
+    let (undone, processed) = (run.count("events_rolled_back"), run.count("events_processed"));
+    assert!(0 < undone && undone < processed / 4, "{undone} of {processed} events were undone");
+}

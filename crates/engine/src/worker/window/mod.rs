@@ -26,6 +26,9 @@ const STEP: f64 = 1.25;
 const CALM: f64 = 1.0 / 64.0;
 /// Rounds in which each worker commits so many events are long enough to hide any exchange. Longer ones only need more memory.
 const LONG_ROUND: f64 = 16_384.0;
+/// With no window, a run is in a storm while more than one in so many of its events have been undone, beyond as
+/// many rounds' worth of speculation. A small run is thus never held back.
+const STORM: u64 = 16;
 
 /// How much speculation is worth risking to save a round.
 #[derive(Clone, Copy)]
@@ -45,6 +48,8 @@ pub(super) struct Window {
     optimism: Optimism,
     trials: Trials,
     boldness: Boldness,
+    /// The most that a worker speculates in one of its host's rounds.
+    speculation: u64,
     /// In picoseconds.
     width: f64,
     /// The run's totals, and the sum of its rounds, in which older ones count for less.
@@ -56,7 +61,15 @@ impl Window {
     pub fn new(optimism: Optimism, tuning: &Tuning, has_peers: bool) -> Self {
         let boldness = if has_peers { AMONG_HOSTS } else { ALONE };
         let trials = Trials::new(tuning.shortest_period);
-        Self { optimism, trials, boldness, width: 0.0, totals: Period::default(), recent: Period::default() }
+        Self {
+            optimism,
+            trials,
+            boldness,
+            speculation: tuning.speculation as u64,
+            width: 0.0,
+            totals: Period::default(),
+            recent: Period::default(),
+        }
     }
 
     /// Whether it needs the reports' [pace](crate::gvt::Pace).
@@ -85,6 +98,12 @@ impl Window {
             Optimism::Auto | Optimism::None => Key::ZERO,
             Optimism::Unbounded | Optimism::Within(_) => self.ceiling(gvt),
         }
+    }
+
+    /// Whether speculation must be rationed, because nothing else stops a storm of rollbacks.
+    pub fn is_storm(&self, run: &Report) -> bool {
+        let harmless = STORM * self.speculation * u64::from(run.pace.workers);
+        self.is_unbounded() && run.rolled_back > run.processed / STORM + harmless
     }
 
     /// Takes the report of a round of GVT. One that is not `is_routine`, such as a checkpoint's, says nothing of the width.
