@@ -13,6 +13,9 @@ use super::Seams;
 /// A host gets about so many ranges. More would be fairer, but would send more events between hosts where
 /// neighbours talk most, and a host that takes over from others would have to read more of their files.
 const RANGES_FOR_A_HOST: usize = 8;
+/// Fewer hosts than this keep one range each, until they are divided by a measured load. A job then mostly lies
+/// within one host, which can run far ahead of the others without waiting for rounds between them.
+pub(super) const FEWEST_HOSTS: usize = 8;
 
 /// Ranges of segments, ascending, each with the rank of its host.
 pub(super) type Deal = Vec<(Range<usize>, usize)>;
@@ -93,6 +96,11 @@ mod tests {
         let partition = Partition::new(&groups(175, 50), &Shape::even(25, 200));
         assert_eq!(counts(&partition, 200..400), [8; 25]);
         assert_eq!(partition.plan(3, 400).far, Time::from_ns(500));
+    }
+
+    #[test]
+    fn a_few_hosts_keep_neighbouring_groups_together() {
+        assert_eq!(counts(&Partition::new(&groups(48, 50), &Shape::even(4, 4)), 0..16), [16, 0, 0, 0]);
     }
 
     #[test]
