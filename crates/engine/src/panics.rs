@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
-use warpsim_model::{Impossible, Time, impossible};
+use warpsim_model::{Impossible, Time, impossible, kernel};
 
 thread_local! {
     static IN_MODEL: Cell<bool> = const { Cell::new(false) };
@@ -65,6 +65,7 @@ fn catch_quietly<T>(call: impl FnOnce() -> T) -> std::thread::Result<T> {
 
 #[cold]
 fn reason_for_panic(name: &str) -> Impossible {
+    let name = if kernel::has_tally_panicked() { "`tally`" } else { name };
     match LAST_PANIC.take() {
         Some((_, message)) if message == Time::OVERFLOW => impossible!("{message}"),
         Some((place, message)) => impossible!("{name} panicked{place}: {message}"),
@@ -74,7 +75,10 @@ fn reason_for_panic(name: &str) -> Impossible {
 
 /// Runs code of the model's on data that may be unsound. If it panics, there is no value.
 pub(crate) fn attempt<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
-    catch_quietly(call).inspect_err(|_| PANICKED_HOOK.set(None)).ok().flatten()
+    catch_quietly(call)
+        .inspect_err(|_| _ = (PANICKED_HOOK.take(), kernel::has_tally_panicked()))
+        .ok()
+        .flatten()
 }
 
 /// Keeps the model's panics off the terminal, since most are speculative. Other panics print as usual.

@@ -1,5 +1,7 @@
 //! What a handler can see and do.
 
+use std::cell::Cell;
+
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -168,10 +170,30 @@ impl<M: Model> Context<'_, M> {
     /// Notes a measurement. It counts, by way of [`Model::tally`], only if this event is committed.
     #[inline(always)]
     pub fn observe(&mut self, observation: M::Observation) {
+        let blame = BlameTally;
         self.model.tally(observation, self.output);
+        std::mem::forget(blame);
         if self.effects.keeps_observations {
             std::hint::cold_path();
             self.effects.observations.push(observation);
         }
     }
+}
+
+thread_local! {
+    static TALLY_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// It is dropped only by a panic, and so costs nothing otherwise.
+struct BlameTally;
+
+impl Drop for BlameTally {
+    fn drop(&mut self) {
+        TALLY_PANICKED.set(true);
+    }
+}
+
+/// Whether the panic that has just come out of a handler began in [`Model::tally`].
+pub fn has_tally_panicked() -> bool {
+    TALLY_PANICKED.take()
 }

@@ -13,6 +13,6 @@ pub(crate) use quantum::Lane;
 pub use quantum::{EarlyCredits, Quantum, as_event};
 pub use span::{LpSpan, Neighbours};
 
-pub use crate::context::{Call, context};
+pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, recall};
 pub use crate::prefetch::prefetch_head;
