@@ -2,7 +2,7 @@
 //!
 //! Workers make and read frames, and the host's process owns the sockets. Between them, frames pass through
 //! rings in shared memory, in chunks, so a frame may be longer than its ring: one ring for all that is sent, and
-//! one from each peer. A worker waits while the outgoing ring is full. Incoming frames wait in a backlog, which
+//! one from each channel. A worker waits while the outgoing ring is full. Incoming frames wait in a backlog, which
 //! is bounded because a peer gets at most one round of GVT and its `--memory` ahead of this host.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,16 +18,16 @@ use crate::shared::{CHUNK_BYTES, Region, Ring, Sleep};
 /// How soon to try a full ring again.
 const RETRY: Duration = Duration::from_micros(100);
 
-/// A chunk's tag is its peer's rank, and whether it ends a frame.
-fn tag(peer: usize, is_last: bool) -> u32 {
-    (peer as u32) << 1 | u32::from(is_last)
+/// A chunk's tag is its channel, and whether it ends a frame.
+fn tag(channel: usize, is_last: bool) -> u32 {
+    (channel as u32) << 1 | u32::from(is_last)
 }
 
 /// Pushes as many of a frame's chunks as fit, from the byte `sent` on. Returns true if that was all.
-fn push_chunks(ring: &mut Ring, peer: usize, frame: &[u8], sent: &mut usize) -> bool {
+fn push_chunks(ring: &mut Ring, channel: usize, frame: &[u8], sent: &mut usize) -> bool {
     loop {
         let end = frame.len().min(*sent + CHUNK_BYTES);
-        if !ring.try_push(tag(peer, end == frame.len()), &frame[*sent..end]) {
+        if !ring.try_push(tag(channel, end == frame.len()), &frame[*sent..end]) {
             return false;
         }
         *sent = end;
@@ -44,9 +44,9 @@ pub(crate) struct WorkerTransport<'r> {
 }
 
 impl Transport for WorkerTransport<'_> {
-    fn send(&mut self, peer: usize, frame: &[u8]) {
+    fn send(&mut self, channel: usize, frame: &[u8]) {
         let (mut ring, mut sent, backoff) = (self.region.outgoing(), 0, Backoff::new());
-        while !push_chunks(&mut ring, peer, frame, &mut sent) {
+        while !push_chunks(&mut ring, channel, frame, &mut sent) {
             self.region.gateway().wake();
             if backoff.is_completed() {
                 // On its futex, or a slow network would make this host look short of cores.
@@ -57,19 +57,19 @@ impl Transport for WorkerTransport<'_> {
         self.region.gateway().wake();
     }
 
-    fn receive(&mut self, peer: usize, frame: &mut Vec<u8>) -> bool {
-        let ring = self.region.incoming(peer);
-        std::iter::from_fn(|| ring.pop(|_| &mut *frame)).any(|found| found == tag(peer, true))
+    fn receive(&mut self, channel: usize, frame: &mut Vec<u8>) -> bool {
+        let ring = self.region.incoming(channel);
+        std::iter::from_fn(|| ring.pop(|_| &mut *frame)).any(|found| found == tag(channel, true))
     }
 
-    fn has_input(&self, peer: usize) -> bool {
-        !self.region.incoming(peer).is_empty()
+    fn has_input(&self, channel: usize) -> bool {
+        !self.region.incoming(channel).is_empty()
     }
 }
 
 /// The host's end.
 pub(crate) struct Gateway {
-    /// By peer: the frames that did not fit in its ring, each with the bytes of it that did.
+    /// By channel: the frames that did not fit in its ring, each with the bytes of it that did.
     backlogs: BTreeMap<usize, Mutex<Backlog>>,
     is_stopped: AtomicBool,
 }
@@ -78,31 +78,32 @@ type Backlog = VecDeque<(Vec<u8>, usize)>;
 
 impl Gateway {
     pub fn new(region: &Region) -> Self {
-        let backlogs = region.peers().iter().map(|&peer| (peer, Mutex::default())).collect();
+        let backlogs = region.channels().iter().map(|&channel| (channel, Mutex::default())).collect();
         Self { backlogs, is_stopped: AtomicBool::new(false) }
     }
 
-    /// Hands the workers the next frame from `peer`.
-    pub fn deliver(&self, region: &Region, peer: usize, frame: Vec<u8>) {
-        self.backlog(peer).push_back((frame, 0));
-        if !self.flush(region, peer) {
+    /// Hands the workers the next frame from `channel`.
+    pub fn deliver(&self, region: &Region, channel: usize, frame: Vec<u8>) {
+        self.backlog(channel).push_back((frame, 0));
+        if !self.flush(region, channel) {
             region.gateway().wake();
         }
     }
 
-    /// Moves what it can of a peer's backlog into its ring. Returns true if that was all.
-    fn flush(&self, region: &Region, peer: usize) -> bool {
-        let mut backlog = self.backlog(peer);
+    /// Moves what it can of a channel's backlog into its ring. Returns true if that was all.
+    fn flush(&self, region: &Region, channel: usize) -> bool {
+        let mut backlog = self.backlog(channel);
         if !backlog.is_empty() {
-            let mut ring = region.incoming(peer);
-            while backlog.pop_front_if(|(frame, sent)| push_chunks(&mut ring, peer, frame, sent)).is_some() {}
+            let mut ring = region.incoming(channel);
+            let mut push = |(frame, sent): &mut (Vec<u8>, _)| push_chunks(&mut ring, channel, frame, sent);
+            while backlog.pop_front_if(&mut push).is_some() {}
             region.wake_receiver();
         }
         backlog.is_empty()
     }
 
-    fn backlog(&self, peer: usize) -> MutexGuard<'_, Backlog> {
-        self.backlogs[&peer].lock().unwrap_or_else(PoisonError::into_inner)
+    fn backlog(&self, channel: usize) -> MutexGuard<'_, Backlog> {
+        self.backlogs[&channel].lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Passes on the workers' frames, and retries the backlogs, until it is stopped.
@@ -110,14 +111,15 @@ impl Gateway {
         let (ring, mut partial) = (region.outgoing(), BTreeMap::<usize, Vec<u8>>::new());
         while !self.is_stopped() {
             while let Some(found) = ring.pop(|found| partial.entry(found as usize >> 1).or_default()) {
-                let peer = found as usize >> 1;
-                if found == tag(peer, true) {
-                    send_frame(peer, partial.remove(&peer).unwrap_or_default());
+                let channel = found as usize >> 1;
+                if found == tag(channel, true) {
+                    send_frame(channel, partial.remove(&channel).unwrap_or_default());
                 }
             }
-            let is_backed_up = self.backlogs.keys().filter(|&&peer| !self.flush(region, peer)).count() > 0;
+            let is_backed_up =
+                self.backlogs.keys().filter(|&&channel| !self.flush(region, channel)).count() > 0;
             let is_new_backlog =
-                || !is_backed_up && self.backlogs.keys().any(|&peer| !self.backlog(peer).is_empty());
+                || !is_backed_up && self.backlogs.keys().any(|&channel| !self.backlog(channel).is_empty());
             let at_most = if is_backed_up { RETRY } else { Duration::from_secs(1) };
             region
                 .gateway()
@@ -152,9 +154,11 @@ mod tests {
         let (send, sent) = mpsc::channel();
         let mut received = vec![Vec::new(); frames.len()];
         std::thread::scope(|scope| {
-            scope.spawn(|| gateway.serve(&region, |peer, frame| send.send((peer, frame)).unwrap()));
+            scope.spawn(|| gateway.serve(&region, |channel, frame| send.send((channel, frame)).unwrap()));
             frames.iter().for_each(|frame| worker.send(7, frame));
-            sent.iter().take(frames.len()).for_each(|(peer, frame)| gateway.deliver(&region, peer, frame));
+            sent.iter()
+                .take(frames.len())
+                .for_each(|(channel, frame)| gateway.deliver(&region, channel, frame));
             for frame in &mut received {
                 while !worker.receive(7, frame) {
                     std::thread::yield_now();

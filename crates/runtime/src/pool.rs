@@ -55,6 +55,7 @@ pub struct WorkerPool {
 struct Shared {
     region: Region,
     gateway: Gateway,
+    grid: Grid,
 }
 
 /// Where frames from other hosts are handed in, from any thread.
@@ -63,8 +64,9 @@ pub struct FrameInbox(Arc<Shared>);
 
 impl FrameInbox {
     /// Hands in the next frame from the host with rank `peer`.
-    pub fn deliver(&self, peer: usize, frame: Vec<u8>) {
-        self.0.gateway.deliver(&self.0.region, peer, frame);
+    pub fn deliver(&self, peer: usize, mut frame: Vec<u8>) {
+        let place = frame.pop().unwrap_or_default();
+        self.0.gateway.deliver(&self.0.region, self.0.grid.channel(peer, place.into()), frame);
     }
 }
 
@@ -74,7 +76,7 @@ impl WorkerPool {
     /// called from other threads.
     pub fn start(
         config: PoolConfig,
-        send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
+        mut send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
         emit: impl FnMut(PoolEvent) + Send + 'static,
     ) -> io::Result<Self> {
         let PoolConfig {
@@ -88,7 +90,8 @@ impl WorkerPool {
             checkpoint,
         } = config;
         let (workers, memory_kills) = (plan.workers(), memory::kills());
-        let region = Region::create(workers, Grid::new(plan.host_count()).peers(plan.rank))?;
+        let grid = plan.grid();
+        let region = Region::create(workers, grid.channels(plan.rank))?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
         let cores = CorePolicy::new(&plan, workers_on_machine, machine_cores);
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
@@ -110,7 +113,7 @@ impl WorkerPool {
             watchdogs: (0..workers)
                 .map(|_| Watchdog::new(config.options.optimism != Optimism::None))
                 .collect(),
-            shared: Arc::new(Shared { gateway: Gateway::new(&region), region }),
+            shared: Arc::new(Shared { gateway: Gateway::new(&region), region, grid }),
             aggregator: Arc::new(Aggregator::new(workers, emit)),
             memory_kills,
         };
@@ -121,7 +124,13 @@ impl WorkerPool {
         if config.plan.has_peers() {
             pool.start_starvation_monitor()?;
             let shared = pool.shared.clone();
-            let serve = move || shared.gateway.serve(&shared.region, send_frame);
+            // A peer's channels share one connection, so a frame's last byte says which it is of.
+            let send_by_channel = move |channel, mut frame: Vec<u8>| {
+                let (peer, place) = grid.peer_of(channel);
+                frame.push(place as u8);
+                send_frame(peer, frame);
+            };
+            let serve = move || shared.gateway.serve(&shared.region, send_by_channel);
             thread::Builder::new().name("gateway".into()).spawn(serve)?;
         }
         Ok(pool)

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use warpsim_engine::gvt::{Grid, Report};
+use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Work, Worker};
 use warpsim_engine::{Ledger, catch_hook_panics};
 use warpsim_model::{Model, Random};
@@ -62,9 +62,9 @@ impl Template {
     /// Forks the workers. It returns at once in this process. A worker exits when it is done.
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
         let WorkerConfig { plan, options, start, .. } = &self.config;
-        let (grid, layout, workers) = (Grid::new(plan.host_count()), model.layout(), plan.workers());
+        let (grid, layout, workers) = (plan.grid(), model.layout(), plan.workers());
         let region: &Region =
-            Box::leak(Box::new(Region::open(&self.config.region, workers, grid.peers(plan.rank))?));
+            Box::leak(Box::new(Region::open(&self.config.region, workers, grid.channels(plan.rank))?));
         let heap = SharedHeap::create(workers + 1)?;
         let pool: &Pool<M> = heap.leak(workers, || Pool::new(&layout, plan, grid, options, *start))?;
         drop(layout);

@@ -11,9 +11,9 @@ use warpsim_model::Key;
 use super::{Grid, Report};
 
 pub(crate) struct Exchange {
-    /// The peers that this host waits for in each step.
+    /// The channels whose reports this host waits for in each step.
     sources: Vec<Vec<usize>>,
-    /// Reports received and not yet used, by peer.
+    /// Reports received and not yet used, by channel.
     received: BTreeMap<usize, VecDeque<Report>>,
     /// The earliest event or anti-message sent to another host since this one last reported.
     exported: Key,
@@ -31,9 +31,9 @@ impl Exchange {
         }
     }
 
-    /// Takes a peer's report. The events that came before it must be in this host's mail by now.
-    pub fn receive(&mut self, peer: usize, report: Report) {
-        self.received.entry(peer).or_default().push_back(report);
+    /// Takes a report from a channel. The events that came before it must be in this host's mail by now.
+    pub fn receive(&mut self, channel: usize, report: Report) {
+        self.received.entry(channel).or_default().push_back(report);
     }
 
     /// Whether this host has reported, and waits for others.
@@ -41,10 +41,10 @@ impl Exchange {
         self.sent.is_some()
     }
 
-    /// The peers without whose reports the round can't go on.
+    /// The channels without whose reports the round can't go on.
     pub fn awaited(&self) -> impl Iterator<Item = usize> {
         let sources = self.sent.iter().flat_map(|&(step, _)| &self.sources[step]);
-        sources.copied().filter(|peer| self.received.get(peer).is_none_or(VecDeque::is_empty))
+        sources.copied().filter(|channel| self.received.get(channel).is_none_or(VecDeque::is_empty))
     }
 
     /// Takes the result of a round within this host, which reports if it `is_done` and has not yet. Adds the reports
@@ -64,7 +64,7 @@ impl Exchange {
         while self.awaited().next().is_none() {
             let (step, own) = self.sent.take()?;
             let reports =
-                self.sources[step].iter().filter_map(|peer| self.received.get_mut(peer)?.pop_front());
+                self.sources[step].iter().filter_map(|channel| self.received.get_mut(channel)?.pop_front());
             let merged = reports.fold(own, Report::merge);
             if step + 1 == self.sources.len() {
                 // A host may not have received what the others sent in this round when it reported.

@@ -1,9 +1,18 @@
 //! Who talks to whom. Sending a frame at all costs as much as fifteen thousand bytes in it, so where
 //! there are many hosts, they relay over a grid.
+//!
+//! Where there are few, one worker could not keep up with all that a peer is sent. So the frames between two hosts
+//! go by several *channels*, each for some of their ranges of LPs. A channel is named by its peer and its place among them.
+
+use std::ops::Range;
+
+use crate::Owners;
 
 /// Up to so many hosts, each talks to all the others directly; and up to so many, they form a square.
 const MOST_DIRECT: usize = 48;
 const MOST_IN_A_SQUARE: usize = 256;
+/// The most channels between two hosts.
+const MOST_CHANNELS: usize = 8;
 
 /// Hosts in a line, a square or a cube. A host's rank is a number with one digit for each dimension, and
 /// each *step* of a route puts one digit right, the lowest first. In a line, nothing is relayed.
@@ -15,6 +24,8 @@ pub struct Grid {
     /// How many values each digit but the last may have.
     side: usize,
     steps: usize,
+    /// How many channels two peers have between them.
+    channels: usize,
 }
 
 impl Grid {
@@ -30,7 +41,49 @@ impl Grid {
     pub fn with_dimensions(hosts: usize, steps: usize) -> Self {
         let peers = |side: usize| (steps - 1) * side + hosts.div_ceil(side.pow(steps as u32 - 1));
         let sides = (1..=hosts).take_while(|side| side.pow(steps as u32 - 1) <= hosts);
-        Self { hosts, side: sides.min_by_key(|&side| peers(side)).unwrap_or(1), steps }
+        Self { hosts, side: sides.min_by_key(|&side| peers(side)).unwrap_or(1), steps, channels: 1 }
+    }
+
+    /// The same, with as many channels as so many `workers` on each host can serve at once.
+    #[must_use]
+    pub fn for_workers(self, workers: usize) -> Self {
+        Self { channels: (workers / self.most_peers().max(1)).clamp(1, MOST_CHANNELS), ..self }
+    }
+
+    /// The channels of `host`, ascending.
+    pub fn channels(&self, host: usize) -> Vec<usize> {
+        self.channels_to(self.peers(host))
+    }
+
+    fn channels_to(&self, peers: Vec<usize>) -> Vec<usize> {
+        peers
+            .into_iter()
+            .flat_map(|peer| (0..self.channels).map(move |place| self.channel(peer, place)))
+            .collect()
+    }
+
+    /// The channel that has this place among those to a peer.
+    pub fn channel(&self, peer: usize, place: usize) -> usize {
+        peer * self.channels + place % self.channels
+    }
+
+    /// The peer that a channel leads to, and its place among those that do.
+    pub fn peer_of(&self, channel: usize) -> (usize, usize) {
+        (channel / self.channels, channel % self.channels)
+    }
+
+    /// The ends of the ranges of other hosts' LPs, each with the place of its channel in [`Self::channels`].
+    ///
+    /// A block must get an anti-message before another event with the same key, even if that is for another of its
+    /// LPs. So a range, which is all that is known of another host's blocks, is never shared between channels.
+    pub(crate) fn remote_ranges(&self, host: usize, owners: &Owners) -> Vec<(u32, u32)> {
+        let (channels, mut seen) = (self.channels(host), vec![0; self.hosts]);
+        let route = |(lps, owner): (Range<u32>, usize)| {
+            seen[owner] += 1;
+            let channel = self.channel(self.next_hop(host, owner), owner + seen[owner]);
+            (lps.end, channels.partition_point(|&other| other < channel) as u32)
+        };
+        owners.iter().filter(|&(_, owner)| owner != host).map(route).collect()
     }
 
     /// How many hosts it has.
@@ -55,9 +108,11 @@ impl Grid {
         self.steps
     }
 
-    /// The hosts that send to `host` in a step.
+    /// The channels by which `host` is sent reports in a step.
     pub(super) fn sources(&self, host: usize, step: usize) -> Vec<usize> {
-        (0..self.hosts).filter(|&other| self.step_between(other, host) == Some(step)).collect()
+        self.channels_to(
+            (0..self.hosts).filter(|&other| self.step_between(other, host) == Some(step)).collect(),
+        )
     }
 
     /// Where `from` sends what is meant for `to`.

@@ -12,6 +12,7 @@ use dealing::Deal;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Segment, Time};
 
+use crate::gvt::Grid;
 use crate::owners::at_places;
 use crate::{Owners, Profile};
 
@@ -77,6 +78,8 @@ pub struct HostPlan {
     pub rank: usize,
     /// Which host has each LP of the model.
     pub owners: Owners,
+    /// How many workers the host with the fewest has.
+    pub fewest_workers: usize,
     /// For each of this host's workers, the LPs of each of its blocks. All of them together are ascending.
     pub blocks: Vec<Vec<Range<u32>>>,
     /// The least delay between two of this host's blocks.
@@ -176,7 +179,8 @@ impl Partition {
             let places = seams.blocks(share[0]..share[1], near, block_weight);
             places.windows(2).flat_map(|ends| at_places(&lps, ends[0]..ends[1])).collect()
         });
-        HostPlan { rank, owners: self.owners.clone(), blocks: blocks.collect(), near, far }
+        let fewest_workers = self.shape.workers.iter().copied().min().unwrap_or(1);
+        HostPlan { rank, owners: self.owners.clone(), fewest_workers, blocks: blocks.collect(), near, far }
     }
 }
 
@@ -184,6 +188,12 @@ impl HostPlan {
     /// How many hosts the run has.
     pub fn host_count(&self) -> usize {
         self.owners.hosts()
+    }
+
+    /// Who talks to whom, and by how many channels.
+    pub fn grid(&self) -> Grid {
+        let (grid, is_dealt) = (Grid::new(self.host_count()), self.owners.iter().count() > self.host_count());
+        if is_dealt { grid.for_workers(self.fewest_workers) } else { grid }
     }
 
     /// Whether there are other hosts to talk to.

@@ -1,4 +1,4 @@
-//! The task that stands for another host: it turns mail into frames, and frames into mail.
+//! The task that stands for a [channel](Grid) to another host: it turns mail into frames, and frames into mail.
 //!
 //! A *frame* is any number of [batches](crate::wire), then perhaps a GVT report, then that report's length in one byte.
 
@@ -14,24 +14,24 @@ use crate::wire::{self, Codec, Dictionary, Entry, Malformed};
 /// A frame does not wait for its report once it is this long, so that the network works while the workers do.
 const FRAME_BYTES: usize = 128 << 10;
 
-/// Carries frames between hosts, each pair's in order. Hosts are named by their ranks.
+/// Carries frames between hosts, those of each [channel](Grid::channels) in order.
 pub trait Transport {
     /// Sends a frame.
-    fn send(&mut self, peer: usize, frame: &[u8]);
+    fn send(&mut self, channel: usize, frame: &[u8]);
 
-    /// Appends what has come of the peer's next frame to `frame`. Returns true if that completes it.
-    fn receive(&mut self, peer: usize, frame: &mut Vec<u8>) -> bool;
+    /// Appends what has come of the channel's next frame to `frame`. Returns true if that completes it.
+    fn receive(&mut self, channel: usize, frame: &mut Vec<u8>) -> bool;
 
-    /// Whether there is anything to receive from the peer.
-    fn has_input(&self, peer: usize) -> bool;
+    /// Whether there is anything to receive from the channel.
+    fn has_input(&self, channel: usize) -> bool;
 }
 
 /// The transport of a run that has only one host.
 pub struct NoPeers;
 
 impl Transport for NoPeers {
-    fn send(&mut self, peer: usize, _: &[u8]) {
-        unreachable!("a lone host sent a frame to host {peer}")
+    fn send(&mut self, channel: usize, _: &[u8]) {
+        unreachable!("a lone host sent a frame by channel {channel}")
     }
 
     fn receive(&mut self, _: usize, _: &mut Vec<u8>) -> bool {
@@ -44,9 +44,11 @@ impl Transport for NoPeers {
 }
 
 pub(super) struct Link {
-    peer: usize,
+    channel: usize,
     /// The step of a round between hosts in which the peer is sent a report, if there is one.
     step: Option<usize>,
+    /// Reports add up, so only a peer's first channel carries them. The others carry empty ones in their place.
+    is_first: bool,
     /// Whether the peer sends reports.
     is_source: bool,
     /// The next frame so far, and what has come of the peer's next.
@@ -57,9 +59,11 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(grid: &Grid, me: usize, peer: usize) -> Self {
+    pub fn new(grid: &Grid, me: usize, channel: usize) -> Self {
+        let (peer, place) = grid.peer_of(channel);
         Self {
-            peer,
+            channel,
+            is_first: place == 0,
             step: grid.step_between(me, peer),
             is_source: grid.step_between(peer, me).is_some(),
             outgoing: Vec::new(),
@@ -87,7 +91,7 @@ impl Link {
         codec.finish(&mut self.sent, &mut self.outgoing);
         let own_step = self.step;
         for (_, report) in plan.reports.iter().filter(|&&(step, _)| Some(step) == own_step) {
-            bytes += self.send_frame(Some(report), transport);
+            bytes += self.send_frame(Some(if self.is_first { report } else { &Report::EMPTY }), transport);
         }
         if self.outgoing.len() >= FRAME_BYTES {
             bytes += self.send_frame(None, transport);
@@ -119,7 +123,7 @@ impl Link {
         let (batches, frame) = (self.outgoing.len(), &mut self.outgoing);
         report.inspect(|report| wire::append(report, frame));
         frame.push(u8::try_from(frame.len() - batches).expect("a report's length fits in a byte"));
-        transport.send(self.peer, frame);
+        transport.send(self.channel, frame);
         frame.drain(..).len()
     }
 
@@ -131,7 +135,7 @@ impl Link {
         codec: &mut Codec,
         transport: &mut impl Transport,
     ) -> Result<(), Malformed> {
-        while transport.receive(self.peer, &mut self.incoming) {
+        while transport.receive(self.channel, &mut self.incoming) {
             let (&length, rest) = self.incoming.split_last().ok_or(Malformed::Framing)?;
             let (batches, report) =
                 rest.split_at(rest.len().checked_sub(length.into()).ok_or(Malformed::Framing)?);
@@ -143,7 +147,7 @@ impl Link {
             )?;
             if !report.is_empty() {
                 let report = postcard::from_bytes(report).ok().filter(|_| self.is_source);
-                inbound.output.received.push((self.peer, report.ok_or(Malformed::Framing)?));
+                inbound.output.received.push((self.channel, report.ok_or(Malformed::Framing)?));
             }
             self.incoming.clear();
         }

@@ -76,19 +76,17 @@ impl<M: Model> Pool<M> {
         if tasks.is_empty() {
             tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
         }
-        let (first_link, peers) = (tasks.len(), grid.peers(plan.rank));
-        for (ids, host) in plan.owners.iter().filter(|&(_, host)| host != plan.rank) {
-            let link = peers.partition_point(|&peer| peer < grid.next_hop(plan.rank, host));
-            ranges.push((ids.end, (first_link + link) as u32));
-        }
+        let first_link = tasks.len();
+        let remote = grid.remote_ranges(plan.rank, &plan.owners);
+        ranges.extend(remote.into_iter().map(|(end, link)| (end, first_link as u32 + link)));
         ranges.sort_unstable();
         let span = lps.first().zip(lps.last()).map_or(0..0, |(first, last)| first.start..last.end);
         let lp_count: usize = lps.iter().map(|ids| ids.len()).sum();
         // Links go to the workers with the fewest blocks first.
         let mut workers = Vec::from_iter(0..plan.workers());
         workers.sort_by_key(|&worker| plan.blocks[worker].len());
-        for (&peer, &worker) in peers.iter().zip(workers.iter().cycle()) {
-            tasks.push((worker, Task::Link(tasks.len(), Link::new(&grid, plan.rank, peer))));
+        for (&channel, &worker) in grid.channels(plan.rank).iter().zip(workers.iter().cycle()) {
+            tasks.push((worker, Task::Link(tasks.len(), Link::new(&grid, plan.rank, channel))));
         }
         Self {
             tasks: tasks.len(),

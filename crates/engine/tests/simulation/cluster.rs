@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{HostPlan, Partition};
 use warpsim_engine::worker::{Activity, Checkpoint, Outcome, Pool};
 use warpsim_engine::{Diagnostic, Ledger};
@@ -40,6 +41,7 @@ impl Deployment {
 pub struct Cluster<'m> {
     partition: &'m Partition,
     hosts: Vec<Host<'m>>,
+    grid: Grid,
     peers: Vec<Vec<usize>>,
     /// Each actor, and the turn until which it is stalled.
     actors: Vec<(Actor, usize)>,
@@ -86,6 +88,7 @@ impl<'m> Cluster<'m> {
         }
         Self {
             partition: &deployment.partition,
+            grid: setup.grid,
             peers: (0..hosts.len()).map(|host| setup.grid.peers(host)).collect(),
             hosts,
             actors: actors.into_iter().map(|actor| (actor, 0)).collect(),
@@ -148,9 +151,10 @@ impl<'m> Cluster<'m> {
 
     /// Takes a piece of a frame that a host has sent to its receiver. Returns false if there is none.
     fn carry_piece(&mut self, from: usize, random: &mut Random) -> bool {
-        let Some((to, piece)) = self.hosts[from].port.take_sent(random) else { return false };
+        let Some((channel, piece)) = self.hosts[from].port.take_sent(random) else { return false };
+        let (to, place) = self.grid.peer_of(channel);
         assert!(self.peers[from].contains(&to), "host {from} has no link to host {to}");
-        self.hosts[to].port.deliver(from, piece);
+        self.hosts[to].port.deliver(self.grid.channel(from, place), piece);
         true
     }
 

@@ -57,6 +57,7 @@ impl Setup {
             0 => Grid::new(hosts),
             _ => Grid::with_dimensions(hosts, 2 + random.index(2)),
         };
+        let grid = grid.for_workers(shape.workers[0]);
         let timing = Timing {
             promptness: random.pick(&[0.0, 0.5, 1.0]),
             attention: random.pick(&[0.2, 0.7, 1.0]),

@@ -1,7 +1,7 @@
 //! The memory that a host's processes share.
 //!
 //! The workers keep the simulation in a [`SharedHeap`], which the host's own process never sees. It shares a
-//! [`Region`] with them: a [`Futex`] to wake each, a [`Ring`] for the frames of each peer, and a few counters.
+//! [`Region`] with them: a [`Futex`] to wake each, a [`Ring`] for the frames of each channel, and a few counters.
 
 mod arena;
 mod checkpoint_request;
@@ -43,20 +43,20 @@ enum Line {
 pub(crate) struct Region {
     mapping: Mapping,
     workers: usize,
-    /// The ranks of the hosts that this one exchanges frames with, ascending.
-    peers: Vec<usize>,
+    /// The channels by which this host exchanges frames, ascending.
+    channels: Vec<usize>,
 }
 
 impl Region {
-    pub fn create(workers: usize, peers: Vec<usize>) -> io::Result<Self> {
-        let rings = if peers.is_empty() { 0 } else { peers.len() + 1 };
-        let words = (Line::FirstWorker as usize + workers) * LINE + rings * ring_words(peers.len());
-        Ok(Self { mapping: Mapping::create((workers + 1) * 2 * LINE, words)?, workers, peers })
+    pub fn create(workers: usize, channels: Vec<usize>) -> io::Result<Self> {
+        let rings = if channels.is_empty() { 0 } else { channels.len() + 1 };
+        let words = (Line::FirstWorker as usize + workers) * LINE + rings * ring_words(channels.len());
+        Ok(Self { mapping: Mapping::create((workers + 1) * 2 * LINE, words)?, workers, channels })
     }
 
     /// Opens the region that another process [offers](Self::path).
-    pub fn open(path: &Path, workers: usize, peers: Vec<usize>) -> io::Result<Self> {
-        Ok(Self { mapping: Mapping::open(path, (workers + 1) * 2 * LINE)?, workers, peers })
+    pub fn open(path: &Path, workers: usize, channels: Vec<usize>) -> io::Result<Self> {
+        Ok(Self { mapping: Mapping::open(path, (workers + 1) * 2 * LINE)?, workers, channels })
     }
 
     pub fn path(&self) -> PathBuf {
@@ -67,8 +67,8 @@ impl Region {
         self.workers
     }
 
-    pub fn peers(&self) -> &[usize] {
-        &self.peers
+    pub fn channels(&self) -> &[usize] {
+        &self.channels
     }
 
     /// What a worker sleeps on.
@@ -141,14 +141,14 @@ impl Region {
         &self.line(Line::FirstWorker as usize + worker)[LINE - 2]
     }
 
-    /// The frames for all peers.
+    /// The frames for all channels.
     pub fn outgoing(&self) -> Ring<'_> {
-        self.ring(self.peers.len())
+        self.ring(self.channels.len())
     }
 
     /// The frames from one.
-    pub fn incoming(&self, peer: usize) -> Ring<'_> {
-        self.ring(self.peers.binary_search(&peer).expect("frames come only from peers"))
+    pub fn incoming(&self, channel: usize) -> Ring<'_> {
+        self.ring(self.channels.binary_search(&channel).expect("frames come only by the host's channels"))
     }
 
     #[inline]
@@ -158,13 +158,13 @@ impl Region {
 
     fn ring(&self, index: usize) -> Ring<'_> {
         let (first, words) =
-            ((Line::FirstWorker as usize + self.workers) * LINE, ring_words(self.peers.len()));
+            ((Line::FirstWorker as usize + self.workers) * LINE, ring_words(self.channels.len()));
         Ring::new(&self.mapping.words()[first + index * words..][..words])
     }
 }
 
-fn ring_words(peers: usize) -> usize {
-    let bytes = (RING_BUDGET / (peers + 1)).clamp(8 * CHUNK_BYTES, 4 << 20);
+fn ring_words(channels: usize) -> usize {
+    let bytes = (RING_BUDGET / (channels + 1)).clamp(8 * CHUNK_BYTES, 4 << 20);
     ring::HEADER + (1 << (bytes / 8).ilog2())
 }
 
