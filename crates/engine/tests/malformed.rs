@@ -152,11 +152,8 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
             // A histogram's count, sum, least and greatest value, and bins.
             let histogram = postcard::to_stdvec(&(count, 0_u128, 0_u64, 0_u64, vec![count])).unwrap();
             output.statistics = postcard::from_bytes(&histogram).unwrap();
-            let contents = (
-                vec![Counters::new(0, LpId(lp), Neighbours::default())],
-                Vec::<Envelope<Flag>>::new(),
-                Some(output),
-            );
+            let contents =
+                (vec![Counters::new(0, LpId(lp), Neighbours::default())], Vec::<u8>::new(), Some(output));
             Shard {
                 lps: lp..lp + 1,
                 totals: Default::default(),

@@ -3,12 +3,14 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Envelope, Key, Model, Output, Time};
+use serde_bytes::Bytes;
+use warpsim_model::{Envelope, Event, Key, Model, Output, Time};
 
 use super::{Lp, Turn};
 use crate::execution::Process;
 use crate::panics::{attempt, hook};
-use crate::{Ledger, Totals, wire};
+use crate::wire::{self, Codec, Dictionary, Entry, Malformed};
+use crate::{Ledger, Totals};
 
 /// Some or all of a run's state just before `time`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,9 +38,8 @@ pub struct Shard {
 #[error("the checkpoint is damaged or incomplete at LP {0}")]
 pub struct Damaged(u32);
 
-/// What a shard's bytes hold.
-type Contents<M> =
-    (Vec<Process<M>>, Vec<Envelope<<M as Model>::Event>>, Option<Output<<M as Model>::Statistics>>);
+/// What a shard's bytes hold. The pending events are [batches](wire), which take half the room that serde would.
+type Contents<'b, M> = (Vec<Process<M>>, &'b [u8], Option<Output<<M as Model>::Statistics>>);
 
 impl Shard {
     /// Whether those who run `lps` need it.
@@ -72,7 +73,7 @@ impl<M: Model> Turn<'_, M> {
         let processes = Vec::from_iter(block.lps.iter().map(|lp| &lp.process));
         let (pending, mut bytes) = (block.calendar.events(), Vec::new());
         hook("a state's or an event's `Serialize`", || {
-            wire::append(&(processes, pending, None::<()>), &mut bytes)
+            wire::append(&(processes, Bytes::new(&encode(pending)), None::<()>), &mut bytes)
         });
         Shard { lps: block.ids.clone(), totals: Totals::default(), bytes }
     }
@@ -97,6 +98,7 @@ impl<M: Model> Turn<'_, M> {
     fn load(&mut self, shard: &Shard, time: Time) -> Option<()> {
         let mine = self.block.ids.clone();
         let (processes, pending, output): Contents<M> = postcard::from_bytes(&shard.bytes).ok()?;
+        let pending = decode(pending)?;
         let belongs =
             |envelope: &Envelope<_>| shard.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
         if shard.lps.start > shard.lps.end
@@ -115,4 +117,27 @@ impl<M: Model> Turn<'_, M> {
         }
         Some(())
     }
+}
+
+/// Events that follow each other on a link differ least, so they are put in that order.
+fn encode<E: Event>(events: Vec<Envelope<E>>) -> Vec<u8> {
+    let link = |event: &Envelope<E>| u64::from(event.to.0) << 32 | u64::from(event.key.sender().0);
+    let mut order = Vec::from_iter(events.iter().map(|event| (link(event), event)));
+    order.sort_by_key(|&(link, _)| link);
+    let (mut codec, mut dictionary, mut batches) = (Codec::new(true), Dictionary::default(), Vec::new());
+    order.into_iter().for_each(|(_, &event)| codec.push(Entry::Event(event), &mut dictionary, &mut batches));
+    codec.finish(&mut dictionary, &mut batches);
+    batches
+}
+
+fn decode<E: Event>(batches: &[u8]) -> Option<Vec<Envelope<E>>> {
+    let mut events = Vec::new();
+    let collect = |entry| match entry {
+        Entry::Event(event) => {
+            events.push(event);
+            Ok(())
+        }
+        _ => Err(Malformed::Framing),
+    };
+    Codec::default().read(batches, &mut Dictionary::default(), collect).ok().map(|()| events)
 }
