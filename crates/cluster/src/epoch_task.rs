@@ -252,7 +252,7 @@ impl Work {
                     PoolEvent::Starved(it) => context.tell(Input::Starved(plan.epoch, it.is_short_of_cores().then_some(it.lost_time))),
                     PoolEvent::Rows(batch) => _ = log.send(Entry::Rows(batch)),
                     PoolEvent::Checkpoint(checkpoint) => {
-                        let so_far = workers.stats().time.checkpoints / context.config.workers;
+                        let so_far = workers.stats().time.checkpoints / workers.pids().len() as u32;
                         let pause = so_far.saturating_sub(std::mem::replace(&mut paused, so_far));
                         _ = log.send(Entry::Marker(Marker::Checkpoint(checkpoint, pause)));
                     }

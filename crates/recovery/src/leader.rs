@@ -190,7 +190,7 @@ impl Leader {
             .sharing
             .get_or_insert_with(|| Sharing::among(cx.config.most_working, cx.me.round_trip).into())
             .clone();
-        plan.set_spares_aside();
+        plan.set_spares_aside(cx.config.may_resize);
         if !cx.config.shared_store {
             plan.assign_replicas();
         }

@@ -56,7 +56,7 @@ impl Epoch {
 
     /// Announces a better way to share the work, if the hosts' `loads` show one that is worth a move.
     fn consider_sharing(&mut self, loads: &[&Load], cx: &mut Context) -> Option<warpsim_balance::Migration> {
-        let (working, spares) = (loads.len(), self.plan.spares().count());
+        let (working, spares) = (loads.len(), self.plan.spare_machines());
         if !self.balancer.review(cx.now, loads) {
             return None;
         }

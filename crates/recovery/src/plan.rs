@@ -117,12 +117,33 @@ impl Plan {
         idle.map(|member| member.host).filter(|host| !self.evicted.contains(host))
     }
 
-    /// Leaves work only to the leader and the first of the others.
-    pub(crate) fn set_spares_aside(&mut self) {
+    /// Leaves work only to the leader and the first of the others. If a spare `gives_cores`, its workers go to a
+    /// host that works on the same machine.
+    pub(crate) fn set_spares_aside(&mut self, gives_cores: bool) {
         let most_working = self.sharing.most_working.unwrap_or(usize::MAX);
         let others =
             self.members.iter_mut().filter(|member| member.workers > 0 && member.host != self.leader);
-        others.skip(most_working.saturating_sub(1)).for_each(|member| member.workers = 0);
+        let spares = others.skip(most_working.saturating_sub(1));
+        let freed =
+            Vec::from_iter(spares.map(|spare| (spare.location.machine, std::mem::take(&mut spare.workers))));
+        for (machine, workers) in freed.into_iter().filter(|_| gives_cores) {
+            let neighbours = self
+                .members
+                .iter_mut()
+                .filter(|member| member.workers > 0 && member.location.machine == machine);
+            neighbours
+                .min_by_key(|member| member.workers)
+                .into_iter()
+                .for_each(|heir| heir.workers += workers);
+        }
+    }
+
+    /// How many spares would add a machine to those that work.
+    pub(crate) fn spare_machines(&self) -> usize {
+        let is_idle = |machine| self.working().all(|member| member.location.machine != machine);
+        self.spares()
+            .filter(|&spare| self.member(spare).is_some_and(|spare| is_idle(spare.location.machine)))
+            .count()
     }
 
     /// Which LPs each working member has.
@@ -222,6 +243,8 @@ impl Plan {
         members.clone().is_sorted_by(|a, b| a < b)
             && members.chain(others).all(|host| host.index() < config.host_count())
             && self.working().any(|member| member.host == self.leader)
-            && self.member(config.me).is_some_and(|me| [0, config.workers].contains(&me.workers))
+            && self
+                .member(config.me)
+                .is_some_and(|me| me.workers as usize <= (config.workers as usize + 1) * config.host_count())
     }
 }

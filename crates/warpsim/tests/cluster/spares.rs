@@ -75,9 +75,13 @@ fn lines(stream: impl Read) -> impl Iterator<Item = String> {
 #[test]
 fn a_run_with_thin_rounds_moves_to_one_host_by_itself_and_commits_what_a_sequential_run_does() {
     let mut run = ThinRun::start(&["--hosts", "3"]);
-    let mut lines = run.lines().skip_while(|line| line["reason"] != "resize" || line["working"] != 1);
+    let mut lines = run.lines();
+    let workers = |started: &Value| started["workers"].as_array().unwrap().len();
+    let at_first = workers(&lines.find(|line| line["type"] == "started").unwrap());
+    let mut lines = lines.skip_while(|line| line["reason"] != "resize" || line["working"] != 1);
     let started = lines.find(|line| line["type"] == "started").expect("it moves");
     assert!(started["workers"].as_array().unwrap().iter().all(|worker| worker["host"] == started["leader"]));
+    assert_eq!(workers(&started), at_first, "the host that is left has all the cores");
     let commit = lines.find(|line| line["type"] == "commit").unwrap();
     drop(run);
     let mut sequential = ThinRun::start(&["--sequential", "--until", &format!("{}ps", commit["time_ps"])]);
