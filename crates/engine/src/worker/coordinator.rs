@@ -7,7 +7,6 @@ use std::time::Instant;
 use warpsim_model::{Key, Model, Time, prefetch_one};
 
 use super::Options;
-use super::link;
 use super::round::{RoundOutput, RoundPlan};
 use super::scheduler::{Demand, Outputs};
 use super::window::Window;
@@ -41,8 +40,6 @@ pub(super) struct Coordinator {
     /// The bytes that it had sent at the last GVT, and a moving average of those between two, times [`RECENT`].
     sent_bytes: u64,
     recent_bytes: u64,
-    /// How many links share those bytes. It is never zero.
-    links: u64,
     termination: Termination,
     window: Window,
     /// The host's counts so far.
@@ -94,7 +91,6 @@ impl Coordinator {
             reached: Key::ZERO,
             sent_bytes: 0,
             recent_bytes: 0,
-            links: grid.channels(host.rank).len().max(1) as u64,
             termination,
             window: Window::new(options.optimism, &options.tuning),
             counts: Report::EMPTY,
@@ -195,11 +191,10 @@ impl Coordinator {
         if self.plan.gvt_rounds == 0 {
             return;
         }
-        let slice = Time(self.far.0.div_ceil(link::slices(self.recent_bytes / RECENT / self.links)));
         let (plan, gvt) = (&mut self.plan, self.termination.gvt());
         plan.barrier = self.termination.barrier();
         self.goal = horizon(gvt, self.far).min(plan.barrier).min(self.window.ceiling(gvt));
-        plan.horizon = plan.horizon.max(self.goal.min(horizon(host_gvt, self.near.min(slice))));
+        plan.horizon = plan.horizon.max(self.goal.min(horizon(host_gvt, self.near)));
         plan.limit = self.window.limit(gvt, plan.horizon).min(plan.barrier);
     }
 

@@ -12,15 +12,7 @@ use crate::gvt::{Grid, Report};
 use crate::wire::{self, Codec, Dictionary, Entry, Malformed};
 
 /// A frame does not wait for its report once it is this long, so that the network works while the workers do.
-const FRAME_BYTES: usize = 24 << 10;
-/// A host runs a lookahead in so many slices at most.
-const MOST_SLICES: u64 = 4;
-
-/// In how many slices a host should run the time between two exchanges, if each of its links then has so many `bytes`
-/// to send. What one slice sends is on its way while the next is run, but each must fill a frame and reload the blocks.
-pub(super) fn slices(bytes: u64) -> u64 {
-    (bytes / (FRAME_BYTES as u64 * 3 / 2)).clamp(1, MOST_SLICES)
-}
+const FRAME_BYTES: usize = 128 << 10;
 
 /// Carries frames between hosts, those of each [channel](Grid::channels) in order.
 pub trait Transport {
