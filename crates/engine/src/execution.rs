@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::kernel::{self, Call, Counters};
 use warpsim_model::{Envelope, Impossible, Key, LpId, Model, Segment, snapshot};
 
-use crate::Diagnostic;
 use crate::current_event::CurrentEvent;
+use crate::diagnostic::Diagnostic;
 use crate::lookahead::Lookaheads;
 use crate::panics::{catch, hook};
 

@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Envelope, Event, LpId, Model, Output, Statistics, Summary, Time};
 
-use crate::Diagnostic;
+use crate::diagnostic::Diagnostic;
 use crate::panics::{catch, hook, silence_model_panics};
 
 /// Everything that some set of committed events has produced. Ledgers merge in any order.

@@ -5,6 +5,7 @@
 //! - [`partition`] deals the LPs out to hosts, workers and blocks.
 //! - [`worker`] shares a host's blocks out among its workers, round by round.
 //! - `block` is Time Warp: running ahead, rollback, suspension and fossil collection.
+//! - `round` is what those two have in common: plans, mail and the scheduler.
 //! - [`gvt`] is how workers agree on what is final, within a host and between hosts.
 
 mod block;
@@ -22,6 +23,7 @@ mod owners;
 mod panics;
 pub mod partition;
 mod profile;
+mod round;
 mod scaling;
 pub mod sequential;
 mod wire;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-use crate::Owners;
+use crate::owners::Owners;
 
 /// What one host has lately had to do in a second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

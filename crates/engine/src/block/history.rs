@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use warpsim_model::kernel::{Call, Effects};
 use warpsim_model::{Envelope, Key, Model};
 
-use super::Lp;
+use super::lp::Lp;
 use super::page::{Before, Ends, LINES, Mark, Page, Status, Step};
 use super::saving_time::SavingTime;
 use crate::Ledger;

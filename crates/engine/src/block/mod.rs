@@ -24,35 +24,37 @@ mod delivery;
 mod fossil;
 mod history;
 mod lanes;
+mod lp;
 mod page;
 mod quantum;
+mod quantum_room;
 mod rollback;
 mod safe;
 mod saving_time;
-mod shard;
+pub mod shard;
 mod speculation;
 mod suspension;
+mod unconfirmed;
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use calendar::{Calendar, Room};
-use cancellation::LazyCancellation;
 use history::History;
 use lanes::Lanes;
-use page::Mark;
-use quantum::QuantumRoom;
+use lp::Lp;
+use quantum_room::QuantumRoom;
 pub(crate) use saving_time::SavingTime;
-pub use shard::{Checkpoint, Damaged, Shard};
-use speculation::Spent;
-use suspension::Suspension;
+use unconfirmed::LazyCancellation;
 use warpsim_model::kernel::{Call, Effects};
-use warpsim_model::{Key, LpId, Model, Output, Time};
+use warpsim_model::{Envelope, Impossible, Key, LpId, Model, Output, Time};
 
 use crate::execution::Process;
 use crate::panics::hook;
-use crate::worker::{Activity, Options, Pool, RoundOutput, RoundPlan};
+use crate::round::activity::Activity;
+use crate::round::options::Options;
+use crate::round::plan::{RoundOutput, RoundPlan};
+use crate::round::setup::Setup;
 use crate::{Diagnostic, Ledger};
 
 /// The committed history that a worker keeps is small enough to stay in its cache.
@@ -95,6 +97,18 @@ pub(crate) struct Block<M: Model> {
     spent: Spent,
 }
 
+/// The event that an LP found impossible, and why.
+type Suspension<E> = (Envelope<E>, Impossible);
+
+/// What a block has done on speculation in one round of GVT.
+#[derive(Default)]
+struct Spent {
+    round: u64,
+    work: usize,
+    /// Maintenance events that are later than every known real event.
+    past_the_end: usize,
+}
+
 /// A block's share of what its worker may spend on speculation.
 #[derive(Clone, Copy)]
 pub(crate) struct Quota {
@@ -117,34 +131,6 @@ impl Quota {
             spare: options.memory.0 as usize / 8 / blocks,
             work: options.tuning.speculation.div_ceil(blocks),
         }
-    }
-}
-
-/// What every event looks at comes first.
-#[repr(C, align(64))]
-struct Lp<M: Model> {
-    /// Its last step in the history.
-    mark: Mark,
-    /// Whether it may have been rolled back since its last event, or have sends that are unconfirmed.
-    was_undone: bool,
-    process: Process<M>,
-}
-
-impl<M: Model> Lp<M> {
-    fn new(process: Process<M>) -> Self {
-        Self { mark: Mark::NOWHERE, was_undone: false, process }
-    }
-
-    /// Whether its next safe event must look at its history, or at sends that are unconfirmed.
-    #[inline]
-    fn has_history(&self) -> bool {
-        self.mark != Mark::NOWHERE
-    }
-}
-
-impl<M: Model> Borrow<Process<M>> for Lp<M> {
-    fn borrow(&self) -> &Process<M> {
-        &self.process
     }
 }
 
@@ -231,9 +217,9 @@ pub(crate) struct Workspace<M: Model> {
 }
 
 impl<M: Model> Workspace<M> {
-    /// For the pool's worker number `me`.
-    pub fn new(model: &M, pool: &Pool<M>, me: usize) -> Self {
-        let mut effects = Effects::new(pool.routes.all_lps);
+    /// For the host's worker number `me`.
+    pub fn new(model: &M, setup: &Setup, me: usize) -> Self {
+        let mut effects = Effects::new(setup.routes.all_lps);
         effects.quantum.early.first_mark = (me as u64 + 1) << MARK_BITS;
         Self {
             ledger: Ledger::default(),
@@ -241,7 +227,7 @@ impl<M: Model> Workspace<M> {
             saving_time: SavingTime::default(),
             last_real: Key::ZERO,
             work: 0,
-            lookaheads: pool.lookaheads.by_closeness.map(|delay| delay.max(model.least_delay())),
+            lookaheads: setup.lookaheads.by_closeness.map(|delay| delay.max(model.least_delay())),
             effects,
             calendar_room: Room::default(),
             quantum_room: QuantumRoom::default(),
@@ -253,7 +239,7 @@ impl<M: Model> Workspace<M> {
 /// A block in the hands of a worker.
 pub(crate) struct Turn<'a, M: Model> {
     pub model: &'a M,
-    pub pool: &'a Pool<M>,
+    pub setup: &'a Setup,
     pub plan: &'a RoundPlan,
     pub block: &'a mut Block<M>,
     pub worker: &'a mut Workspace<M>,
@@ -269,7 +255,7 @@ impl<M: Model> Turn<'_, M> {
             let Workspace { effects, ledger, .. } = self.worker;
             match Process::start(
                 id,
-                &self.pool.lookaheads,
+                &self.setup.lookaheads,
                 &mut Call { model: self.model, effects, output: &mut ledger.output },
             ) {
                 Ok(process) => {
@@ -296,7 +282,7 @@ impl<M: Model> Turn<'_, M> {
     pub fn begin(&mut self) {
         self.block.calendar.least_delay = self.worker.lookaheads[2];
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
-        if self.pool.outgrows_cache {
+        if self.setup.outgrows_cache {
             let Block { lanes, lps, calendar, last_cost, .. } = self.block;
             if *last_cost >= BUSY_TURN {
                 calendar.warm_up(self.plan.horizon);

@@ -17,8 +17,9 @@ use warpsim_model::kernel::{self, Call, EarlyCredits, LpSpan, as_event};
 use warpsim_model::{Credit, Envelope, Event, Impossible, Key, LpId, Model, Time};
 
 use super::calendar::Taken;
-use super::calendar::sorting::{Sorter, Ticket, digit_bits, time_digits};
+use super::calendar::sorting::{Ticket, digit_bits, time_digits};
 use super::lanes::{Lanes, POSITION_BITS, from_first_cold_lane};
+use super::quantum_room::{Late, QuantumRoom};
 use super::{Lp, Turn, Workspace};
 use crate::current_event::CurrentEvent;
 use crate::fetch::{AHEAD, anticipate, fetch_lp};
@@ -28,29 +29,6 @@ use crate::{Diagnostic, Totals};
 
 /// In one quantum of so many, no send is filed by its handler, so that the calendar's census sees them all.
 pub(super) const CENSUS_EVERY: u32 = 32;
-
-/// A worker's memory for its quanta.
-pub(super) struct QuantumRoom<E> {
-    events: Vec<Envelope<E>>,
-    sorter: Sorter,
-    late: BinaryHeap<Late>,
-    /// The sends that were not routine, and are not late.
-    pub unusual: Vec<Envelope<E>>,
-    /// The events and the credits that stay in the block, and that their handlers did not file.
-    pub staying: (Vec<Envelope<E>>, Vec<Envelope<Credit>>),
-}
-
-impl<E> Default for QuantumRoom<E> {
-    fn default() -> Self {
-        Self {
-            events: Vec::new(),
-            sorter: Sorter::default(),
-            late: BinaryHeap::new(),
-            unusual: Vec::new(),
-            staying: Default::default(),
-        }
-    }
-}
 
 impl<M: Model> Turn<'_, M> {
     /// Runs and commits the next quantum before `horizon`, if there is one.
@@ -106,7 +84,7 @@ impl<M: Model> Turn<'_, M> {
             false => sorter.sort(events, |event, bits| time_digits(event, shift, 2 * bits)),
         };
 
-        let cold = match (self.pool.outgrows_cache, is_independent) {
+        let cold = match (self.setup.outgrows_cache, is_independent) {
             (false, _) => &[],
             (true, false) => tickets,
             (true, true) => from_first_cold_lane(lanes, tickets, bits),
@@ -121,7 +99,7 @@ impl<M: Model> Turn<'_, M> {
         effects.quantum.filed_before = if files { end_of_ring.min(last_real.time()) } else { Time::ZERO };
         let mut run = Run {
             call: Call { model, effects, output: &mut ledger.output },
-            lookaheads: &self.pool.lookaheads,
+            lookaheads: &self.setup.lookaheads,
             lps: &mut block.lps,
             block: block.ids.clone().into(),
             groups,
@@ -194,9 +172,6 @@ impl Groups<'_> {
         position.map_or(0, |&position| u32::from(position) >> (POSITION_BITS - self.bits))
     }
 }
-
-/// An event that was not there when its quantum was sorted: its group, its key, and its place among the quantum's events.
-type Late = Reverse<(u32, Key, u32)>;
 
 /// The state of the loop over a quantum's events, which outlives a handler's panic.
 struct Run<'a, M: Model> {

@@ -20,7 +20,7 @@ pub(super) enum Certainty {
 impl<M: Model> Turn<'_, M> {
     /// Runs and commits a stretch of the block's safe events. Returns true if there are no more.
     pub fn run_safe_events(&mut self) -> bool {
-        let (enough, horizon) = (self.worker.work + self.pool.tuning.safe_stretch, self.plan.horizon);
+        let (enough, horizon) = (self.worker.work + self.setup.tuning.safe_stretch, self.plan.horizon);
         while self.worker.work < enough {
             let in_run = horizon.min(self.worker.last_real.next());
             let has_more = self.block.bug.is_none()
@@ -83,7 +83,7 @@ impl<M: Model> Turn<'_, M> {
         effects.keeps_observations = certainty == Certainty::Speculative;
         let output = if effects.keeps_observations { discarded } else { &mut ledger.output };
         let (index, call) = (block.index(envelope.to), &mut Call { model: self.model, effects, output });
-        let verdict = block.lps[index].process.execute(envelope, &self.pool.lookaheads, call);
+        let verdict = block.lps[index].process.execute(envelope, &self.setup.lookaheads, call);
         effects.keeps_observations = false;
         verdict
     }

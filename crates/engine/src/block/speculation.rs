@@ -5,19 +5,10 @@ use warpsim_model::{Envelope, Event, Model};
 use super::page::{Before, Mark, Status};
 use super::rollback::Cause;
 use super::safe::Certainty;
-use super::{Block, Turn, Workspace};
+use super::{Block, Spent, Turn, Workspace};
 
 /// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
 const STORM_RATION: usize = 32;
-
-/// What a block has done on speculation in one round of GVT.
-#[derive(Default)]
-pub(super) struct Spent {
-    round: u64,
-    work: usize,
-    /// Maintenance events that are later than every known real event.
-    past_the_end: usize,
-}
 
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.

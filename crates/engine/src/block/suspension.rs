@@ -10,9 +10,6 @@ use super::page::{Before, Status};
 use super::{Block, Turn};
 use crate::Diagnostic;
 
-/// The event that an LP found impossible, and why.
-pub(super) type Suspension<E> = (Envelope<E>, Impossible);
-
 impl<M: Model> Turn<'_, M> {
     /// Freezes an LP at an event that it found impossible. A safe event has no `before`, since nothing can undo it.
     ///

@@ -4,14 +4,16 @@
 //! event that does not come back, a `start` or a handler that is not deterministic, and a state that holds memory which
 //! other workers can't reach.
 
+mod behaviour;
 mod start;
 
 use std::error::Error;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use warpsim_model::kernel::{Call, Effects};
 use warpsim_model::{Envelope, Event, Impossible, LpId, Model, Output, Time, impossible, snapshot};
 
+use self::behaviour::{Behaviour, save};
 use crate::execution::{Process, count_lps};
 use crate::panics::hook;
 use crate::sequential::{Pause, Sequential};
@@ -148,35 +150,9 @@ fn check_comes_back<E: Event>(event: &E, how: &str, back: Option<E>) -> Result<(
     }
 }
 
-/// All that one run of a handler did.
-#[derive(PartialEq)]
-struct Behaviour {
-    verdict: Result<(), Impossible>,
-    effects: u64,
-    state: Vec<u8>,
-}
-
-impl Behaviour {
-    fn new<M: Model>(
-        verdict: Result<(), Impossible>,
-        effects: &Effects<M>,
-        lp: &Process<M>,
-    ) -> Result<Self, Impossible> {
-        let mut hasher = DefaultHasher::new();
-        effects.sends.iter().for_each(|sent| (sent.key, sent.to, sent.event).hash(&mut hasher));
-        effects.observations.iter().for_each(|observation| format!("{observation:?}").hash(&mut hasher));
-        Ok(Self { verdict, effects: hasher.finish(), state: save(lp)? })
-    }
-}
-
 fn reload<M: Model>(saved: &[u8]) -> Result<Process<M>, Impossible> {
     hook("a state's `Deserialize`", || load(saved))
         .map_err(|error| impossible!("its state does not come back: {error}"))
-}
-
-fn save<M: Model>(lp: &Process<M>) -> Result<Vec<u8>, Impossible> {
-    hook("a state's `Serialize`", || postcard::to_stdvec(lp))
-        .map_err(|error| impossible!("its state can't be saved: {error}"))
 }
 
 /// Loads an LP as from a checkpoint, and then as in a rollback.

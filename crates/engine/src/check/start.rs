@@ -3,7 +3,7 @@
 use warpsim_model::kernel::{self, Call, Counters};
 use warpsim_model::{Impossible, Key, LpId, Model, impossible};
 
-use super::{Behaviour, save};
+use super::behaviour::{Behaviour, save};
 use crate::execution::Process;
 use crate::lookahead::Lookaheads;
 use crate::panics::catch;

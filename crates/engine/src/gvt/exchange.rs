@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use warpsim_model::Key;
 
-use super::{Grid, Report};
+use super::grid::Grid;
+use super::report::Report;
 
 pub(crate) struct Exchange {
     /// The channels whose reports this host waits for in each step.

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::Owners;
+use crate::owners::Owners;
 
 /// Up to so many hosts, each talks to all the others directly; and up to so many, they form a square.
 const MOST_DIRECT: usize = 48;

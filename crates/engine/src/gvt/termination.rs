@@ -4,8 +4,8 @@
 
 use warpsim_model::{Key, Time};
 
-use super::Report;
-use crate::Malformed;
+use super::report::Report;
+use crate::wire::Malformed;
 
 /// The conclusion from one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

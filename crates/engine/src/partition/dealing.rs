@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use warpsim_model::Time;
 
-use super::Seams;
+use super::seams::Seams;
 
 /// A host gets about so many ranges. More would be fairer, but would send more events between hosts where
 /// neighbours talk most, and a host that takes over from others would have to read more of their files.

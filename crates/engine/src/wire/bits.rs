@@ -1,6 +1,6 @@
 //! Streams of bits, the lowest first.
 
-use super::Malformed;
+use super::entry::Malformed;
 
 /// Appends bits to some bytes.
 pub(super) struct Writer<'a> {

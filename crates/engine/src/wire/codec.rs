@@ -10,11 +10,13 @@ use std::array::from_fn;
 use warpsim_model::{Envelope, Event, Packed};
 use zerocopy::transmute;
 
+use super::append::append;
 use super::bits::{Reader, Writer};
+use super::entry::{Entry, Malformed};
 use super::links::Links;
+use super::plain;
 use super::row::{self, NARROW, WIDE};
 use super::table::{MOST_ROWS, Table};
-use super::{Entry, Malformed, append, plain};
 use crate::panics::hook;
 
 /// The tables of narrow rows. An event with no packed form has its length for its field.

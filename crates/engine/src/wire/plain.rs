@@ -9,7 +9,7 @@
 
 use std::array::from_fn;
 
-use super::Malformed;
+use super::entry::Malformed;
 use super::table::MOST_ROWS;
 
 /// Every number is stored and loaded as four bytes, at an offset that fits in one. So a row is handled in a

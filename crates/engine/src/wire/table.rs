@@ -12,8 +12,9 @@
 use warpsim_model::prefetch_one;
 
 use super::bits::{Reader, Writer};
+use super::entry::Malformed;
 use super::links::{LINK_BITS, Links};
-use super::{Malformed, column, row};
+use super::{column, row};
 
 /// The most rows in a batch, so that the work on it stays in the cache.
 pub(super) const MOST_ROWS: usize = 1 << ROW_BITS;

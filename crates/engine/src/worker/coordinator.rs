@@ -6,13 +6,13 @@ use std::time::Instant;
 
 use warpsim_model::{Key, Model, Time, prefetch_one};
 
-use super::Options;
-use super::round::{RoundOutput, RoundPlan};
-use super::scheduler::{Demand, Outputs};
 use super::window::Window;
 use crate::Malformed;
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
+use crate::round::options::Options;
+use crate::round::plan::{RoundOutput, RoundPlan};
+use crate::round::scheduler::{Demand, Outputs};
 
 /// Rounds of at least so many events a worker are long enough to pay for sorting the queues now and then.
 const LONG_ROUND: u64 = 1024;

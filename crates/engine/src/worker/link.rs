@@ -5,10 +5,10 @@
 use rustc_hash::FxHashSet;
 use warpsim_model::{Envelope, Event, Key, Model, Time};
 
-use super::mail::{AntiMessage, Mailbox};
-use super::pool::Routes;
-use super::round::{RoundOutput, RoundPlan};
 use crate::gvt::{Grid, Report};
+use crate::round::mail::{AntiMessage, Mailbox};
+use crate::round::plan::{RoundOutput, RoundPlan};
+use crate::round::routes::Routes;
 use crate::wire::{self, Codec, Dictionary, Entry, Malformed};
 
 /// A frame does not wait for its report once it is this long, so that the network works while the workers do.

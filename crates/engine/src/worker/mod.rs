@@ -7,38 +7,32 @@
 //!
 //! | for | read |
 //! | --- | --- |
-//! | who runs what | `scheduler` and `pool` |
-//! | what a round is given and gives back | `round` and `mail` |
+//! | the tasks | `pool` |
+//! | who runs which, and what a round is given and gives back | the module `round` |
 //! | planning the next round | `coordinator`, and `window` for how far to run ahead |
 //! | other hosts | `link` |
 
-mod activity;
 mod coordinator;
 mod link;
-mod mail;
-mod options;
 mod pool;
-mod round;
-mod scheduler;
 mod window;
 
 use std::time::{Duration, Instant};
 
-pub use activity::Activity;
+pub use crate::round::activity::Activity;
+use crate::round::mail::Mailbox;
+pub use crate::round::options::{Optimism, Options, Tuning};
+use crate::round::plan::RoundOutput;
+pub use crate::round::scheduler::Demand;
+use crate::round::scheduler::{Access, Participant};
 use coordinator::Coordinator;
 use link::Inbound;
 pub use link::{NoPeers, Transport};
-pub(crate) use mail::{AntiMessage, Mailbox};
-pub use options::{Optimism, Options, Tuning};
 pub use pool::Pool;
-pub(crate) use pool::Routes;
 use pool::Task;
-pub(crate) use round::{RoundOutput, RoundPlan};
-pub use scheduler::Demand;
-use scheduler::{Access, Participant};
 use warpsim_model::{Key, Model, Rows};
 
-pub use crate::block::{Checkpoint, Damaged, Shard};
+pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
 use crate::gvt::{Decision, Pace, Report};
 use crate::panics::silence_model_panics;
@@ -150,8 +144,8 @@ impl<'p, M: Model> Worker<'p, M> {
             me,
             enter_arena: &|_| {},
             phase: Phase::Claiming,
-            workspace: Workspace::new(model, pool, me),
-            codec: Box::new(Codec::new(pool.tuning.compresses)),
+            workspace: Workspace::new(model, &pool.setup, me),
+            codec: Box::new(Codec::new(pool.setup.tuning.compresses)),
             origin,
             shards: Vec::new(),
             diagnostic: None,
@@ -183,7 +177,7 @@ impl<'p, M: Model> Worker<'p, M> {
                     let (done, next) = self.run_task(work, transport)?;
                     self.phase = next.map_or(Phase::Claiming, Phase::Running);
                     if self.workspace.work >= self.pause_at {
-                        self.pause_at = self.workspace.work + self.pool.tuning.least_step;
+                        self.pause_at = self.workspace.work + self.pool.setup.tuning.least_step;
                         return Ok(Step::Worked(done));
                     }
                 }
@@ -218,9 +212,9 @@ impl<'p, M: Model> Worker<'p, M> {
                 output.report.frame_bytes +=
                     link.export(mail_for(*task), plan, &mut self.codec, transport) as u64;
                 let inbound =
-                    Inbound { link_task: *task, routes: &pool.routes, horizon: plan.horizon, output };
+                    Inbound { link_task: *task, routes: &pool.setup.routes, horizon: plan.horizon, output };
                 link.import(inbound, &mut self.codec, transport)?;
-                worker.work += pool.tuning.least_step;
+                worker.work += pool.setup.tuning.least_step;
                 return Ok((Work::Messaging, None));
             }
         };
@@ -230,7 +224,7 @@ impl<'p, M: Model> Worker<'p, M> {
             block.report(0, output);
             return Ok((work, None));
         }
-        let mut turn = Turn { model, pool, plan, block, worker, output };
+        let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output };
         if work == Work::Messaging {
             if owner != self.me && turn.is_optimistic() {
                 (self.enter_arena)(owner);
@@ -270,7 +264,7 @@ impl<'p, M: Model> Worker<'p, M> {
                         (_, Some(checkpoint)) => turn.resume(checkpoint)?,
                         (_, None) => turn.start(),
                     }
-                    turn.worker.work += pool.tuning.least_step;
+                    turn.worker.work += pool.setup.tuning.least_step;
                     None
                 }
             };
@@ -295,7 +289,7 @@ impl<'p, M: Model> Worker<'p, M> {
             None => return self.origin.take().and(None),
             Some(Decision::Continue | Decision::Prepare(_)) => return None,
             Some(Decision::Cut(time)) => {
-                self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.routes.first_lp));
+                self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.setup.routes.first_lp));
                 self.wants_cut = false;
                 Outcome::Cut(Checkpoint { time, shards: std::mem::take(&mut self.shards) })
             }

@@ -1,28 +1,26 @@
 //! All that a host's workers share: its blocks of LPs, its links to other hosts, and the state of the rounds.
 
-use warpsim_model::{LpId, Model, Segment, Time};
+use warpsim_model::{Model, Segment, Time};
 
 use super::coordinator::Coordinator;
 use super::link::Link;
-use super::round::RoundOutput;
-use super::scheduler::Scheduler;
-use super::{Options, Tuning};
 use crate::block::{Block, Quota};
 use crate::directory::Directory;
 use crate::gvt::Grid;
 use crate::lookahead::Lookaheads;
 use crate::partition::HostPlan;
+use crate::round::options::Options;
+use crate::round::plan::RoundOutput;
+use crate::round::routes::Routes;
+use crate::round::scheduler::Scheduler;
+use crate::round::setup::Setup;
 
 /// One host's share of a run.
 ///
 /// Workers that are separate processes must all see it, and everything that they allocate, at the same address.
 pub struct Pool<M: Model> {
     pub(super) scheduler: Scheduler<Coordinator, Task<M>, RoundOutput<M>>,
-    pub(crate) routes: Routes,
-    pub(crate) lookaheads: Lookaheads,
-    pub(crate) tuning: Tuning,
-    /// Whether a block's LPs are likely to have left the cache when its turn comes.
-    pub(crate) outgrows_cache: bool,
+    pub(super) setup: Setup,
     pub(super) tasks: usize,
 }
 
@@ -31,35 +29,6 @@ pub struct Pool<M: Model> {
 pub(super) enum Task<M: Model> {
     Block(Block<M>),
     Link(usize, Link),
-}
-
-/// Which task takes the mail for each LP of the model.
-pub(crate) struct Routes {
-    directory: Directory,
-    /// The tasks from this one on are links.
-    first_link: usize,
-    /// The first LP of this host, and how many the model has.
-    pub first_lp: u32,
-    pub all_lps: u32,
-}
-
-impl Routes {
-    #[inline(always)]
-    pub fn task_of(&self, lp: LpId) -> usize {
-        self.directory.find(lp) as usize
-    }
-
-    /// Whether the mail for this task leaves the host.
-    #[inline(always)]
-    pub fn is_link(&self, task: usize) -> bool {
-        task >= self.first_link
-    }
-
-    /// Whether this host has the LP.
-    #[inline(always)]
-    pub fn is_here(&self, lp: LpId) -> bool {
-        lp.0 < self.all_lps && !self.is_link(self.task_of(lp))
-    }
 }
 
 impl<M: Model> Pool<M> {
@@ -91,15 +60,17 @@ impl<M: Model> Pool<M> {
         Self {
             tasks: tasks.len(),
             scheduler: Scheduler::new(Coordinator::new(plan, &grid, options, start), plan.workers(), tasks),
-            routes: Routes {
-                directory: Directory::new(ranges),
-                first_link,
-                first_lp: span.start,
-                all_lps: plan.owners.all_lps(),
+            setup: Setup {
+                routes: Routes {
+                    directory: Directory::new(ranges),
+                    first_link,
+                    first_lp: span.start,
+                    all_lps: plan.owners.all_lps(),
+                },
+                lookaheads: Lookaheads::new(layout, span),
+                tuning: options.tuning,
+                outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > options.tuning.cache,
             },
-            lookaheads: Lookaheads::new(layout, span),
-            tuning: options.tuning,
-            outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > options.tuning.cache,
         }
     }
 }

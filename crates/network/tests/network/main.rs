@@ -5,7 +5,6 @@ mod bugs;
 mod deadlock;
 mod failures;
 mod graphs;
-mod imports;
 mod measuring;
 mod memory;
 mod outcomes;

@@ -2,6 +2,7 @@
 
 mod examples;
 mod extension;
+mod imports;
 #[path = "../kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]
 mod program;

@@ -11,15 +11,13 @@ mod period;
 mod tests;
 mod trials;
 
-use period::Period;
+use period::{Period, RECENT};
 use trials::Trials;
 use warpsim_model::{Key, Time};
 
-use super::{Optimism, Tuning};
 use crate::gvt::{Report, horizon};
+use crate::round::options::{Optimism, Tuning};
 
-/// About how many rounds make up a measurement.
-const RECENT: f64 = 8.0;
 /// The factor by which the width changes in a round.
 const STEP: f64 = 1.25;
 /// So few events undone, for each that is committed, never narrow the window.

@@ -2,6 +2,9 @@
 
 use crate::gvt::Report;
 
+/// About how many rounds make up a measurement.
+pub(super) const RECENT: f64 = 8.0;
+
 /// Totals over some rounds. Times are in nanoseconds, and virtual time is in picoseconds.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Period {

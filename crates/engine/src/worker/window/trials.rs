@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use super::RECENT;
-use super::period::Period;
+use super::period::{Period, RECENT};
 
 /// The slower setting is tried again after so many times the time that a trial of it is expected to lose.
 const BACKOFF: f64 = 64.0;

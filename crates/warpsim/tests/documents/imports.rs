@@ -1,4 +1,4 @@
-//! The crate's modules can be read in an order: none imports, by way of others, one that imports it.
+//! A crate's modules can be read in an order: none imports, by way of others, one that imports it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -76,9 +76,9 @@ fn read(folder: &Path, parent: &[String], modules: &mut BTreeMap<Name, Vec<Name>
 }
 
 /// The modules that each module imports. An item that is exported again counts for the module that does so.
-fn imports() -> BTreeMap<String, BTreeSet<String>> {
+fn imports(folder: &str) -> BTreeMap<String, BTreeSet<String>> {
     let mut modules = BTreeMap::new();
-    read("src".as_ref(), &[], &mut modules);
+    read(&crate::locate(folder), &[], &mut modules);
     let title = |name: &[String]| format!("crate::{}", name.join("::"));
     let home = |path: &Name| {
         (0..=path.len()).map(|parts| &path[..parts]).rfind(|name| modules.contains_key(*name)).map(title)
@@ -89,10 +89,8 @@ fn imports() -> BTreeMap<String, BTreeSet<String>> {
     modules.iter().map(|(module, paths)| (title(module), others(module, paths))).collect()
 }
 
-#[test]
-fn there_are_no_circles_of_imports() {
-    let mut left = imports();
-    assert!(left["crate::topology::hyperx"].contains("crate::topology::lattice"));
+#[track_caller]
+fn assert_no_circles(mut left: BTreeMap<String, BTreeSet<String>>) {
     // What imports nothing that is left, or is imported by nothing that is left, is in no circle.
     while let Some(module) = left.iter().find_map(|(module, imported)| {
         let imports_any = imported.iter().any(|other| left.contains_key(other));
@@ -103,4 +101,16 @@ fn there_are_no_circles_of_imports() {
     let names = BTreeSet::from_iter(left.keys().cloned());
     left.values_mut().for_each(|imported| imported.retain(|other| names.contains(other)));
     assert!(left.is_empty(), "these modules import each other: {left:#?}");
+}
+
+#[test]
+fn the_network_model_has_no_circles_of_imports() {
+    let imports = imports("crates/network/src");
+    assert!(imports["crate::topology::hyperx"].contains("crate::topology::lattice"));
+    assert_no_circles(imports);
+}
+
+#[test]
+fn nor_has_the_engine() {
+    assert_no_circles(imports("crates/engine/src"));
 }

@@ -1,0 +1,96 @@
+//! What workers and hosts tell each other in a round of GVT.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Key, Time};
+
+/// What some workers have to say in a round. Reports merge in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The earliest event that is pending, or event or anti-message that may still be on its way.
+    pub floor: Key,
+    /// The earliest event or anti-message that was sent to another host since the last report.
+    pub exported: Key,
+    /// The earliest event at which an LP is suspended. It is kept apart from the floor, which must be
+    /// able to pass it.
+    pub trigger: Key,
+    /// The latest real event that is known to belong to the run.
+    pub last_real: Key,
+    /// Whether someone asked for a checkpoint.
+    pub wants_cut: bool,
+    /// Events committed so far, those of earlier epochs included.
+    pub committed: u64,
+    /// Events run so far in this epoch.
+    pub processed: u64,
+    /// Events undone so far in this epoch.
+    pub rolled_back: u64,
+    /// The bytes of the frames that have been sent so far in this epoch.
+    pub frame_bytes: u64,
+    /// How long that has taken.
+    pub pace: Pace,
+}
+
+impl Report {
+    /// The report of nobody.
+    pub const EMPTY: Report = Report {
+        floor: Key::MAX,
+        exported: Key::MAX,
+        trigger: Key::MAX,
+        last_real: Key::ZERO,
+        wants_cut: false,
+        committed: 0,
+        processed: 0,
+        rolled_back: 0,
+        frame_bytes: 0,
+        pace: Pace { workers: 0, elapsed: 0, waited: 0 },
+    };
+
+    /// The report of both.
+    #[must_use]
+    #[inline]
+    pub fn merge(self, other: Report) -> Report {
+        Report {
+            floor: self.floor.min(other.floor),
+            exported: self.exported.min(other.exported),
+            trigger: self.trigger.min(other.trigger),
+            last_real: self.last_real.max(other.last_real),
+            wants_cut: self.wants_cut || other.wants_cut,
+            committed: self.committed.wrapping_add(other.committed),
+            processed: self.processed.wrapping_add(other.processed),
+            rolled_back: self.rolled_back.wrapping_add(other.rolled_back),
+            frame_bytes: self.frame_bytes.wrapping_add(other.frame_bytes),
+            pace: self.pace.merge(other.pace),
+        }
+    }
+
+    /// Nothing below this key can be run, undone or woken any more by those who reported.
+    pub fn gvt(&self) -> Key {
+        self.floor.min(self.trigger)
+    }
+}
+
+/// How some hosts have spent this epoch so far. It steers the window, and can't change a result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// How many workers they have.
+    pub workers: u32,
+    /// The nanoseconds since the first of them began.
+    pub elapsed: u64,
+    /// The nanoseconds that their workers have waited, added up.
+    pub waited: u64,
+}
+
+impl Pace {
+    #[inline]
+    fn merge(self, other: Self) -> Self {
+        Self {
+            workers: self.workers.saturating_add(other.workers),
+            elapsed: self.elapsed.max(other.elapsed),
+            waited: self.waited.saturating_add(other.waited),
+        }
+    }
+}
+
+/// The earliest key that an event at or after `gvt` can send across a seam.
+pub(crate) fn horizon(gvt: Key, lookahead: Time) -> Key {
+    gvt.next().max(Key::at(gvt.time().saturating_add(lookahead)))
+}

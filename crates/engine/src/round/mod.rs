@@ -1,0 +1,17 @@
+//! What a host's blocks and its workers have in common. A block has one turn in each round, and knows nothing of the
+//! worker that runs it but this.
+//!
+//! | for | read |
+//! | --- | --- |
+//! | what a round is given and gives back | `plan` and `mail`, which `routes` directs |
+//! | who runs which task | `scheduler` |
+//! | what is the same in every round | `setup` and `options` |
+//! | what the turns have done | `activity` |
+
+pub mod activity;
+pub mod mail;
+pub mod options;
+pub mod plan;
+pub mod routes;
+pub mod scheduler;
+pub mod setup;
