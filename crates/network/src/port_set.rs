@@ -1,160 +1,149 @@
 //! Some of a router's ports, as a bit for each.
 
-use std::cmp::Ordering;
 use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 use crate::ids::PortId;
 
-/// A set of one router's ports. Ports below 256 need no allocation, and those below 64 are quickest.
+/// The ports of one page.
+pub const PAGE: u32 = u128::BITS;
+
+/// A set of one router's ports.
+///
+/// It is a chain of *pages*, and nearly always of just one. That needs no allocation, and is built in registers.
 #[derive(Clone, Debug, Default)]
 pub struct PortSet {
-    /// Port `p` is bit `p % 64` of word `p / 64`, and this is word 0.
-    low: u64,
-    high: SmallVec<[u64; 3]>,
+    /// Port `first + n` is bit `n`. It is zero only in an empty set.
+    bits: u128,
+    /// A multiple of [`PAGE`].
+    first: u32,
+    /// The ports beyond this page, if there are any.
+    rest: Option<Box<Self>>,
 }
 
 impl PortSet {
     /// The set of one port.
     #[inline]
     pub fn only(port: PortId) -> Self {
-        Self::from_iter([port])
+        let port = u32::from(port.0);
+        Self { bits: 1 << (port % PAGE), first: port - port % PAGE, rest: None }
     }
 
     /// The ports with these numbers.
     #[inline]
     pub fn range(Range { start, end }: Range<u32>) -> Self {
-        let below = |port: u32| if port >= 64 { u64::MAX } else { (1 << port) - 1 };
-        let word = |first: u32| below(end.saturating_sub(first)) & !below(start.saturating_sub(first));
-        Self::from_words(word(0), (1..end.div_ceil(64)).map(|place| word(64 * place)))
+        let first = start - start % PAGE;
+        if end > first + PAGE && start < end {
+            return Self::long_range(start..end);
+        }
+        let below = |port: u32| 1u128.unbounded_shl(port - first).wrapping_sub(1);
+        Self { bits: below(end.max(start)) - below(start), first, rest: None }
     }
 
-    /// The ports that cost least, of some that may come more than once.
+    #[cold]
+    fn long_range(Range { start, end }: Range<u32>) -> Self {
+        let turn = (start + 1).next_multiple_of(PAGE);
+        Self { rest: Some(Box::new(Self::range(turn..end))), ..Self::range(start..turn) }
+    }
+
+    /// The ports whose bits are set, where port `first + n` is bit `n`. `first` is a multiple of [`PAGE`].
     #[inline(always)]
-    pub fn cheapest_of(ports: impl IntoIterator<Item = (PortId, u32)>) -> Self {
-        let (mut low, mut high, mut least) = (0, Self::default(), u32::MAX);
-        for (port, cost) in ports {
-            low = select(cost < least, 0, low) | u64::from((cost <= least) & (port.0 < 64)) << (port.0 % 64);
-            if port.0 >= 64 || !high.high.is_empty() {
-                high.offer(port, cost.cmp(&least));
-            }
-            least = least.min(cost);
-        }
-        Self { low, ..high }
+    pub(crate) fn of_bits(first: u32, bits: u128) -> Self {
+        Self { bits, first, rest: None }
     }
 
-    /// Takes a port that is cheaper than those in the set in place of them, and one that ties beside them.
-    #[inline(never)]
-    fn offer(&mut self, port: PortId, cost: Ordering) {
-        if cost.is_lt() {
-            self.high.clear();
-        }
-        if cost.is_le() {
-            self.insert(port);
-        }
-    }
-
+    /// The ports that are in either set.
     #[inline(always)]
-    pub(crate) fn from_words(low: u64, high: impl Iterator<Item = u64>) -> Self {
-        let mut set = Self { low, high: SmallVec::new() };
-        high.for_each(|word| set.high.push(word));
-        set
+    pub fn union(self, other: Self) -> Self {
+        let clash = (self.first != other.first) & (self.bits != 0) & (other.bits != 0);
+        if clash || self.rest.is_some() || other.rest.is_some() {
+            return Self::merge(self, other);
+        }
+        Self {
+            bits: self.bits | other.bits,
+            first: select(self.bits == 0, other.first, self.first),
+            rest: None,
+        }
+    }
+
+    #[cold]
+    fn merge(one: Self, other: Self) -> Self {
+        if one.bits == 0 || other.bits == 0 {
+            return if one.bits == 0 { other } else { one };
+        }
+        let (low, high) = if one.first <= other.first { (one, other) } else { (other, one) };
+        let rest_of = |rest: Option<Box<Self>>| rest.map_or_else(Self::default, |rest| *rest);
+        let (bits, high) = if low.first == high.first { (high.bits, rest_of(high.rest)) } else { (0, high) };
+        let rest = Some(Self::merge(rest_of(low.rest), high)).filter(|rest| rest.bits != 0);
+        Self { bits: low.bits | bits, first: low.first, rest: rest.map(Box::new) }
     }
 
     /// Adds a port.
-    #[inline(always)]
+    #[inline]
     pub fn insert(&mut self, port: PortId) {
-        if port.0 < 64 { self.low |= 1 << port.0 } else { self.insert_high(port) }
-    }
-
-    #[inline(never)]
-    fn insert_high(&mut self, port: PortId) {
-        while self.high.len() < port.index() / 64 {
-            self.high.push(0);
-        }
-        self.high[port.index() / 64 - 1] |= 1 << (port.0 % 64);
+        *self = std::mem::take(self).union(Self::only(port));
     }
 
     /// Whether it has a port.
-    #[inline(always)]
+    #[inline]
     pub fn contains(&self, port: PortId) -> bool {
-        let word =
-            if port.0 < 64 { self.low } else { self.high.get(port.index() / 64 - 1).copied().unwrap_or(0) };
-        word >> (port.0 % 64) & 1 == 1
+        let only = Self::only(port);
+        self.pages().any(|page| page.first == only.first && page.bits & only.bits != 0)
     }
 
     /// Its port, if it has just one.
-    #[inline(always)]
+    #[inline]
     pub fn sole(&self) -> Option<PortId> {
-        sole_bit(self.low, self.high.iter().copied())
+        self.has_at_most(1).then(|| self.few().next())?
     }
 
     /// Its ports, in ascending order.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = PortId> {
-        let words = [self.low].into_iter().chain(self.high.iter().copied()).enumerate();
-        words.flat_map(|(place, word)| bits(word).map(move |bit| port(place, bit)))
+        self.pages().flat_map(Self::few)
     }
 
-    /// Keeps the ports that cost least. One whose cost is `u64::MAX` is never kept.
+    /// Whether it has no more than `count` ports, all in its first page.
     #[inline(always)]
-    pub fn keep_cheapest(&mut self, mut cost: impl FnMut(PortId) -> u64) {
-        let mut least = u64::MAX - 1;
-        self.low = cheapest_in_word(0, self.low, &mut least, &mut cost);
-        for place in 0..self.high.len() {
-            let least_before = least;
-            self.high[place] = cheapest_in_word(place + 1, self.high[place], &mut least, &mut cost);
-            if least < least_before {
-                self.low = 0;
-                self.high[..place].fill(0);
+    pub(crate) fn has_at_most(&self, count: u32) -> bool {
+        (0..count).fold(self.bits, |bits, _| bits & bits.wrapping_sub(1)) == 0 && self.rest.is_none()
+    }
+
+    /// The ports of its first page, in ascending order.
+    #[inline(always)]
+    pub(crate) fn few(&self) -> impl Iterator<Item = PortId> {
+        let (mut bits, first) = (self.bits, self.first);
+        std::iter::from_fn(move || {
+            let lowest = std::num::NonZero::new(bits)?.trailing_zeros();
+            bits &= bits - 1;
+            Some(PortId((first + lowest) as u16))
+        })
+    }
+
+    /// Visits each 64 ports of which it has any: the number of the first, and a bit for each.
+    #[inline(always)]
+    pub(crate) fn for_each_word(&self, mut visit: impl FnMut(u32, u64)) {
+        for page in self.pages() {
+            let mut left = page.bits;
+            while left != 0 {
+                let (low, high) = (left as u64, (left >> 64) as u64);
+                visit(page.first + select(low == 0, 64, 0), select(low == 0, high, low));
+                left = select(low == 0, 0, u128::from(high) << 64);
             }
         }
     }
 
-    /// Word 0, and the others.
     #[inline(always)]
-    pub(crate) fn words(&self) -> (u64, &[u64]) {
-        (self.low, &self.high)
+    fn pages(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |page| page.rest.as_deref())
     }
-}
-
-/// The ports of a word that cost least, unless that is more than `least`, which it lowers.
-#[inline(always)]
-fn cheapest_in_word(place: usize, word: u64, least: &mut u64, cost: &mut impl FnMut(PortId) -> u64) -> u64 {
-    // No branch depends on a cost, since among dozens of ports each would be mispredicted now and then.
-    bits(word).fold(0, |kept, bit| {
-        let cost = cost(port(place, bit));
-        let kept = select(cost < *least, 0, kept) | u64::from(cost <= *least) << bit;
-        *least = cost.min(*least);
-        kept
-    })
-}
-
-#[inline(always)]
-fn port(place: usize, bit: u32) -> PortId {
-    PortId(64 * place as u16 + bit as u16)
 }
 
 impl FromIterator<PortId> for PortSet {
-    #[inline(always)]
+    #[inline]
     fn from_iter<I: IntoIterator<Item = PortId>>(ports: I) -> Self {
-        let mut set = Self::default();
-        ports.into_iter().for_each(|port| set.insert(port));
-        set
+        ports.into_iter().map(Self::only).fold(Self::default(), Self::union)
     }
-}
-
-/// The port whose bit is set in the words of a [`PortSet`], if just one is.
-#[inline(always)]
-pub fn sole_bit(low: u64, high: impl Iterator<Item = u64>) -> Option<PortId> {
-    let (mut place, mut word, mut overlap) = (0, low, false);
-    for (before, next) in high.enumerate() {
-        overlap |= (word != 0) & (next != 0);
-        (place, word) = (select(next != 0, before + 1, place), word | next);
-    }
-    (!overlap & word.is_power_of_two()).then(|| port(place, word.trailing_zeros()))
 }
 
 /// The positions of a word's set bits, in ascending order.
@@ -169,6 +158,10 @@ pub fn bits(mut word: u64) -> impl Iterator<Item = u32> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use warpsim_model::Random;
+
     use super::*;
 
     fn numbers(set: &PortSet) -> Vec<u32> {
@@ -177,39 +170,30 @@ mod tests {
 
     #[test]
     fn a_range_has_just_its_ports() {
-        for range in [0..0, 0..1, 0..64, 63..65, 5..700, 65_000..65_535] {
+        for range in [0..0, 0..1, 0..64, 63..65, 0..128, 127..129, 128..128, 128..256, 5..700, 65_000..65_535]
+        {
             assert_eq!(numbers(&PortSet::range(range.clone())), Vec::from_iter(range));
         }
     }
 
     #[test]
-    fn it_agrees_with_a_list_of_ports() {
-        let mut random = warpsim_model::Random::new(1, 0);
-        for _ in 0..5000 {
-            let radix = 1 + random.below(400);
-            let offers = Vec::from_iter(
-                (0..random.below(6)).map(|_| (PortId(random.below(radix) as u16), random.below(3) as u32)),
-            );
-            let least = offers.iter().map(|offer| offer.1).min();
-            let cheapest = offers.iter().filter(|offer| Some(offer.1) == least).map(|offer| offer.0);
-            let (set, list) =
-                (PortSet::cheapest_of(offers.clone()), std::collections::BTreeSet::from_iter(cheapest));
-            assert!(set.iter().eq(list.iter().copied()));
-            assert_eq!(set.sole(), list.first().copied().filter(|_| list.len() == 1));
-            assert!(offers.iter().all(|(port, _)| set.contains(*port) == list.contains(port)));
+    fn it_agrees_with_an_ordered_set() {
+        let mut random = Random::new(1, 0);
+        for _ in 0..2000 {
+            let (mut set, mut plain, radix) = (PortSet::default(), BTreeSet::new(), 1 + random.below(600));
+            for _ in 0..12 {
+                let [port, other] = [(); 2].map(|()| PortId(random.below(radix) as u16));
+                if random.chance(0.5) {
+                    set.insert(port);
+                } else {
+                    set = PortSet::from_iter([port, other]).union(set);
+                    plain.insert(other);
+                }
+                plain.insert(port);
+                assert_eq!(Vec::from_iter(set.iter()), Vec::from_iter(plain.iter().copied()));
+                assert_eq!(set.sole(), plain.first().copied().filter(|_| plain.len() == 1));
+                assert_eq!(set.contains(other), plain.contains(&other));
+            }
         }
-    }
-
-    #[test]
-    fn the_cheapest_ports_are_kept_whichever_word_they_are_in() {
-        let mut set = PortSet::range(3..300);
-        set.keep_cheapest(|port| match port.0 {
-            70 | 71 | 299 => 4,
-            100 => u64::MAX,
-            other => 5 + u64::from(other % 3),
-        });
-        assert_eq!(numbers(&set), [70, 71, 299]);
-        set.keep_cheapest(|_| u64::MAX);
-        assert_eq!(numbers(&set), [0; 0]);
     }
 }

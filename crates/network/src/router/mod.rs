@@ -151,16 +151,23 @@ impl Router {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let (mut packet, from_router) = (*arrived, arrived.input.0 < self.first_endpoint_port);
+        let from_router = arrived.input.0 < self.first_endpoint_port;
         let (view, state) = (&mut RouteView { ports: &self.ports.all, network, cx }, &mut self.routing);
-        let Some(output) =
-            network.routing.route(&*network.topology, view, state, (self.id, goal), &mut packet, from_router)
+        let Some(way) =
+            network.routing.route(&*network.topology, view, state, (self.id, goal), arrived, from_router)
         else {
             self.discard(arrived, network, cx);
             return Ok(());
         };
-        let channel = network.routing.channels.of(&packet, packet.class);
-        self.admit([arrived, &packet], (output, packet.class, channel), network, cx)
+        // Reading a copy that has just been changed stalls the processor, so only a packet that needs one gets it.
+        let (mut packet, mut turned) = (arrived, None);
+        if (way.leg, way.waypoint) != (arrived.leg, arrived.waypoint()) {
+            let copy = turned.insert(*arrived);
+            copy.begin(way.leg, way.waypoint);
+            packet = copy;
+        }
+        let channel = network.routing.channels.of(arrived, way.class);
+        self.admit([arrived, packet], (way.output, way.class, channel), network, cx)
     }
 
     /// Takes a packet, as it arrived and as routing has left it, with its way out.

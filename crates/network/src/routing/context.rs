@@ -26,9 +26,18 @@ pub trait Switch {
         if self.is_live(port) { self.load(port) } else { u64::MAX }
     }
 
-    /// Keeps the live ports with the least load. It is here so that many ports take one dynamic call.
-    fn keep_least_loaded(&mut self, ports: &mut PortSet) {
-        ports.keep_cheapest(|port| self.cost(port));
+    /// The live port with the least load, and of those the one that wins the [draw](lots::draw). It is here so that
+    /// many ports take one dynamic call.
+    fn least_loaded(&mut self, ports: &PortSet, seed: u64) -> Option<PortId> {
+        if let Some(port) = ports.sole() {
+            return self.is_live(port).then_some(port);
+        }
+        lots::draw_among_cheapest(
+            ports,
+            seed,
+            #[inline(always)]
+            |port| self.cost(port),
+        )
     }
 }
 
@@ -87,32 +96,23 @@ impl<'a> RouteContext<'a> {
     /// One of the live `ports`, if any. It is random, but the same for the same `salt`.
     #[inline]
     pub fn pick(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
-        let winner = ports.sole().or_else(|| self.draw(ports, salt))?;
+        let winner = ports.sole().or_else(|| lots::draw(ports, self.seed(salt)))?;
         if self.is_live(winner) { Some(winner) } else { self.pick_among_live(ports, salt) }
     }
 
     #[cold]
     fn pick_among_live(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
-        self.draw(&ports.iter().filter(|&port| self.is_live(port)).collect(), salt)
+        lots::draw(&ports.iter().filter(|&port| self.is_live(port)).collect(), self.seed(salt))
     }
 
     /// The least loaded of the live `ports`, if any. Ties go as in [`Self::pick`].
     #[inline]
-    pub fn least_loaded(&mut self, mut ports: PortSet, salt: u64) -> Option<PortId> {
-        if let Some(port) = ports.sole() {
-            return self.is_live(port).then_some(port);
-        }
-        // No port can beat an idle one that wins every tie, so most choices read just one.
-        let winner = self.draw(&ports, salt)?;
-        if self.switch.cost(winner) == 0 {
-            return Some(winner);
-        }
-        self.switch.keep_least_loaded(&mut ports);
-        ports.sole().or_else(|| if ports.contains(winner) { Some(winner) } else { self.draw(&ports, salt) })
+    pub fn least_loaded(&mut self, ports: PortSet, salt: u64) -> Option<PortId> {
+        self.switch.least_loaded(&ports, self.seed(salt))
     }
 
     #[inline]
-    fn draw(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
-        lots::draw(ports, salt ^ u64::from(self.at.0) << 16)
+    fn seed(&self, salt: u64) -> u64 {
+        salt ^ u64::from(self.at.0) << 16
     }
 }

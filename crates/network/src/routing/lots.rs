@@ -7,44 +7,100 @@
     reason = "a function for wider vectors may be called only where the processor has them"
 )]
 
+use std::hint::select_unpredictable as select;
+
 use warpsim_model::mix;
 
 use crate::ids::PortId;
 use crate::port_set::{PortSet, bits};
 
-/// The port with the lowest `mix(seed ^ port)`, if there are any.
+/// With no more ports than this, it is quickest to find the cost and the lot of each.
+const FEW: u32 = 3;
+
+/// A port's lot.
+#[inline(always)]
+fn lot(port: PortId, seed: u64) -> u64 {
+    mix(seed ^ u64::from(port.0))
+}
+
+/// The port with the lowest [`lot`], if there are any.
 #[inline(always)]
 pub fn draw(ports: &PortSet, seed: u64) -> Option<PortId> {
-    match ports.words() {
-        (0, []) => None,
-        (low, []) => Some(lowest_in_word(low, seed).1),
-        (low, high) => draw_from_words(low, high, seed),
+    let mut lowest = None;
+    ports.for_each_word(|first, word| {
+        lowest = Some(lowest_in_word(word, seed ^ u64::from(first)).min(lowest.unwrap_or(u64::MAX)));
+    });
+    Some(holder(lowest?, seed))
+}
+
+/// The same among the ports that cost least. One whose cost is `u64::MAX` never wins.
+#[inline(always)]
+pub fn draw_among_cheapest(
+    ports: &PortSet,
+    seed: u64,
+    mut cost: impl FnMut(PortId) -> u64,
+) -> Option<PortId> {
+    if !ports.has_at_most(FEW) {
+        return draw_among_cheapest_of_many(ports, seed, cost);
     }
+    let (mut winner, mut best) = (None, rank(u64::MAX, 0));
+    for port in ports.few() {
+        let own = rank(cost(port), lot(port, seed));
+        (winner, best) = (select(own < best, Some(port), winner), best.min(own));
+    }
+    winner
 }
 
 #[inline(never)]
-fn draw_from_words(low: u64, high: &[u64], seed: u64) -> Option<PortId> {
-    let mut lowest = (low != 0).then(|| lowest_in_word(low, seed));
-    for (first, &word) in (1..).map(|place| 64 * place).zip(high).filter(|(_, word)| **word != 0) {
-        let (lot, PortId(bit)) = lowest_in_word(word, seed ^ first as u64);
-        lowest = lowest.filter(|lowest| lowest.0 < lot).or(Some((lot, PortId(first as u16 + bit))));
+fn draw_among_cheapest_of_many(
+    ports: &PortSet,
+    seed: u64,
+    mut cost: impl FnMut(PortId) -> u64,
+) -> Option<PortId> {
+    // No port can beat one that costs nothing and wins every tie, so in a quiet network a choice reads just one.
+    let winner = draw(ports, seed)?;
+    if cost(winner) == 0 {
+        return Some(winner);
     }
-    Some(lowest?.1)
+    let mut best = u128::MAX;
+    ports.for_each_word(|first, word| {
+        let (mut cheapest, mut least) = (0, u64::MAX);
+        // No branch depends on a cost, since among dozens of ports each would be mispredicted now and then.
+        for bit in bits(word) {
+            let cost = cost(PortId((first + bit) as u16));
+            cheapest = select(cost < least, 0, cheapest) | u64::from(cost <= least) << bit;
+            least = least.min(cost);
+        }
+        best = best.min(rank(least, lowest_in_word(cheapest, seed ^ u64::from(first))));
+    });
+    (best < rank(u64::MAX, 0)).then(|| holder(best as u64, seed))
 }
 
-/// The lowest lot of a word that has some bit set, and that bit.
+/// Orders ports by cost, and then by lot.
 #[inline(always)]
-fn lowest_in_word(word: u64, seed: u64) -> (u64, PortId) {
+fn rank(cost: u64, lot: u64) -> u128 {
+    u128::from(cost) << 64 | u128::from(lot)
+}
+
+/// The port that has a lot.
+#[inline(always)]
+fn holder(lot: u64, seed: u64) -> PortId {
+    PortId((unmix(lot) ^ seed) as u16)
+}
+
+#[inline(always)]
+fn lowest_in_word(word: u64, seed: u64) -> u64 {
     #[cfg(target_arch = "x86_64")]
     if has_many_bits(word) && is_x86_feature_detected!("avx512dq") {
         // SAFETY: the processor has just been found to have the feature.
-        let lot = unsafe { lowest_by_eights(word, seed) };
-        return (lot, PortId((unmix(lot) ^ seed) as u16));
+        return unsafe { lowest_by_eights(word, seed) };
     }
-    bits(word).fold((u64::MAX, PortId(0)), |lowest, bit| {
-        let lot = mix(seed ^ u64::from(bit & 63));
-        std::hint::select_unpredictable(lot <= lowest.0, (lot, PortId(bit as u16)), lowest)
-    })
+    lowest_one_by_one(word, seed)
+}
+
+#[inline(always)]
+fn lowest_one_by_one(word: u64, seed: u64) -> u64 {
+    bits(word).fold(u64::MAX, |lowest, bit| lowest.min(lot(PortId(bit as u16), seed)))
 }
 
 /// More than three.
@@ -76,11 +132,9 @@ fn lowest_by_eights(mut word: u64, seed: u64) -> u64 {
 }
 
 /// What [`mix`] multiplies by.
-#[cfg(target_arch = "x86_64")]
 const FACTORS: [u64; 2] = [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb];
 
 /// Undoes [`mix`].
-#[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn unmix(mut x: u64) -> u64 {
     x = (x ^ (x >> 31) ^ (x >> 62)).wrapping_mul(const { inverse(FACTORS[1]) });
@@ -89,7 +143,6 @@ fn unmix(mut x: u64) -> u64 {
 }
 
 /// The number whose wrapping product with an odd one is 1. Each step of Newton's method doubles the right bits.
-#[cfg(target_arch = "x86_64")]
 const fn inverse(odd: u64) -> u64 {
     let mut guess = odd;
     while odd.wrapping_mul(guess) != 1 {
@@ -110,6 +163,10 @@ mod tests {
         for _ in 0..20_000 {
             let (seed, radix) = (random.bits(), 1 + random.below(600));
             let ports = PortSet::from_iter((0..random.below(80)).map(|_| PortId(random.below(radix) as u16)));
+            let costs = Vec::from_iter((0..radix).map(|_| [0, 7, 7, 9, u64::MAX][random.below(5) as usize]));
+            let live = ports.iter().filter(|port| costs[port.index()] < u64::MAX);
+            let cheapest = live.min_by_key(|&port| (costs[port.index()], lot(port, seed)));
+            assert_eq!(draw_among_cheapest(&ports, seed, |port| costs[port.index()]), cheapest);
             assert_eq!(draw(&ports, seed), ports.iter().min_by_key(|port| mix(seed ^ u64::from(port.0))));
         }
     }

@@ -5,7 +5,7 @@ use warpsim_model::{Inputs, Invalid, mix};
 use super::channels::Channels;
 use super::context::{RouteContext, Switch};
 use super::detour::Detours;
-use super::rule::{AnyRule, Traits};
+use super::rule::{AnyRule, Departure, Traits};
 use crate::ids::{PortId, RouterId};
 use crate::packet::{Leg, Packet};
 use crate::scenario::Scenario;
@@ -24,6 +24,16 @@ pub struct Routing {
     /// The load of its first link from which a packet may go by a waypoint.
     pub waypoints_from: u64,
     salt: u64,
+}
+
+/// How a packet goes on from a router.
+#[derive(Clone, Copy)]
+pub struct Way {
+    pub output: PortId,
+    /// What the packet has on that link.
+    pub class: u8,
+    pub leg: Leg,
+    pub waypoint: RouterId,
 }
 
 impl Routing {
@@ -89,42 +99,47 @@ impl Routing {
             .then_some((output, class))
     }
 
-    /// The port by which it goes on otherwise, if there is any path. The packet's leg and class become those of that link.
-    #[inline]
+    /// How it goes on otherwise, if there is any path.
+    #[inline(always)]
     pub fn route(
         &self,
         topology: &dyn Topology,
-        switch: &mut dyn Switch,
+        switch: &mut impl Switch,
         state: &mut AnyState,
         (at, goal): (RouterId, RouterId),
-        packet: &mut Packet,
+        packet: &Packet,
         from_router: bool,
-    ) -> Option<PortId> {
-        let cx = &mut RouteContext { topology, switch, at, flow: (packet.source, packet.destination) };
-        let mut previous = from_router.then_some(Previous { input: packet.input, class: packet.class });
-        let mut trip = Trip { at: cx.at, to: goal, salt: self.salt(packet) };
-        if previous.is_none()
-            && self.traits.waypoints_from.is_some()
-            && let Some(waypoint) = self.rule.waypoint(state, trip, cx)
+    ) -> Option<Way> {
+        let (mut leg, mut waypoint) = (packet.leg, packet.waypoint());
+        let base = |leg| if leg == Leg::Inbound { self.classes_per_leg } else { 0 };
+        let end = |leg, waypoint| if leg == Leg::Outbound { waypoint } else { goal };
+        let previous = Previous { input: packet.input, class: packet.class - base(leg) };
+        if (leg == Leg::Inbound || (leg == Leg::Outbound && waypoint != at))
+            && let Some((output, class)) = topology.sole_hop(at, end(leg, waypoint), previous)
+            && switch.is_live(output)
         {
-            packet.begin(Leg::Outbound, waypoint);
+            return Some(Way { output, class: base(leg) + class, leg, waypoint });
         }
-        match packet.leg {
-            Leg::Outbound if packet.waypoint() == trip.at => {
-                packet.begin(Leg::Inbound, RouterId(0));
-                previous = None;
-            }
-            Leg::Outbound => trip.to = packet.waypoint(),
-            Leg::Detour => return self.detour(packet, trip, cx),
-            Leg::Direct | Leg::Inbound => {}
+
+        let cx = &mut RouteContext { topology, switch, at, flow: (packet.source, packet.destination) };
+        let (salt, mut previous) = (self.salt(packet), from_router.then_some(previous));
+        if leg == Leg::Detour {
+            return self.detour(packet, Trip { at, to: goal, salt }, cx);
         }
-        let Some(output) = self.rule.choose(state, trip, cx) else {
-            return self.detour(packet, Trip { to: goal, ..trip }, cx);
+        let mut departure = Departure::default();
+        if !from_router && self.traits.waypoints_from.is_some() {
+            departure = self.rule.depart(state, goal, salt, cx);
+            (leg, waypoint) = departure.waypoint.map_or((leg, waypoint), |chosen| (Leg::Outbound, chosen));
+        }
+        if leg == Leg::Outbound && waypoint == at {
+            (leg, waypoint, previous) = (Leg::Inbound, RouterId(0), None);
+        }
+        let to = end(leg, waypoint);
+        let Some(output) = departure.port.or_else(|| self.rule.choose(state, to, salt, cx)) else {
+            return self.detour(packet, Trip { at, to: goal, salt }, cx);
         };
-        let base = if packet.leg == Leg::Inbound { self.classes_per_leg } else { 0 };
-        let previous = previous.map(|hop| Previous { class: hop.class - base, ..hop });
-        packet.class = base + cx.topology.class(trip, previous, output);
-        Some(output)
+        let class = base(leg) + topology.class(Trip { at, to, salt }, previous, output);
+        Some(Way { output, class, leg, waypoint })
     }
 
     /// What breaks ties: the same for a whole flow, or drawn anew for each transmission.
@@ -135,19 +150,17 @@ impl Routing {
     }
 
     #[cold]
-    fn detour(&self, packet: &mut Packet, trip: Trip, cx: &RouteContext) -> Option<PortId> {
-        let hop_from = |origin| self.detours.next_hop(cx.topology, cx.now(), origin, trip);
+    fn detour(&self, packet: &Packet, trip: Trip, cx: &RouteContext) -> Option<Way> {
+        let hop_from = |origin| Some((self.detours.next_hop(cx.topology, cx.now(), origin, trip)?, origin));
         let under_way = packet.leg == Leg::Detour;
         // A detour starts afresh if links have died or come back since it began.
-        let output = under_way.then(|| hop_from(packet.waypoint())).flatten().or_else(|| {
-            packet.begin(Leg::Detour, trip.at);
-            hop_from(trip.at)
-        })?;
+        let (output, waypoint) =
+            under_way.then(|| hop_from(packet.waypoint())).flatten().or_else(|| hop_from(trip.at))?;
         let previous = Previous { input: packet.input, class: packet.class };
-        packet.class = match under_way {
+        let class = match under_way {
             true => class_after_valleys(cx.topology, trip.at, previous, output),
             false => self.channels.classes,
         };
-        Some(output)
+        Some(Way { output, class, leg: Leg::Detour, waypoint })
     }
 }

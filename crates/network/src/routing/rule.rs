@@ -34,10 +34,19 @@ pub trait Rule: Send + Sync {
         None
     }
 
-    /// For such a rule, at a packet's first router: the intermediate router that it is to visit, if any.
-    fn waypoint(&self, _state: &mut Self::State, _trip: Trip, _cx: &mut RouteContext) -> Option<RouterId> {
-        None
+    /// For such a rule, at a packet's first router: how the packet sets out.
+    fn depart(&self, _state: &mut Self::State, _trip: Trip, _cx: &mut RouteContext) -> Departure {
+        Departure::default()
     }
+}
+
+/// What a rule that uses waypoints decides at a packet's first router.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Departure {
+    /// The intermediate router that the packet is to visit, if any.
+    pub waypoint: Option<RouterId>,
+    /// The port by which it leaves, if the rule has come to that already. Otherwise it is asked to [`Rule::choose`].
+    pub port: Option<PortId>,
 }
 
 /// What a rule is built from, besides its own keys.
@@ -56,12 +65,12 @@ pub struct Traits {
     pub waypoints_from: Option<u64>,
 }
 
-/// A [`Rule`] with any type of state.
+/// A [`Rule`] with any type of state. A trip comes as its end and its salt, which are passed in registers.
 pub trait AnyRule: Send + Sync {
     fn traits(&self) -> Traits;
     fn start(&self) -> AnyState;
-    fn choose(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<PortId>;
-    fn waypoint(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<RouterId>;
+    fn choose(&self, state: &mut AnyState, to: RouterId, salt: u64, cx: &mut RouteContext) -> Option<PortId>;
+    fn depart(&self, state: &mut AnyState, to: RouterId, salt: u64, cx: &mut RouteContext) -> Departure;
 }
 
 impl<R: Rule> AnyRule for R {
@@ -77,12 +86,12 @@ impl<R: Rule> AnyRule for R {
         AnyState::new(R::State::default())
     }
 
-    fn choose(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
-        with_state(state, |state| Rule::choose(self, state, trip, cx))
+    fn choose(&self, state: &mut AnyState, to: RouterId, salt: u64, cx: &mut RouteContext) -> Option<PortId> {
+        with_state(state, |state| Rule::choose(self, state, Trip { at: cx.at, to, salt }, cx))
     }
 
-    fn waypoint(&self, state: &mut AnyState, trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
-        with_state(state, |state| Rule::waypoint(self, state, trip, cx))
+    fn depart(&self, state: &mut AnyState, to: RouterId, salt: u64, cx: &mut RouteContext) -> Departure {
+        with_state(state, |state| Rule::depart(self, state, Trip { at: cx.at, to, salt }, cx))
     }
 }
 

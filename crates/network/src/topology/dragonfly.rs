@@ -39,15 +39,31 @@ pub struct Dragonfly {
     global_links: GlobalLinks,
     local: LinkKind,
     global: LinkKind,
-    /// By how far another group is ahead, plus `groups`: the router that has the only link to it, and the port.
-    sole_exits: Vec<Option<(u16, u16)>>,
+    /// By how far another group is ahead, plus `groups`.
+    bundles: Vec<Bundle>,
 }
 
-/// A way out of a group.
-struct Exit {
-    /// The port that leads to the global link, or is it.
-    port: u32,
-    links: u32,
+/// The first of the parallel links from one group to another. Each of the others joins the next two routers round.
+#[derive(Clone, Copy)]
+#[repr(align(8))]
+struct Bundle {
+    /// The router that it leaves from, or `u16::MAX` between a group and itself.
+    gateway: u16,
+    port: u16,
+    /// The router that it comes to.
+    landing: u16,
+}
+
+/// What a [`Bundle`] offers between two routers of different groups.
+#[derive(Clone, Copy)]
+struct Exits {
+    /// The first of the near router's own ports in it, and how many links of the bundle are left from that one on.
+    own_port: u32,
+    left: u32,
+    /// Whether those links come to the far router.
+    is_direct: bool,
+    /// Another router whose link does, if there is one.
+    helper: Option<u32>,
 }
 
 impl Dragonfly {
@@ -79,15 +95,18 @@ impl Dragonfly {
             endpoint_link,
             between_clusters: (groups > 1).then(|| blueprint.latency_of(global)),
         };
-        let sole_exit = |ahead: u32| match ahead % groups {
-            0 => Some((u16::MAX, 0)),
-            goal => {
-                let end = global_links.ends(0, goal).next().filter(|_| global_links.parallel() == 1)?;
-                Some((end.gateway as u16, (size + end.nth) as u16))
-            }
+        let bundle = |ahead: u32| {
+            let goal = Some(ahead % groups).filter(|&goal| goal > 0)?;
+            let (near, far) = global_links.ends(0, goal).zip(global_links.ends(goal, 0)).next()?;
+            Some(Bundle {
+                gateway: near.gateway as u16,
+                port: (size + near.nth) as u16,
+                landing: far.gateway as u16,
+            })
         };
+        let none = Bundle { gateway: u16::MAX, port: 0, landing: 0 };
         Ok(Self {
-            sole_exits: (0..2 * groups).map(sole_exit).collect(),
+            bundles: (0..2 * groups).map(|ahead| bundle(ahead).unwrap_or(none)).collect(),
             shape,
             groups,
             group_size: Divisor::new(size),
@@ -97,23 +116,36 @@ impl Dragonfly {
         })
     }
 
-    /// Where several links join two groups: the hop over the only one that this router has, unless another might tie
-    /// with it by landing at the destination.
-    #[inline(never)]
-    fn own_exit(&self, (group, here): (u32, u32), (goal, there): (u32, u32)) -> Option<(PortId, u8)> {
-        let own = self.global_links.ports_between(group, goal, here);
-        let is_sole = own.len() == 1 && self.global_links.ports_between(goal, group, there).is_empty();
-        is_sole.then_some((PortId((self.group_size.get() + own.start) as u16), 1))
+    /// The places of two routers in their groups, and the links from one group to the other if those differ.
+    #[inline(always)]
+    fn locate(&self, at: RouterId, to: RouterId) -> ([u32; 2], bool, Bundle) {
+        let ((group, here), (goal, there)) = (self.group_size.split(at.0), self.group_size.split(to.0));
+        ([here, there], group == goal, self.bundles[(goal + self.groups - group) as usize])
     }
 
-    /// The path over each link between the groups of two routers, each given as its group and its place.
-    #[inline]
-    fn exits(&self, (group, here): (u32, u32), (goal, there): (u32, u32)) -> impl Iterator<Item = Exit> {
-        let ends = self.global_links.ends(group, goal).zip(self.global_links.ends(goal, group));
-        ends.map(move |(near, far)| Exit {
-            port: select(near.gateway == here, self.group_size.get() + near.nth, near.gateway),
-            links: 1 + u32::from(near.gateway != here) + u32::from(far.gateway != there),
-        })
+    #[inline(always)]
+    fn exits(&self, [here, there]: [u32; 2], bundle: Bundle) -> Exits {
+        let (size, parallel) = (self.group_size.get(), self.global_links.parallel());
+        let (gateway, landing) = (u32::from(bundle.gateway), u32::from(bundle.landing));
+        let round = |place: u32| place.min(place.wrapping_sub(size));
+        let (own, arriving) = (round((here + size).wrapping_sub(gateway)), round(there + size - landing));
+        Exits {
+            own_port: u32::from(bundle.port) + u32::from(here < gateway),
+            left: parallel.saturating_sub(own),
+            is_direct: (own == arriving) & (own < parallel),
+            helper: ((own != arriving) & (arriving < parallel)).then_some(round(gateway + arriving)),
+        }
+    }
+
+    /// The sole hop, if there is one, where several links join two groups.
+    #[inline(never)]
+    fn sole_of_parallel(&self, at: RouterId, to: RouterId, class: u8) -> Option<(PortId, u8)> {
+        let (places, is_local, bundle) = self.locate(at, to);
+        let Exits { own_port, left, helper, .. } = self.exits(places, bundle);
+        let is_global = !is_local & (left > 0);
+        let is_sole = is_local | ((is_global != helper.is_some()) & (left <= self.group_size.get()));
+        let output = select(is_local, places[1], select(is_global, own_port, helper.unwrap_or(0)));
+        is_sole.then_some((PortId(output as u16), class | u8::from(is_global)))
     }
 }
 
@@ -137,11 +169,19 @@ impl Topology for Dragonfly {
     }
 
     fn next_hops(&self, trip: Trip) -> PortSet {
-        let (from, to) = (self.group_size.split(trip.at.0), self.group_size.split(trip.to.0));
-        if from.0 == to.0 {
-            return PortSet::only(PortId(to.1 as u16));
+        let (places, is_local, bundle) = self.locate(trip.at, trip.to);
+        if is_local {
+            return PortSet::only(PortId(places[1] as u16));
         }
-        PortSet::cheapest_of(self.exits(from, to).map(|exit| (PortId(exit.port as u16), exit.links)))
+        let (Exits { own_port, left, helper, .. }, size) =
+            (self.exits(places, bundle), self.group_size.get());
+        if left == 0 && helper.is_none() {
+            let end = u32::from(bundle.gateway) + self.global_links.parallel();
+            let gateways = PortSet::range(bundle.gateway.into()..end.min(size));
+            return if end > size { gateways.union(PortSet::range(0..end - size)) } else { gateways };
+        }
+        let own = PortSet::range(own_port..own_port + self.group_size.split(left + size - 1).0);
+        own.union(helper.map_or_else(PortSet::default, |helper| PortSet::only(PortId(helper as u16))))
     }
 
     fn class(&self, _: Trip, previous: Option<Previous>, output: PortId) -> u8 {
@@ -149,21 +189,20 @@ impl Topology for Dragonfly {
     }
 
     fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
-        let ((group, here), (goal, there)) = (self.group_size.split(at.0), self.group_size.split(to.0));
-        let Some((gateway, port)) = *self.sole_exits.get((goal + self.groups - group) as usize)? else {
-            return self.own_exit((group, here), (goal, there));
-        };
+        if self.global_links.parallel() > 1 {
+            return self.sole_of_parallel(at, to, previous.class);
+        }
+        let ([here, there], is_local, Bundle { gateway, port, .. }) = self.locate(at, to);
         let is_global = u32::from(gateway) == here;
-        let output = select(group == goal, there as u16, select(is_global, port, gateway));
+        let output = select(is_local, there as u16, select(is_global, port, gateway));
         Some((PortId(output), previous.class | u8::from(is_global)))
     }
 
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
-        let (from, to) = (self.group_size.split(from.0), self.group_size.split(to.0));
-        if from.0 == to.0 {
-            return Some((from != to).into());
-        }
-        self.exits(from, to).map(|exit| exit.links).min()
+        let (places, is_local, bundle) = self.locate(from, to);
+        let Exits { left, is_direct, helper, .. } = self.exits(places, bundle);
+        let across = 3 - u32::from((left > 0) | helper.is_some()) - u32::from(is_direct);
+        Some(select(is_local, (from != to).into(), across))
     }
 
     fn radix(&self, router: RouterId) -> u32 {

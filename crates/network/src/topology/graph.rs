@@ -44,8 +44,8 @@ pub struct Graph {
 struct Vertex {
     wires: Vec<Wire>,
     endpoints: u32,
-    /// The ports that lead to routers with higher numbers.
-    ascending: PortSet,
+    /// Whether each of the wires leads to a router with a higher number.
+    ascends: Vec<bool>,
     /// It is worked out when the router first routes, so that a worker holds only its own routers' tables.
     table: OnceLock<PathTable>,
 }
@@ -54,7 +54,8 @@ impl Vertex {
     /// The same as [`class_after_valleys`](super::class_after_valleys), without reading the wires.
     #[inline]
     fn class(&self, previous: Previous, output: PortId) -> u8 {
-        let is_valley = self.ascending.contains(previous.input) & self.ascending.contains(output);
+        let ascends = |port: PortId| *self.ascends.get(port.index()).unwrap_or(&false);
+        let is_valley = ascends(previous.input) & ascends(output);
         previous.class.saturating_add(is_valley.into())
     }
 }
@@ -107,9 +108,7 @@ impl Graph {
                 let wire = Wire::to(cable.ends[far], ports[far], kind(Tier::Local, cable.ratings[near])?);
                 let router = &mut routers[cable.ends[near] as usize];
                 router.wires.push(wire);
-                if cable.ends[far] > cable.ends[near] {
-                    router.ascending.insert(PortId(ports[near] as u16));
-                }
+                router.ascends.push(cable.ends[far] > cable.ends[near]);
             }
         }
         let mut attached: Vec<_> =
@@ -208,6 +207,7 @@ impl Graph {
         let mut table = PathTable::new(self.routers.len(), first_hops.len());
         (0..).zip(first_hops).for_each(|(port, wire)| table.insert(wire.router, PortId(port)));
         for Found { router, depth, .. } in found {
+            table.complete(router);
             let onward = |wire: &&Wire| depths[wire.router.index()] > depth;
             for wire in self.routers[router.index()].wires.iter().filter(onward) {
                 table.inherit(wire.router, router);

@@ -16,6 +16,8 @@ pub(crate) mod hyperx;
 mod lattice;
 mod path_table;
 mod shape;
+#[cfg(test)]
+mod tests;
 mod wiring;
 mod wiring_file;
 

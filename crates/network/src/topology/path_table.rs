@@ -1,30 +1,38 @@
 //! One router's table of shortest paths: for each destination, a bit for each port that begins one.
 
 use crate::ids::{PortId, RouterId};
-use crate::port_set::{PortSet, sole_bit};
+use crate::port_set::{PAGE, PortSet};
+
+const PAGE_BYTES: usize = PAGE as usize / 8;
 
 pub struct PathTable {
-    /// A row for each destination, and then enough padding to read any byte as the first of a word.
+    /// A row for each destination, and then enough padding to read any byte as the first of a page.
     rows: Vec<u8>,
     /// The bytes of a row.
     width: usize,
-    /// For each word of a row, the bits that stand for ports.
-    first_mask: u64,
-    later_masks: Box<[u64]>,
+    /// The bits of a row's last page that belong to that row.
+    last_page: u128,
+    /// For each destination, the port if its row has just one, or else `u16::MAX`. Most hops need nothing more.
+    sole_ports: Vec<u16>,
 }
 
 impl PathTable {
     /// A table with no paths in it yet.
     pub fn new(routers: usize, ports: usize) -> Self {
         let width = ports.div_ceil(8);
-        let all = PortSet::range(0..ports as u32);
-        let (first_mask, later_masks) = all.words();
-        Self { rows: vec![0; routers * width + 8], width, first_mask, later_masks: later_masks.into() }
+        let last_page =
+            u128::MAX.unbounded_shr(8 * (width.max(1).next_multiple_of(PAGE_BYTES) - width) as u32);
+        Self {
+            rows: vec![0; routers * width + PAGE_BYTES],
+            width,
+            last_page,
+            sole_ports: vec![u16::MAX; routers],
+        }
     }
 
     /// The memory that such a table takes.
     pub fn bytes(routers: usize, ports: usize) -> u64 {
-        (routers * ports.div_ceil(8)) as u64
+        (routers * (ports.div_ceil(8) + size_of::<u16>())) as u64
     }
 
     pub fn insert(&mut self, to: RouterId, port: PortId) {
@@ -39,24 +47,28 @@ impl PathTable {
         }
     }
 
-    #[inline]
+    /// Says that a destination's row has all its ports.
+    pub fn complete(&mut self, to: RouterId) {
+        self.sole_ports[to.index()] = self.ports(to).sole().map_or(u16::MAX, |port| port.0);
+    }
+
+    #[inline(always)]
     pub fn ports(&self, to: RouterId) -> PortSet {
-        let (low, high) = self.words(to);
-        PortSet::from_words(low, high)
+        let page = |place: usize, mask: u128| {
+            let bytes = self.rows[to.index() * self.width + place * PAGE_BYTES..].first_chunk();
+            PortSet::of_bits(place as u32 * PAGE, bytes.map_or(0, |&bytes| u128::from_le_bytes(bytes)) & mask)
+        };
+        let last = self.width.saturating_sub(1) / PAGE_BYTES;
+        let mut ports = page(last, self.last_page);
+        for place in 0..last {
+            ports = ports.union(page(place, u128::MAX));
+        }
+        ports
     }
 
     /// The port that begins every shortest path to a router, if one does.
     #[inline]
     pub fn sole_port(&self, to: RouterId) -> Option<PortId> {
-        let (low, high) = self.words(to);
-        sole_bit(low, high)
-    }
-
-    #[inline(always)]
-    fn words(&self, to: RouterId) -> (u64, impl Iterator<Item = u64>) {
-        let (words, _) = self.rows[to.index() * self.width..].as_chunks();
-        let later =
-            words[1..].iter().zip(&self.later_masks).map(|(&word, mask)| u64::from_le_bytes(word) & mask);
-        (u64::from_le_bytes(words[0]) & self.first_mask, later)
+        Some(PortId(self.sole_ports[to.index()])).filter(|port| port.0 != u16::MAX)
     }
 }

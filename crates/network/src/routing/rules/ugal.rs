@@ -4,10 +4,10 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::{Bytes, Invalid};
 
-use super::valiant::Valiant;
-use crate::ids::{PortId, RouterId};
+use super::valiant::random_waypoint;
+use crate::ids::PortId;
 use crate::routing::context::RouteContext;
-use crate::routing::rule::{Blueprint, Rule};
+use crate::routing::rule::{Blueprint, Departure, Rule};
 use crate::topology::Trip;
 
 pub const ABOUT: &str = "Direct, or by way of a random router when that looks quicker. Only on a dragonfly, a dragonfly+ or a HyperX.";
@@ -34,11 +34,29 @@ impl Ugal {
         let default = (DEFAULT_BIAS * blueprint.largest_packet.0).min(blueprint.buffer.0 / 2);
         Ok(Self { bias: given.bias.map_or(default, |bias| bias.0) })
     }
+
+    /// A way by a random waypoint, if it looks quicker than that by the `direct` port.
+    #[inline(always)]
+    fn quicker_than(&self, direct: PortId, trip: Trip, cx: &mut RouteContext) -> Option<Departure> {
+        let excess = cx.load(direct).checked_sub(self.bias).filter(|&excess| excess > 0)?;
+        // A waypoint behind the same port would look just as congested, and so always lose.
+        let (waypoint, indirect) = (0..DRAWS).find_map(|_| {
+            let waypoint = random_waypoint(trip, cx)?;
+            let port = self.choose(&mut (), Trip { to: waypoint, ..trip }, cx)?;
+            (port != direct).then_some((waypoint, port))
+        })?;
+        let topology = cx.topology();
+        let links = |from, to| topology.distance(from, to).map(u64::from);
+        let longer = links(trip.at, waypoint)? + links(waypoint, trip.to)?;
+        (cx.load(indirect) * longer < excess * links(trip.at, trip.to)?)
+            .then_some(Departure { waypoint: Some(waypoint), port: Some(indirect) })
+    }
 }
 
 impl Rule for Ugal {
     type State = ();
 
+    #[inline(always)]
     fn choose(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<PortId> {
         cx.least_loaded(cx.next_hops(trip), trip.salt)
     }
@@ -47,18 +65,11 @@ impl Rule for Ugal {
         Some(self.bias.saturating_add(1))
     }
 
-    fn waypoint(&self, state: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
-        let Some(direct) = self.choose(state, trip, cx) else { return Valiant.waypoint(state, trip, cx) };
-        let excess = cx.load(direct).checked_sub(self.bias).filter(|&excess| excess > 0)?;
-        // A waypoint behind the same port would look just as congested, and so always lose.
-        let (waypoint, indirect) = (0..DRAWS).find_map(|_| {
-            let waypoint = Valiant.waypoint(state, trip, cx)?;
-            let port = self.choose(state, Trip { to: waypoint, ..trip }, cx)?;
-            (port != direct).then_some((waypoint, port))
-        })?;
-        let topology = cx.topology();
-        let links = |from, to| topology.distance(from, to).map(u64::from);
-        let longer = links(trip.at, waypoint)? + links(waypoint, trip.to)?;
-        (cx.load(indirect) * longer < excess * links(trip.at, trip.to)?).then_some(waypoint)
+    #[inline(always)]
+    fn depart(&self, state: &mut (), trip: Trip, cx: &mut RouteContext) -> Departure {
+        let Some(direct) = self.choose(state, trip, cx) else {
+            return Departure { waypoint: random_waypoint(trip, cx), port: None };
+        };
+        self.quicker_than(direct, trip, cx).unwrap_or(Departure { waypoint: None, port: Some(direct) })
     }
 }

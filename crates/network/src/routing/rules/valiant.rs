@@ -5,7 +5,7 @@ use warpsim_model::Invalid;
 use crate::ids::RouterId;
 use crate::key_set::NoKeys;
 use crate::routing::context::RouteContext;
-use crate::routing::rule::{Blueprint, Rule};
+use crate::routing::rule::{Blueprint, Departure, Rule};
 use crate::topology::Trip;
 
 pub const ABOUT: &str = "By way of a random router. Only on a dragonfly, a dragonfly+ or a HyperX.";
@@ -25,9 +25,15 @@ impl Rule for Valiant {
         Some(0)
     }
 
-    fn waypoint(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
-        let routers = cx.topology().waypoints();
-        let waypoint = RouterId(cx.random().below(routers.into()) as u32);
-        (waypoint != trip.at && waypoint != trip.to).then_some(waypoint)
+    fn depart(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Departure {
+        Departure { waypoint: random_waypoint(trip, cx), port: None }
     }
+}
+
+/// There is none if the draw falls on one of the trip's ends.
+#[inline]
+pub fn random_waypoint(trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
+    let routers = cx.topology().waypoints();
+    let waypoint = RouterId(cx.random().below(routers.into()) as u32);
+    (waypoint != trip.at && waypoint != trip.to).then_some(waypoint)
 }
