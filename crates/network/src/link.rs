@@ -13,6 +13,9 @@ use crate::scenario;
 pub const BIT_PICOSECONDS_PER_BYTE: u64 = 8_000_000_000_000;
 /// The bits after the point in a rate.
 const FRACTION: u32 = 56;
+/// The same in a byte's time. The exact time of a packet, of under 2²⁵ bytes at under 2⁵⁰ bits a second, is either whole
+/// or at least 2⁻⁵⁰ more than that. What the rounding loses is less, so it never changes the time in picoseconds.
+const TIME_FRACTION: u32 = 80;
 
 /// The slowest and the fastest link. Within them no time on the wire overflows.
 pub const BANDWIDTHS: std::ops::RangeInclusive<Bandwidth> =
@@ -74,20 +77,18 @@ pub struct Link {
     pub bandwidth: Bandwidth,
     /// The bytes that go out, at full speed, before the credit for the first of them can be back.
     pub pipe: u32,
-    /// A byte's time on the wire if that is a whole number of picoseconds, as it usually is; or zero.
-    byte_time: u64,
+    /// A byte's time on the wire, times two to the power of [`TIME_FRACTION`] and rounded down: the low and high words.
+    byte_time: [u64; 2],
     /// Times two to the power of [`FRACTION`].
     bytes_per_picosecond: u64,
 }
 
 impl Link {
-    /// How long `bytes` take to transmit, rounded up to a picosecond.
+    /// How long a packet of so many `bytes` takes to transmit, rounded up to a picosecond.
     #[inline(always)]
     pub fn time_for(&self, bytes: u32) -> Time {
-        if self.byte_time != 0 {
-            return Time(self.byte_time * u64::from(bytes));
-        }
-        self.bandwidth.time_for(warpsim_model::Bytes(bytes.into()))
+        let byte_time = u128::from(self.byte_time[1]) << 64 | u128::from(self.byte_time[0]);
+        Time(((byte_time * u128::from(bytes) + ((1 << TIME_FRACTION) - 1)) >> TIME_FRACTION) as u64)
     }
 
     /// How many bytes it transmits in `time`, to the nearest.
@@ -169,8 +170,8 @@ impl Links {
             let problem = "it has more than 65,536 different links";
             return Err(Invalid::new("topology.file", problem, "round their latencies and bandwidths"));
         };
-        let whole = BIT_PICOSECONDS_PER_BYTE.is_multiple_of(bandwidth.0);
-        let byte_time = if whole { BIT_PICOSECONDS_PER_BYTE / bandwidth.0 } else { 0 };
+        let byte_time = (u128::from(BIT_PICOSECONDS_PER_BYTE) << TIME_FRACTION) / u128::from(bandwidth.0);
+        let byte_time = [byte_time as u64, (byte_time >> 64) as u64];
         let bytes_per_picosecond =
             (u128::from(bandwidth.0) << FRACTION).div_ceil(BIT_PICOSECONDS_PER_BYTE.into()) as u64;
         let mut link = Link { tier, latency, bandwidth, pipe: 0, byte_time, bytes_per_picosecond };
@@ -199,5 +200,28 @@ impl Index<LinkKind> for Links {
     #[inline]
     fn index(&self, kind: LinkKind) -> &Link {
         &self.kinds[kind.index()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use warpsim_model::{Bytes, Random};
+
+    use super::*;
+
+    #[test]
+    fn a_packets_time_is_exact_at_any_bandwidth() {
+        let given = toml::from_str("bandwidth = '1Gbps'\nlatency = {}").unwrap();
+        let (mut links, mut random) = (Links::new(given, Time::ZERO, 1).unwrap(), Random::new(1, 0));
+        let (least, most) = (BANDWIDTHS.start().0, BANDWIDTHS.end().0);
+        let drawn = Vec::from_iter((0..300).map(|nth| (random.below(most) >> (nth % 30)).max(least)));
+        for bandwidth in
+            [least, most, most - 1, 54_000_000_000, 8_000_000_000_000 - 1].into_iter().chain(drawn)
+        {
+            let kind = links.custom(Tier::Local, Time::ZERO, Bandwidth(bandwidth)).unwrap();
+            for bytes in [0, 1, 27, 1984, 54 << 19, (1 << 25) - 2, random.below(1 << 25) as u32] {
+                assert_eq!(links[kind].time_for(bytes), Bandwidth(bandwidth).time_for(Bytes(bytes.into())));
+            }
+        }
     }
 }
