@@ -6,28 +6,62 @@ use warpsim_model::{Invalid, Random};
 
 use crate::keys::Keys;
 
+/// On average.
+const PLACES_PER_BAND: u32 = 4;
+
 pub struct Zipf {
     count: u32,
     exponent: f64,
+    weights: OnceLock<Weights>,
+}
+
+struct Weights {
     /// The weight of each place and all later ones. Summing from the light end keeps them all exact.
-    tails: OnceLock<Vec<f64>>,
+    tails: Vec<f64>,
+    /// The whole weight is cut into equal *bands*. For each band, and one more: how many tails are in it or above it.
+    /// A search reads this and a few tails, where bisecting them all would miss the cache a dozen times.
+    guide: Vec<u32>,
+    bands_per_weight: f64,
+}
+
+impl Weights {
+    fn new(count: u32, exponent: f64) -> Self {
+        let mut tails = vec![0.0; count as usize + 1];
+        for place in (0..count as usize).rev() {
+            tails[place] = tails[place + 1] + libm::pow(place as f64 + 1.0, -exponent);
+        }
+        let bands = count.div_ceil(PLACES_PER_BAND) as usize;
+        let guide = vec![0; bands + 1];
+        let mut weights = Self { bands_per_weight: bands as f64 / tails[0], tails, guide };
+        let from = |band| weights.tails.partition_point(|&tail| weights.band(tail) >= band) as u32;
+        weights.guide = (0..=bands).map(from).collect();
+        weights
+    }
+
+    #[inline]
+    fn band(&self, weight: f64) -> usize {
+        ((weight * self.bands_per_weight) as u32 as usize).min(self.guide.len() - 2)
+    }
+
+    /// How many tails are more than `point`.
+    #[inline]
+    fn above(&self, point: f64) -> usize {
+        let band = self.band(point);
+        let (from, to) = (self.guide[band + 1] as usize, self.guide[band] as usize);
+        from + self.tails[from..to].partition_point(|&tail| tail > point)
+    }
 }
 
 impl Zipf {
     pub fn new(count: u32, exponent: f64, keys: Keys) -> Result<Self, Invalid> {
         let exponent = keys.within("exponent", exponent, 0.0..=100.0)?;
-        Ok(Self { count, exponent, tails: OnceLock::new() })
+        Ok(Self { count, exponent, weights: OnceLock::new() })
     }
 
     /// A place, from 0. It is never `except`, which there must be another place besides.
     pub fn draw(&self, except: Option<u32>, random: &mut Random) -> u32 {
-        let tails = self.tails.get_or_init(|| {
-            let mut tails = vec![0.0; self.count as usize + 1];
-            for place in (0..self.count as usize).rev() {
-                tails[place] = tails[place + 1] + libm::pow(place as f64 + 1.0, -self.exponent);
-            }
-            tails
-        });
+        let weights = self.weights.get_or_init(|| Weights::new(self.count, self.exponent));
+        let tails = &weights.tails;
         let skipped = except.unwrap_or(self.count) as usize;
         let (before, after) = (tails[0] - tails[skipped], tails.get(skipped + 1).copied().unwrap_or(0.0));
         let point = random.fraction() * (before + after);
@@ -35,7 +69,7 @@ impl Zipf {
             true => (skipped + 1..self.count as usize, point),
             false => (0..skipped, point - after + tails[skipped]),
         };
-        (places.start + tails[places].partition_point(|&tail| tail > point).saturating_sub(1)) as u32
+        weights.above(point).min(places.end).saturating_sub(1).max(places.start) as u32
     }
 }
 
@@ -44,8 +78,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_guide_finds_what_a_search_of_all_tails_does() {
+        let mut random = Random::new(1, 0);
+        for (count, exponent) in [(1, 1.0), (2, 0.0), (64, 0.0), (1000, 0.6), (1000, 3.0), (3000, 100.0)] {
+            let weights = Weights::new(count, exponent);
+            let drawn = (0..1000).map(|_| random.fraction() * weights.tails[0]);
+            for point in
+                weights.tails.iter().flat_map(|tail| [tail.next_down(), *tail, tail.next_up()]).chain(drawn)
+            {
+                assert_eq!(weights.above(point), weights.tails.partition_point(|&tail| tail > point));
+            }
+        }
+    }
+
+    #[test]
     fn places_are_drawn_by_their_weights() {
-        let zipf = Zipf { count: 4, exponent: 1.0, tails: OnceLock::new() };
+        let zipf = Zipf { count: 4, exponent: 1.0, weights: OnceLock::new() };
         let mut random = Random::new(1, 0);
         for except in [None, Some(0), Some(2), Some(3)] {
             let weight = |place| if Some(place) == except { 0.0 } else { 1.0 / f64::from(place + 1) };
