@@ -27,14 +27,6 @@ impl<K: Ord + Copy, V> SmallMap<K, V> {
         self.position(key).map_or_else(|| self.many.get(&key), |found| Some(&self.few[found].1))
     }
 
-    #[inline]
-    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
-        match self.position(key) {
-            Some(found) => Some(&mut self.few[found].1),
-            None => self.many.get_mut(&key),
-        }
-    }
-
     /// The value at `key`, which is made first if there is none.
     #[inline]
     pub fn entry(&mut self, key: K, make: impl FnOnce() -> V) -> &mut V {

@@ -39,9 +39,10 @@ struct Crosspoint {
 
 impl Fifos {
     pub fn new(ports: usize) -> Self {
-        Self { tails: PerChannel::default(), crossbar: vec![Crosspoint::default(); ports] }
+        Self { tails: PerChannel::new(ports), crossbar: vec![Crosspoint::default(); ports] }
     }
 
+    #[inline(never)]
     pub fn admit(
         &mut self,
         buffered: Buffered,
@@ -53,11 +54,12 @@ impl Fifos {
         let tail = self.tails.at(packet.input, packet.channel);
         let free_at = self.crossbar[packet.input.index()].input_free_at.max(ports[output].free_at);
         let unopposed = !tail.has_head && self.crossbar[output.index()].heads.is_empty();
-        if unopposed && free_at <= cx.now() && ports.has_credit(hop, network, cx) {
+        let has_credit = ports.has_credit(hop, network, cx);
+        if unopposed && free_at <= cx.now() && has_credit {
             self.crossbar[packet.input.index()].input_free_at = ports.forward(&packet, hop, network, cx);
             return Ok(());
         }
-        ports.hold(&buffered, network, cx)?;
+        ports.hold(&packet, hop, !has_credit, network, cx)?;
         if std::mem::replace(&mut tail.has_head, true) {
             tail.packets.push_back(buffered);
         } else {

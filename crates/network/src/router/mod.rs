@@ -8,6 +8,7 @@
 pub mod design;
 mod fifo;
 mod hello;
+mod linked_queues;
 mod per_channel;
 mod ports;
 mod route_view;
@@ -73,7 +74,7 @@ impl Router {
         });
         let ports = Ports::new(to_routers.chain(to_endpoints).collect());
         let queues = match network.router.queueing {
-            Queueing::Voq => Queues::Voq(OutputQueues::default()),
+            Queueing::Voq => Queues::Voq(OutputQueues::new(ports.all.len())),
             Queueing::Fifo => Queues::Fifo(Fifos::new(ports.all.len())),
         };
         Self {
@@ -197,17 +198,18 @@ impl Router {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let buffered = Buffered { packet: *packet, hop };
         if network.links.mixed {
-            let lag = self.ports.lag(arrived.input, buffered.hop.output, buffered.hop.bytes, network, cx);
+            let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
             if lag > Time::ZERO {
                 cx.schedule(lag, Event::Arrival(*arrived));
                 return Ok(());
             }
         }
         match &mut self.queues {
-            Queues::Voq(queues) => queues.admit(buffered, &mut self.ports, network, cx),
-            Queues::Fifo(fifos) => fifos.admit(buffered, &mut self.ports, network, cx),
+            Queues::Voq(queues) => queues.admit(packet, hop, &mut self.ports, network, cx),
+            Queues::Fifo(fifos) => {
+                fifos.admit(Buffered { packet: *packet, hop }, &mut self.ports, network, cx)
+            }
         }
     }
 
@@ -225,7 +227,14 @@ impl Router {
     pub fn anticipate(&self, event: &Event, network: &Network) {
         let fetch = |port: u16| self.ports.all.get(usize::from(port)).map_or((), prefetch_one);
         match *event {
-            Event::Credit { port, .. } => fetch(port.0),
+            Event::Credit { port, channel, .. } => {
+                fetch(port.0);
+                if let Queues::Voq(queues) = &self.queues
+                    && let Some(first) = queues.first(port, channel)
+                {
+                    prefetch_one(first);
+                }
+            }
             Event::Arrival(packet) => {
                 fetch(packet.input.0);
                 match network.placement.home(packet.destination) {

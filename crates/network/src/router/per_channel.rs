@@ -1,4 +1,4 @@
-//! A value for each virtual channel of each port, which takes no room until it is used.
+//! A value for each virtual channel of each port. A channel takes no room until it or a higher one is used.
 
 use std::fmt::{self, Debug};
 
@@ -10,37 +10,49 @@ use crate::ids::{Channel, PortId};
 #[derive(Serialize, Deserialize, Portable)]
 pub struct PerChannel<T> {
     /// By channel, then by port.
-    rows: Vec<Vec<T>>,
-}
-
-impl<T> Default for PerChannel<T> {
-    fn default() -> Self {
-        Self { rows: Vec::new() }
-    }
+    values: Vec<T>,
+    ports: usize,
 }
 
 impl<T: Default> PerChannel<T> {
-    #[inline(never)]
+    pub fn new(ports: usize) -> Self {
+        Self { values: Vec::new(), ports }
+    }
+
+    pub fn ports(&self) -> usize {
+        self.ports
+    }
+
+    #[inline(always)]
     pub fn at(&mut self, port: PortId, channel: Channel) -> &mut T {
-        grown(grown(&mut self.rows, channel.index()), port.index())
+        let place = channel.index() * self.ports + port.index();
+        if place >= self.values.len() {
+            self.grow(channel);
+        }
+        &mut self.values[place]
+    }
+
+    /// A value that has its room.
+    #[inline(always)]
+    pub fn get(&self, port: PortId, channel: Channel) -> Option<&T> {
+        self.values.get(channel.index() * self.ports + port.index())
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn grow(&mut self, channel: Channel) {
+        let length = (channel.index() + 1) * self.ports;
+        self.values.reserve_exact(length - self.values.len());
+        self.values.resize_with(length, T::default);
     }
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
-        self.rows.iter().flatten()
+        self.values.iter()
     }
-}
 
-#[inline]
-fn grown<T: Default>(list: &mut Vec<T>, place: usize) -> &mut T {
-    if list.len() <= place {
-        grow(list, place + 1);
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.values.iter_mut()
     }
-    &mut list[place]
-}
-
-#[cold]
-fn grow<T: Default>(list: &mut Vec<T>, length: usize) {
-    list.resize_with(length, T::default);
 }
 
 /// Shows only the values that are in use.
@@ -48,7 +60,7 @@ impl<T: Debug + Default> Debug for PerChannel<T> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let unused = format!("{:?}", T::default());
         let mut map = f.debug_map();
-        for (channel, row) in self.rows.iter().enumerate() {
+        for (channel, row) in self.values.chunks(self.ports.max(1)).enumerate() {
             for (port, value) in row.iter().enumerate().filter(|(_, value)| format!("{value:?}") != unused) {
                 map.entry(&(PortId(port as u16), Channel(channel as u8)), value);
             }

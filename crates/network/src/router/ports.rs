@@ -41,10 +41,10 @@ impl Ports {
     pub fn new(all: Vec<Port>) -> Self {
         Self {
             counters: vec![PortCounters::default(); all.len()],
+            more_owed: PerChannel::new(all.len()),
+            held: PerChannel::new(all.len()),
             all,
             duplicates_next_credit: false,
-            more_owed: PerChannel::default(),
-            held: PerChannel::default(),
             head_at: Vec::new(),
         }
     }
@@ -81,8 +81,7 @@ impl Ports {
 
     /// How much longer a packet must wait before it leaves by a faster link, for its tail to keep up with
     /// its head. It then arrives again, from the router itself, and may be given a link that is faster still.
-    #[cold]
-    #[inline(never)]
+    #[inline]
     pub fn lag(
         &mut self,
         input: PortId,
@@ -159,23 +158,23 @@ impl Ports {
         }
     }
 
-    /// Counts a packet that has to wait.
+    /// Counts a packet that has to wait. It is *stalled* if it lacks its credit.
+    #[inline(always)]
     pub fn hold(
         &mut self,
-        buffered: &Buffered,
+        packet: &Packet,
+        hop: Hop,
+        is_stalled: bool,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let &Buffered { packet, hop: hop @ Hop { bytes, output, .. } } = buffered;
-        let input_channel = packet.channel;
-        let (held, buffer) = (self.held.at(packet.input, input_channel), network.router.buffer);
+        let (&Packet { input, channel: input_channel, .. }, Hop { bytes, output, .. }) = (packet, hop);
+        let (held, buffer) = (self.held.at(input, input_channel), network.router.buffer);
         ensure!(
             *held + bytes <= buffer,
-            "a packet came for a full buffer: {input_channel:?} of {:?} already holds {held}B of {buffer}B",
-            packet.input
+            "a packet came for a full buffer: {input_channel:?} of {input:?} already holds {held}B of {buffer}B"
         );
         *held += bytes;
-        let is_stalled = !self.has_credit(hop, network, cx);
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
         port.credits.await_credit(cx);
@@ -184,6 +183,7 @@ impl Ports {
     }
 
     /// [Forwards](Self::forward) a packet that was [held](Self::hold).
+    #[inline(always)]
     pub fn release(
         &mut self,
         Buffered { packet, hop }: &Buffered,
