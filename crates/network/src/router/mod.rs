@@ -8,7 +8,6 @@
 pub mod design;
 mod fifo;
 mod hello;
-mod linked_queues;
 mod per_channel;
 mod ports;
 mod route_view;
@@ -229,10 +228,8 @@ impl Router {
         match *event {
             Event::Credit { port, channel, .. } => {
                 fetch(port.0);
-                if let Queues::Voq(queues) = &self.queues
-                    && let Some(first) = queues.first(port, channel)
-                {
-                    prefetch_one(first);
+                if let Queues::Voq(queues) = &self.queues {
+                    queues.anticipate_credit(port, channel);
                 }
             }
             Event::Arrival(packet) => {

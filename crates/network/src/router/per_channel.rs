@@ -19,10 +19,6 @@ impl<T: Default> PerChannel<T> {
         Self { values: Vec::new(), ports }
     }
 
-    pub fn ports(&self) -> usize {
-        self.ports
-    }
-
     #[inline(always)]
     pub fn at(&mut self, port: PortId, channel: Channel) -> &mut T {
         let place = channel.index() * self.ports + port.index();
@@ -48,10 +44,6 @@ impl<T: Default> PerChannel<T> {
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.values.iter()
-    }
-
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.values.iter_mut()
     }
 }
 

@@ -3,25 +3,36 @@
 //! Each output serves packets in the order in which they got their credit, and each of its channels
 //! gives out credit in order of arrival.
 
+use std::collections::VecDeque;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable};
+use warpsim_model::{Impossible, Portable, prefetch_one};
 
-use super::linked_queues::LinkedQueues;
+use super::per_channel::PerChannel;
 use super::ports::{Buffered, Ports};
+use crate::capacity::ReleaseSpare;
 use crate::ids::{Channel, PortId};
 use crate::packet::Packet;
 use crate::port::Hop;
 use crate::{Context, Network};
 
-/// The packets that wait for a credit, by output.
+/// A queue that has no packets keeps its allocation for its next use, if that holds no more than so many.
+const KEPT_ROOM: usize = 4;
+
+/// The packets that wait for a credit. A channel of an output has a queue only while it has such packets.
 #[derive(Serialize, Deserialize, Portable)]
-pub struct OutputQueues(LinkedQueues<Buffered>);
+pub struct OutputQueues {
+    /// One more than the place of its queue, or zero.
+    numbers: PerChannel<u32>,
+    queues: Vec<VecDeque<Buffered>>,
+    /// The numbers of the queues that are empty. The last is used first, since it is still in the cache.
+    spare: Vec<u32>,
+}
 
 impl OutputQueues {
     pub fn new(ports: usize) -> Self {
-        Self(LinkedQueues::new(ports))
+        Self { numbers: PerChannel::new(ports), queues: Vec::new(), spare: Vec::new() }
     }
 
     /// Forwards a packet that has just come if it can go at once, and else queues it.
@@ -35,12 +46,22 @@ impl OutputQueues {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let has_credit = ports.has_credit(hop, network, cx);
-        if has_credit && (ports[hop.output].waiting == 0 || self.first(hop.output, hop.channel).is_none()) {
+        if has_credit && (ports[hop.output].waiting == 0 || self.queue(hop.output, hop.channel).is_none()) {
             ports.forward(packet, hop, network, cx);
             return Ok(());
         }
         ports.hold(packet, hop, !has_credit, network, cx)?;
-        self.0.push(hop.output, hop.channel, || Buffered { packet: *packet, hop });
+        let number = self.numbers.at(hop.output, hop.channel);
+        if *number == 0 {
+            *number = self.spare.pop().unwrap_or_else(|| {
+                self.queues.push(VecDeque::new());
+                self.queues.len() as u32
+            });
+        }
+        let queue = &mut self.queues[*number as usize - 1];
+        // With room made first, the packet is written straight to its place.
+        queue.reserve(1);
+        queue.push_back(Buffered { packet: *packet, hop });
         Ok(())
     }
 
@@ -54,23 +75,41 @@ impl OutputQueues {
         network: &Network,
         cx: &mut Context,
     ) {
-        while let Some(first) = self.first(output, channel)
-            && ports.has_credit(first.hop, network, cx)
-        {
+        let number = self.numbers.at(output, channel);
+        let Some(queue) = self.queues.get_mut((*number as usize).wrapping_sub(1)) else { return };
+        while let Some(first) = queue.front() {
+            if !ports.has_credit(first.hop, network, cx) {
+                return queue.release_spare();
+            }
             ports.release(first, network, cx);
-            self.0.pop(output, channel);
+            queue.pop_front();
+        }
+        if queue.capacity() > KEPT_ROOM {
+            *queue = VecDeque::new();
+        }
+        self.spare.push(std::mem::take(number));
+    }
+
+    /// Prefetches the packets that a credit will probably release, or be too small for.
+    #[inline]
+    pub fn anticipate_credit(&self, output: PortId, channel: Channel) {
+        let Some(queue) = self.queue(output, channel) else { return };
+        for place in [0, 1] {
+            queue.get(place.min(queue.len() - 1)).map_or((), prefetch_one)
         }
     }
 
-    /// The packet that is next in line for a channel's credit.
     #[inline(always)]
-    pub fn first(&self, output: PortId, channel: Channel) -> Option<&Buffered> {
-        self.0.first(output, channel)
+    fn queue(&self, output: PortId, channel: Channel) -> Option<&VecDeque<Buffered>> {
+        self.queues.get((*self.numbers.get(output, channel)? as usize).wrapping_sub(1))
     }
 
     /// By channel, then by output.
     pub fn buffered(&self) -> impl Iterator<Item = &Buffered> {
-        self.0.iter()
+        self.numbers
+            .values()
+            .filter(|&&number| number > 0)
+            .flat_map(|&number| &self.queues[number as usize - 1])
     }
 }
 
