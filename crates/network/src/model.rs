@@ -117,7 +117,7 @@ impl Model for Network {
     #[inline]
     fn warm_up(&self, device: &Device) {
         match device {
-            Device::Router(router) => warpsim_model::touch(&router.ports.all),
+            Device::Router(router) => router.warm_up(),
             Device::Endpoint(endpoint) => endpoint.anticipate(&Event::Timeout),
         }
     }

@@ -135,6 +135,6 @@ impl Fifos {
     }
 
     pub fn buffered(&self) -> impl Iterator<Item = &Buffered> {
-        self.heads().chain(self.tails.values().flat_map(|tail| &tail.packets))
+        self.heads().chain(self.tails.values().iter().flat_map(|tail| &tail.packets))
     }
 }

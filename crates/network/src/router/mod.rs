@@ -14,7 +14,7 @@ mod route_view;
 mod voq;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, prefetch_one};
+use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
 
 use self::fifo::Fifos;
 use self::hello::HelloState;
@@ -243,6 +243,18 @@ impl Router {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Brings into the cache what a busy turn will need.
+    #[inline]
+    pub fn warm_up(&self) {
+        touch(&self.ports.all);
+        if let Queues::Voq(queues) = &self.queues
+            && !queues.is_empty()
+        {
+            self.ports.warm_up_for_waiting();
+            queues.warm_up();
         }
     }
 

@@ -42,8 +42,8 @@ impl<T: Default> PerChannel<T> {
         self.values.resize_with(length, T::default);
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &T> {
-        self.values.iter()
+    pub fn values(&self) -> &[T] {
+        &self.values
     }
 }
 

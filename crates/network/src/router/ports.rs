@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credit, Credits, Impossible, Portable, Time, ensure};
+use warpsim_model::{Credit, Credits, Impossible, Portable, Time, ensure, touch};
 
 use super::per_channel::PerChannel;
 use crate::event::Event;
@@ -196,6 +196,12 @@ impl Ports {
             port.credits.stop_awaiting();
         }
         self.forward(packet, *hop, network, cx)
+    }
+
+    /// Brings into the cache what only packets that wait need.
+    pub fn warm_up_for_waiting(&self) {
+        touch(&self.counters);
+        touch(self.held.values());
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, prefetch_one};
+use warpsim_model::{Impossible, Portable, prefetch_one, touch};
 
 use super::per_channel::PerChannel;
 use super::ports::{Buffered, Ports};
@@ -19,6 +19,9 @@ use crate::{Context, Network};
 
 /// A queue that has no packets keeps its allocation for its next use, if that holds no more than so many.
 const KEPT_ROOM: usize = 4;
+
+/// So many of a queue's packets may well leave in one turn.
+const WARM_PACKETS: usize = 6;
 
 /// The packets that wait for a credit. A channel of an output has a queue only while it has such packets.
 #[derive(Serialize, Deserialize, Portable)]
@@ -99,6 +102,18 @@ impl OutputQueues {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.spare.len() == self.queues.len()
+    }
+
+    /// Brings the first packets of every queue into the cache. Each would otherwise take three misses in a row.
+    pub fn warm_up(&self) {
+        touch(self.numbers.values());
+        for (front, _) in self.queues.iter().map(VecDeque::as_slices) {
+            touch(&front[..front.len().min(WARM_PACKETS)]);
+        }
+    }
+
     #[inline(always)]
     fn queue(&self, output: PortId, channel: Channel) -> Option<&VecDeque<Buffered>> {
         self.queues.get((*self.numbers.get(output, channel)? as usize).wrapping_sub(1))
@@ -108,6 +123,7 @@ impl OutputQueues {
     pub fn buffered(&self) -> impl Iterator<Item = &Buffered> {
         self.numbers
             .values()
+            .iter()
             .filter(|&&number| number > 0)
             .flat_map(|&number| &self.queues[number as usize - 1])
     }
