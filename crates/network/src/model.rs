@@ -16,10 +16,6 @@ use crate::{Context, Network};
 /// The state of one LP.
 #[derive(Serialize, Deserialize, Portable)]
 #[repr(u8)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "most LPs are endpoints, and a box would cost each a cache miss"
-)]
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
