@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, Warning, schema_of};
 
 use crate::endpoint::transport::Transport;
+use crate::ethernet::frame::Frame;
 use crate::faults::Faults;
 use crate::footprint::Footprint;
 use crate::inventory::Inventory;
@@ -16,29 +17,33 @@ use crate::report::Recording;
 use crate::router::design::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
 use crate::scenario::FaultKind;
-use crate::traffic::{AnyPattern, Fabric, Volume};
-use crate::{Network, Scenario, round_trip, routing, topology, traffic};
+use crate::traffic::{AnyPattern, EntryKeys, Fabric, Volume};
+use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 15;
+    const VERSION: u32 = 16;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
+        let is_ethernet = ethernet::design::Fabric::is_wanted(&given)?;
         let mut transport = Transport::new(&given.transport)?;
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let router = RouterDesign::new(&given.router, transport.largest_packet())?;
         let mut links =
-            Links::new(given.links, router.delay + router.credit_delay, transport.largest_packet())?;
+            Links::new(given.links.clone(), router.delay + router.credit_delay, transport.largest_packet())?;
         let kinds = Kinds::installed();
         let (routing, keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
-        let rule =
-            (routing.build)(&keys, &routing::Blueprint { largest_packet, buffer: given.router.buffer })?;
+        let rule = (routing.build)(
+            &keys,
+            &routing::Blueprint { largest_packet, buffer: Bytes(router.buffer.into()) },
+        )?;
         let (topology, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
         let blueprint = &mut topology::Blueprint { paths: rule.traits().paths, links: &mut links, inputs };
         let topology = (topology.build)(&keys, blueprint)?;
+        let topology = topology::slow::apply(topology, &mut links)?;
         links.report_unused_latencies(inputs);
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
@@ -53,6 +58,8 @@ impl FromScenario for Network {
             least_delay: router.least_delay(&links, transport.wire_bytes(0), overhead),
             traffic: Vec::new(),
             traffic_awaits_acks: false,
+            classes: Vec::new(),
+            ethernet: None,
             topology,
             placement,
             links,
@@ -66,6 +73,12 @@ impl FromScenario for Network {
         network.traffic = entries
             .map(|(number, entry)| network.build_pattern(number, entry, inputs))
             .collect::<Result<_, _>>()?;
+        network.classes = priority_classes(&given, is_ethernet, inputs)?;
+        if is_ethernet {
+            let fabric = ethernet::design::Fabric::new(&given, network.parts(), inputs)?;
+            network.transport.retransmit_after = fabric.nic.timeout;
+            network.ethernet = Some(Box::new(fabric));
+        }
         network.recording.fit_to(&network.traffic);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         if network.transport.reliable && !inputs.was_validated() {
@@ -92,10 +105,13 @@ impl FromScenario for Network {
                 "{}: {} routers, {} endpoints, {} links between routers",
                 shape.name, shape.routers, shape.endpoints, shape.links
             ),
-            format!(
-                "{} routing; virtual channels needed: {}{detours}",
-                self.routing.name, self.routing.channels.classes
-            ),
+            match &self.ethernet {
+                Some(fabric) => format!("{} routing; {}", self.routing.name, fabric.describe()),
+                None => format!(
+                    "{} routing; virtual channels needed: {}{detours}",
+                    self.routing.name, self.routing.channels.classes
+                ),
+            },
             format!(
                 "{:.0} messages in {:.0} packets",
                 self.total(|volume| volume.messages),
@@ -120,6 +136,23 @@ impl FromScenario for Network {
     fn footprint_caveats(&self) -> Vec<String> {
         Footprint::new(self).caveats()
     }
+}
+
+fn priority_classes(
+    given: &Scenario,
+    is_ethernet: bool,
+    inputs: &mut dyn Inputs,
+) -> Result<Vec<u8>, Invalid> {
+    let class = |(number, entry)| {
+        let path = format!("traffic.{number}");
+        let (_, given) = Kinds::installed().patterns.select(entry, Keys(&path))?;
+        let class = given.parse::<EntryKeys>()?.class;
+        if class > 0 && !is_ethernet {
+            inputs.ignore(&format!("{path}.class"), "a credit router has no priority classes");
+        }
+        Ok(Keys(&path).within("class", class, 0..=u64::from(Frame::CLASSES) - 1)? as u8)
+    };
+    given.traffic.iter().enumerate().map(class).collect()
 }
 
 impl Network {

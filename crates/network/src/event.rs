@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bytes, Credit, Impossible, Packed, Portable, Time, impossible};
 use zerocopy::IntoBytes;
 
+use crate::ethernet::frame::{Frame, Kind, Signal};
 use crate::ids::{Channel, EndpointId, EntryId, PortId};
 use crate::packet::{Leg, Packet};
 
@@ -16,13 +17,20 @@ pub enum Event {
     /// has arrived.
     Arrival(Packet),
     /// So many bytes of the buffer at the far end of a port are free again.
-    Credit { port: PortId, channel: Channel, bytes: u32 },
+    Credit {
+        port: PortId,
+        channel: Channel,
+        bytes: u32,
+    },
     /// A port for which a packet waits may have become free.
     Wake(PortId),
     /// A source has begun to transmit a message to this endpoint.
     Manifest(Announcement),
     /// A traffic pattern's timer.
-    Traffic { entry: EntryId, tag: u32 },
+    Traffic {
+        entry: EntryId,
+        tag: u32,
+    },
     /// An endpoint's oldest unacknowledged packet may be overdue.
     Timeout,
     /// It is time for a router to greet its neighbours.
@@ -32,7 +40,13 @@ pub enum Event {
     /// One of the scenario's faults.
     Fault(Fault),
     /// A transmission of a data packet to this endpoint has been [dropped](crate::loss).
-    Loss { source: EndpointId, sequence: u32 },
+    Loss {
+        source: EndpointId,
+        sequence: u32,
+    },
+    /// In an Ethernet fabric: a frame has come through a switch's delay, or its last bit has reached an endpoint.
+    Frame(Frame),
+    Signal(Signal),
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -51,6 +65,13 @@ impl Event {
         "greeting",
         "fault",
         "loss",
+        "trimmed",
+        "request",
+        "nack",
+        "grant",
+        "pause",
+        "resume",
+        "close",
     ];
 
     #[cold]
@@ -70,6 +91,19 @@ impl Event {
             Self::Greeting(_) => 8,
             Self::Fault(_) => 9,
             Self::Loss { .. } => 10,
+            Self::Frame(frame) => match frame.kind() {
+                Kind::Data => 0,
+                Kind::Ack => 1,
+                Kind::Trimmed => 11,
+                Kind::Request => 12,
+                Kind::Nack => 13,
+                Kind::Grant => 14,
+            },
+            Self::Signal(Signal::Pace { .. } | Signal::NextGrant) => 3,
+            Self::Signal(Signal::Timeout { .. }) => 6,
+            Self::Signal(Signal::Pause { .. }) => 15,
+            Self::Signal(Signal::Resume { .. }) => 16,
+            Self::Signal(Signal::Close { .. }) => 17,
         }
     }
 }
@@ -92,6 +126,8 @@ impl Hash for Event {
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
             Self::Loss { source, sequence } => (source, sequence).hash(hasher),
+            Self::Frame(frame) => hasher.write(frame.as_bytes()),
+            Self::Signal(signal) => signal.hash(hasher),
         }
     }
 }
@@ -101,6 +137,8 @@ impl Hash for Event {
 const CREDIT: u8 = 4;
 const MANIFEST: u8 = 5;
 const GREETING: u8 = 6;
+const DATA_FRAME: u8 = 7;
+const CONTROL_FRAME: u8 = 8;
 
 impl warpsim_model::Event for Event {
     #[inline]
@@ -148,6 +186,10 @@ impl warpsim_model::Event for Event {
                 let [low, high] = Packed::split(sequence);
                 Some(Packed::new(GREETING, [port.0.into(), low, high]).on_link())
             }
+            Self::Frame(frame) => {
+                let form = if frame.kind() == Kind::Data { DATA_FRAME } else { CONTROL_FRAME };
+                Some(Packed::new(form, frame.to_fields()).on_link())
+            }
             _ => None,
         }
     }
@@ -170,6 +212,7 @@ impl warpsim_model::Event for Event {
             (GREETING, [port, low, high, ..]) => {
                 Self::Greeting(Greeting { port: PortId(port as u16), sequence: Packed::join(low, high) })
             }
+            (DATA_FRAME | CONTROL_FRAME, _) => Self::Frame(Frame::from_fields(&packed.fields)?),
             _ => return None,
         })
     }

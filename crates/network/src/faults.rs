@@ -10,7 +10,7 @@ use crate::event::{Event, Fault};
 use crate::ids::{PortId, RouterId};
 use crate::keys::{HORIZON, Keys};
 use crate::placement::Placement;
-use crate::scenario::{self, FaultKind, Scenario, TransportKind};
+use crate::scenario::{self, FaultKind, RouterKind, Scenario, TransportKind};
 use crate::topology::{Topology, far_end, wires};
 
 /// The first of the seed's streams from which random links are drawn.
@@ -38,9 +38,10 @@ impl Faults {
             planner.add(fault, Keys(&path), Random::new(given.seed, STREAMS + number))?;
             planner.faults.due.push(fault.at);
             let lacks = match fault.kind {
-                FaultKind::DuplicateAck if given.transport.kind == TransportKind::None => {
+                FaultKind::DuplicateAck if given.transport.kind != TransportKind::Reliable => {
                     "a reliable transport"
                 }
+                FaultKind::DuplicateCredit if given.router.kind != RouterKind::Credit => "credit routers",
                 FaultKind::StaleHello if given.hello.is_none() => "[hello]",
                 _ => continue,
             };

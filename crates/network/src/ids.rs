@@ -9,7 +9,7 @@ macro_rules! identity {
     ($(#[$doc:meta])* $name:ident($number:ty), $word:literal) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Portable)]
-        #[derive(zerocopy::IntoBytes, zerocopy::TryFromBytes, zerocopy::Immutable)]
+        #[derive(zerocopy::IntoBytes, zerocopy::FromBytes, zerocopy::Immutable)]
         #[repr(transparent)]
         pub struct $name(#[doc = "The number."] pub $number);
 

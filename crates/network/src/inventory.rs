@@ -13,7 +13,8 @@ pub struct Inventory {
     /// The ports of the largest router, wired or not.
     max_radix: u32,
     links: LinkCounts,
-    /// The input buffers of the largest router: one for each virtual channel of each port.
+    /// The input buffers of the largest router: one for each virtual channel of each port. In an Ethernet switch,
+    /// the room for data.
     buffer_bytes_per_router: u64,
     /// In one direction. It is known only for topologies that have a formula for it.
     bisection_bandwidth_bps: Option<u64>,
@@ -39,9 +40,10 @@ impl Inventory {
             routers: shape.routers,
             max_radix,
             links: LinkCounts { endpoint: shape.endpoints.into(), local: shape.links - global, global },
-            buffer_bytes_per_router: u64::from(max_radix)
-                * u64::from(routing.channels.count)
-                * u64::from(router.buffer),
+            buffer_bytes_per_router: match &network.ethernet {
+                Some(fabric) => fabric.switch.buffer_bytes(max_radix),
+                None => u64::from(max_radix) * u64::from(routing.channels.count) * u64::from(router.buffer),
+            },
             bisection_bandwidth_bps: topology
                 .bisection_links()
                 .and_then(|cut| cut.checked_mul(links.given.bandwidth.0)),

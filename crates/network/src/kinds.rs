@@ -1,10 +1,11 @@
-//! The topologies, routing rules and traffic patterns that this program has.
+//! The topologies, routing rules, traffic patterns and congestion controls that this program has.
 
 use std::sync::OnceLock;
 
 use serde_json::Value;
 use warpsim_model::{Invalid, Malformed};
 
+use crate::congestion::{self, AnyControl, Control, dcqcn, fixed, nscc, rccc};
 use crate::key_set::{Both, KeySet};
 use crate::registry::{Given, Registry};
 use crate::routing::rules::{adaptive, minimal, spray, two_choices, ugal, valiant};
@@ -15,13 +16,15 @@ use crate::topology::{self, Topology, clos, dragonfly, dragonfly_plus, fat_tree,
 use crate::traffic::destinations::{incast, permutation, shift, uniform, zipf};
 use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, collective, rpc, trace};
 
+type BuildControl =
+    dyn Fn(&Given, &congestion::Blueprint) -> Result<Box<dyn AnyControl>, Invalid> + Send + Sync;
 type BuildPattern =
     dyn Fn(&Given, &mut traffic::Blueprint) -> Result<Box<dyn AnyPattern>, Invalid> + Send + Sync;
 type BuildTopology =
     dyn Fn(&Given, &mut topology::Blueprint) -> Result<Box<dyn Topology>, Invalid> + Send + Sync;
 type BuildRule = dyn Fn(&Given, &routing::Blueprint) -> Result<Box<dyn AnyRule>, Invalid> + Send + Sync;
 
-/// The values that the `kind` of `[topology]`, `[routing]` and `[[traffic]]` can have.
+/// The values that the `kind` of `[topology]`, `[routing]`, `[[traffic]]` and `transport.congestion_control` can have.
 ///
 /// Each has a name, a sentence for the schema and the reference, and a function that builds it from its
 /// [keys](KeySet). A program adds its own to the [built-in](Self::built_in) ones, and [installs](Self::install) them.
@@ -29,6 +32,7 @@ pub struct Kinds {
     pub(crate) topologies: Registry<BuildTopology>,
     pub(crate) rules: Registry<BuildRule>,
     pub(crate) patterns: Registry<BuildPattern>,
+    pub(crate) controls: Registry<BuildControl>,
     states: Vec<StateType>,
 }
 
@@ -41,6 +45,7 @@ impl Kinds {
             topologies: Registry::new("The shape of the network.", None),
             rules: Registry::new("The rule.", Some("minimal")),
             patterns: Registry::new("The pattern.", None),
+            controls: Registry::new("The algorithm.", None),
             states: Vec::new(),
         }
         .topology("dragonfly", dragonfly::ABOUT, dragonfly::Dragonfly::new)
@@ -52,6 +57,7 @@ impl Kinds {
         .topology("hyperx", hyperx::ABOUT, hyperx::HyperX::new)
         .topology("graph", graph::ABOUT, graph::Graph::new)
         .routing("minimal", minimal::ABOUT, minimal::Minimal::new)
+        .routing("ecmp", minimal::ABOUT_ECMP, minimal::Minimal::new)
         .routing("spray", spray::ABOUT, spray::Spray::new)
         .routing("adaptive", adaptive::ABOUT, adaptive::Adaptive::new)
         .routing("two-choices", two_choices::ABOUT, two_choices::TwoChoices::new)
@@ -66,6 +72,10 @@ impl Kinds {
         .traffic("allreduce", collective::ABOUT_ALLREDUCE, collective::Collective::allreduce)
         .traffic("alltoall", collective::ABOUT_ALLTOALL, collective::Collective::alltoall)
         .traffic("trace", trace::ABOUT, trace::Trace::new)
+        .congestion_control("nscc", nscc::ABOUT, nscc::Nscc::new)
+        .congestion_control("rccc", rccc::ABOUT, rccc::Rccc::new)
+        .congestion_control("dcqcn", dcqcn::ABOUT, dcqcn::Dcqcn::new)
+        .congestion_control("none", fixed::ABOUT, fixed::FixedWindow::new)
     }
 
     /// Adds a value of `topology.kind`.
@@ -109,6 +119,20 @@ impl Kinds {
         self
     }
 
+    /// Adds a value of `transport.congestion_control`.
+    pub fn congestion_control<K: KeySet + 'static, C: Control + 'static>(
+        mut self,
+        name: &'static str,
+        about: &'static str,
+        new: fn(K, &congestion::Blueprint) -> Result<C, Invalid>,
+    ) -> Self {
+        let build: Box<BuildControl> =
+            Box::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
+        self.controls.add::<K>(name, about, build);
+        self.states.push(StateType::of::<C::State>());
+        self
+    }
+
     /// Makes these the kinds of every [`Network`](crate::Network) in this program. Call it first thing in `main`,
     /// since hosts and workers start there too. A program that does not has the built-in kinds.
     ///
@@ -132,6 +156,11 @@ impl Kinds {
     pub(crate) fn check(&self, given: &Scenario) -> Result<(), Malformed> {
         self.topologies.check(&given.topology).map_err(|error| error.within("topology"))?;
         self.rules.check(&given.routing).map_err(|error| error.within("routing"))?;
+        if let Some(control) = &given.transport.congestion_control {
+            self.controls
+                .check_choice(control)
+                .map_err(|error| error.within("congestion_control").within("transport"))?;
+        }
         for (number, entry) in given.traffic.iter().enumerate() {
             self.patterns.check(entry).map_err(|error| error.within(number).within("traffic"))?;
         }
@@ -142,6 +171,7 @@ impl Kinds {
     pub(crate) fn describe(&self, tables: &mut Value) {
         self.topologies.describe(&mut tables["topology"]);
         self.rules.describe(&mut tables["routing"]);
+        self.controls.describe_choice(&mut tables["transport"]["properties"]["congestion_control"]);
         self.patterns.describe(&mut tables["traffic"]["items"]);
     }
 }

@@ -8,13 +8,15 @@
 //!                                 routing ─▶ topology           └─▶ report
 //! ```
 //!
-//! A program can add [`Kinds`] of its own: a [`topology`], a [`routing`] rule or a [`traffic`] pattern, through the
-//! same traits as the built-in ones. `docs/tutorial-extending.md` adds one of each.
+//! A program can add [`Kinds`] of its own: a [`topology`], a [`routing`] rule, a [`traffic`] pattern or a
+//! [`congestion`] control, through the same traits as the built-in ones. `docs/tutorial-extending.md` adds one of each.
 
 mod capacity;
+pub mod congestion;
 mod design;
 mod divisor;
 mod endpoint;
+mod ethernet;
 mod event;
 mod faults;
 mod footprint;
@@ -41,6 +43,7 @@ mod router;
 pub mod routing;
 mod scenario;
 mod shared_key;
+mod shortest_path;
 mod small_map;
 mod state;
 pub mod text_file;

@@ -102,7 +102,10 @@ impl Link {
 /// All the kinds of link that a topology asked for.
 pub struct Links {
     kinds: Vec<Link>,
-    numbers: BTreeMap<(Tier, Time, Bandwidth), LinkKind>,
+    /// For each kind, the share of its rate that `links.slow` leaves it.
+    shares: Vec<f64>,
+    /// By tier, latency, bandwidth and the bits of that share.
+    numbers: BTreeMap<(Tier, Time, Bandwidth, u64), LinkKind>,
     pub given: scenario::Links,
     /// For each tier, whether any link has the latency that the scenario gives it.
     uses_latency: [bool; 3],
@@ -119,6 +122,7 @@ impl Links {
         Keys("links").within("loss", Some(given.loss), 0.0..=1.0)?;
         Ok(Self {
             kinds: Vec::new(),
+            shares: Vec::new(),
             numbers: BTreeMap::new(),
             given,
             uses_latency: [false; 3],
@@ -163,7 +167,25 @@ impl Links {
     }
 
     pub fn custom(&mut self, tier: Tier, latency: Time, bandwidth: Bandwidth) -> Result<LinkKind, Invalid> {
-        if let Some(&kind) = self.numbers.get(&(tier, latency, bandwidth)) {
+        self.add(tier, latency, bandwidth, 1.0)
+    }
+
+    /// The same kind of link at a `share` of its rate.
+    pub fn slowed(&mut self, kind: LinkKind, share: f64) -> Result<LinkKind, Invalid> {
+        let Link { tier, latency, bandwidth, .. } = self[kind];
+        let slower = Bandwidth((bandwidth.0 as f64 * share).round() as u64).max(*BANDWIDTHS.start());
+        self.add(tier, latency, slower, slower.0 as f64 / bandwidth.0 as f64)
+    }
+
+    fn add(
+        &mut self,
+        tier: Tier,
+        latency: Time,
+        bandwidth: Bandwidth,
+        share: f64,
+    ) -> Result<LinkKind, Invalid> {
+        let key = (tier, latency, bandwidth, share.to_bits());
+        if let Some(&kind) = self.numbers.get(&key) {
             return Ok(kind);
         }
         let Ok(number) = self.kinds.len().try_into() else {
@@ -179,12 +201,17 @@ impl Links {
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);
         self.mixed |= self.kinds.first().is_some_and(|first| first.bandwidth != bandwidth);
         self.kinds.push(link);
-        self.numbers.insert((tier, latency, bandwidth), LinkKind(number));
+        self.shares.push(share);
+        self.numbers.insert(key, LinkKind(number));
         Ok(LinkKind(number))
     }
 
     pub(crate) fn kinds(&self) -> &[Link] {
         &self.kinds
+    }
+
+    pub(crate) fn shares(&self) -> &[f64] {
+        &self.shares
     }
 
     /// The least latency of any link between routers.

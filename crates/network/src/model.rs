@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Credits, Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
 
 use crate::endpoint::Endpoint;
+use crate::ethernet::device;
 use crate::event::Event;
 use crate::placement::Node;
 use crate::report::totals::{self, Tally, Totals};
-use crate::report::{Observation, summary, tables};
+use crate::report::{Observation, ethernet, summary, tables};
 use crate::router::Router;
 use crate::{Context, Network};
 
@@ -19,13 +20,18 @@ use crate::{Context, Network};
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
+    Ethernet(device::Device),
 }
+
+// An Ethernet device must not make the others' LPs larger.
+const _: () = assert!(size_of::<device::Device>() <= size_of::<Endpoint>());
 
 impl fmt::Debug for Device {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Router(router) => router.fmt(f),
             Self::Endpoint(endpoint) => endpoint.fmt(f),
+            Self::Ethernet(device) => device.fmt(f),
         }
     }
 }
@@ -36,6 +42,9 @@ impl Network {
         let (bytes, ends) = match event {
             Event::Arrival(packet) => {
                 (self.transport.wire_bytes(packet.payload()), Some([packet.source, packet.destination]))
+            }
+            Event::Frame(frame) => {
+                (self.ethernet().wire_bytes(&frame), Some([frame.source(), frame.destination()]))
             }
             Event::Credit { bytes, .. } => (bytes, None),
             _ => (0, None),
@@ -68,6 +77,7 @@ impl Model for Network {
     fn start(&self, cx: &mut Context) -> Device {
         self.faults.plan(cx);
         match self.placement.node(cx.me()) {
+            node if self.ethernet.is_some() => Device::Ethernet(device::Device::start(node, self, cx)),
             Node::Router(id) => Device::Router(Router::start(id, self, cx)),
             Node::Endpoint(id) => Device::Endpoint(Endpoint::start(id, self, cx)),
         }
@@ -81,6 +91,7 @@ impl Model for Network {
         match device {
             Device::Router(router) => router.handle(event, self, cx),
             Device::Endpoint(endpoint) => endpoint.handle(event, self, cx),
+            Device::Ethernet(device) => device.handle(event, self, cx),
         }
     }
 
@@ -89,6 +100,7 @@ impl Model for Network {
         let ports = match device {
             Device::Router(router) => &mut router.ports.all[..],
             Device::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
+            Device::Ethernet(_) => return None,
         };
         // A credit is recorded by its handler.
         ports.get_mut(usize::from(port)).filter(|_| !self.recording.events).map(|port| &mut port.credits)
@@ -99,7 +111,7 @@ impl Model for Network {
     }
 
     fn lane(&self, device: &Device) -> u8 {
-        matches!(device, Device::Endpoint(_)).into()
+        matches!(device, Device::Endpoint(_) | Device::Ethernet(device::Device::Endpoint(_))).into()
     }
 
     #[inline(always)]
@@ -107,6 +119,7 @@ impl Model for Network {
         match device {
             Device::Router(router) => router.anticipate(event, self),
             Device::Endpoint(endpoint) => endpoint.anticipate(event),
+            Device::Ethernet(device) => device.anticipate(event, self),
         }
     }
 
@@ -115,6 +128,7 @@ impl Model for Network {
         match device {
             Device::Router(router) => router.warm_up(),
             Device::Endpoint(endpoint) => endpoint.anticipate(&Event::Timeout),
+            Device::Ethernet(device) => device.warm_up(),
         }
     }
 
@@ -123,10 +137,11 @@ impl Model for Network {
         totals::tally(observation, self, output);
     }
 
-    fn finish(&self, _: LpId, device: &Device, _: Time, output: &mut Output<Tally>) {
+    fn finish(&self, _: LpId, device: &Device, end: Time, output: &mut Output<Tally>) {
         match device {
             Device::Router(router) => tables::finish_router(router, self, output),
             Device::Endpoint(endpoint) => tables::finish_endpoint(endpoint, self, output),
+            Device::Ethernet(device) => ethernet::finish(device, end, self, output),
         }
     }
 

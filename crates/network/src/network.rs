@@ -3,8 +3,11 @@
 use warpsim_model::Time;
 
 use crate::endpoint::transport::Transport;
+use crate::ethernet::design::Fabric;
+use crate::ethernet::parts::Parts;
 use crate::faults::Faults;
-use crate::link::Links;
+use crate::ids::{EndpointId, PortId, RouterId};
+use crate::link::{LinkKind, Links};
 use crate::placement::Placement;
 use crate::report::Recording;
 use crate::router::design::{Hello, RouterDesign};
@@ -29,4 +32,40 @@ pub struct Network {
     pub(crate) recording: Recording,
     /// No event takes less from one router or endpoint to another.
     pub(crate) least_delay: Time,
+    /// The priority class of each traffic entry.
+    pub(crate) classes: Vec<u8>,
+    /// If its routers are Ethernet switches.
+    pub(crate) ethernet: Option<Box<Fabric>>,
+}
+
+impl Network {
+    /// For the devices of an Ethernet fabric.
+    #[inline(always)]
+    pub(crate) fn ethernet(&self) -> &Fabric {
+        self.ethernet.as_ref().expect("only an Ethernet fabric has Ethernet devices")
+    }
+
+    pub(crate) fn parts(&self) -> Parts<'_> {
+        let Self { topology, placement, links, router, routing, transport, classes, .. } = self;
+        Parts {
+            topology: &**topology,
+            placement,
+            links,
+            router,
+            routing,
+            transport,
+            planes: self.planes(),
+            classes,
+        }
+    }
+
+    pub(crate) fn planes(&self) -> u16 {
+        1
+    }
+
+    /// The router that an endpoint hangs on in a plane, that router's port, and the link to it.
+    pub(crate) fn uplink(&self, endpoint: EndpointId, _plane: u16) -> (RouterId, PortId, LinkKind) {
+        let (router, port) = self.placement.attachment(endpoint, &*self.topology);
+        (router, port, self.topology.endpoint_link(endpoint))
+    }
 }

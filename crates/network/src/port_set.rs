@@ -103,6 +103,24 @@ impl PortSet {
         self.pages().flat_map(Self::few)
     }
 
+    /// The port that is `share` / 2⁶⁴ of the way through the set, if it has any. Given a hash, that is ECMP's choice.
+    #[inline]
+    pub(crate) fn at_share(&self, share: u64) -> Option<PortId> {
+        let count: u32 = self.pages().map(|page| page.bits.count_ones()).sum();
+        let mut skipped = ((u128::from(share) * u128::from(count)) >> 64) as u32;
+        self.pages().find_map(|page| {
+            let (lowest, ones) = (page.bits.trailing_zeros(), page.bits.count_ones());
+            if skipped >= ones {
+                skipped -= ones;
+                None
+            } else if (page.bits >> lowest).trailing_ones() == ones {
+                Some(PortId((page.first + lowest + skipped) as u16))
+            } else {
+                page.few().nth(skipped as usize)
+            }
+        })
+    }
+
     /// Whether it has no more than `count` ports, all in its first page.
     #[inline(always)]
     pub(crate) fn has_at_most(&self, count: u32) -> bool {

@@ -4,7 +4,7 @@
 //! then finds its `kind`, and gives that kind the keys that are its own.
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value, json};
 use toml::Table;
 use warpsim_model::{Invalid, Malformed};
@@ -12,6 +12,7 @@ use warpsim_model::{Invalid, Malformed};
 use crate::key_set::{KeySet, missing_key};
 use crate::keys::Keys;
 use crate::shared_key;
+use crate::text_or_table::text_or_table;
 
 /// A table with a `kind`, as it is written.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -26,6 +27,32 @@ impl JsonSchema for KindTable {
 
     fn json_schema(_: &mut SchemaGenerator) -> Schema {
         json_schema!({ "type": "object" })
+    }
+}
+
+/// A key whose value is the name of a kind, or a table with a `kind` and that kind's keys.
+#[derive(Clone, Debug, JsonSchema)]
+#[schemars(with = "KindTable")]
+pub struct KindChoice {
+    pub table: KindTable,
+    is_name: bool,
+}
+
+impl KindChoice {
+    pub fn named(kind: &str) -> Self {
+        Self { table: KindTable(Table::from_iter([("kind".to_owned(), kind.into())])), is_name: true }
+    }
+}
+
+impl<'de> Deserialize<'de> for KindChoice {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = "a name in quotes, or { kind = \"NAME\", … }";
+        text_or_table(
+            deserializer,
+            expected,
+            |name: String| Self::named(&name),
+            |table| Self { table, is_name: false },
+        )
     }
 }
 
@@ -107,6 +134,13 @@ impl<Build: ?Sized> Registry<Build> {
         Ok(chosen)
     }
 
+    /// The same for a key that may be just a name.
+    pub fn check_choice(&self, choice: &KindChoice) -> Result<(), Malformed> {
+        let at_key =
+            |error: Malformed| if choice.is_name { Malformed { path: Vec::new(), ..error } } else { error };
+        self.check(&choice.table).map(drop).map_err(at_key)
+    }
+
     fn chosen(&self, table: &Table) -> Result<&Kind<Build>, Malformed> {
         let name = match table.get("kind") {
             Some(value) => value.as_str().ok_or(Malformed {
@@ -134,6 +168,15 @@ impl<Build: ?Sized> Registry<Build> {
             }
         }
         names
+    }
+
+    /// Makes the schema of a [`KindChoice`] say both of its forms.
+    pub fn describe_choice(&self, schema: &mut Value) {
+        let mut table = json!({ "type": "object" });
+        self.describe(&mut table);
+        let name =
+            json!({ "type": "string", "enum": Vec::from_iter(self.kinds.iter().map(|kind| kind.name)) });
+        *schema = json!({ "description": schema["description"], "anyOf": [name, table] });
     }
 
     /// Adds `kind`, and the keys of every kind, to the schema of the table.

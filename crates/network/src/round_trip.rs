@@ -2,13 +2,9 @@
 
 use warpsim_model::{Inputs, Time};
 
-use crate::Network;
 use crate::ids::EndpointId;
 use crate::keys::Keys;
-use crate::topology::Trip;
-
-/// No longer path is followed, since a graph works out a table at each router on the way.
-const MOST_HOPS: usize = 256;
+use crate::{Network, shortest_path};
 
 /// It tries two destinations only: the last is far in a mesh or a tree, and the middle one in a torus.
 pub fn check(network: &Network, inputs: &mut dyn Inputs) {
@@ -38,13 +34,8 @@ pub struct RoundTrip {
 /// The round trip between two endpoints while nothing else is sent, if there is a path.
 pub fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<RoundTrip> {
     let Network { topology, placement, links, router, transport, .. } = network;
-    let mut path = vec![links[topology.endpoint_link(from)], links[topology.endpoint_link(to)]];
-    let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
-    while trip.at != trip.to && path.len() < MOST_HOPS {
-        let wire = topology.wire(trip.at, topology.next_hops(trip).iter().last()?)?;
-        path.push(links[wire.link]);
-        trip.at = wire.router;
-    }
+    let path = shortest_path::links([from, to], &**topology, placement)?;
+    let path = Vec::from_iter(path.into_iter().map(|kind| links[kind]));
     let one_way = path.iter().fold(router.delay * (path.len() as u64 - 1), |sum, link| sum + link.latency);
     let slowest = path.iter().min_by_key(|link| link.bandwidth)?;
     let on_the_wire =

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
-use crate::registry::KindTable;
+use crate::registry::{KindChoice, KindTable};
 use crate::text_or_table::text_or_table;
 
 /// An interconnect and its workload, simulated packet by packet.
@@ -23,7 +23,7 @@ pub struct Scenario {
     pub(crate) topology: KindTable,
     /// The wires. Each carries data both ways at once.
     pub(crate) links: Links,
-    /// All routers are alike: virtual cut-through, with credit flow control.
+    /// All routers are alike.
     pub(crate) router: Router,
     /// How a router picks the link by which a packet goes on.
     #[serde(default)]
@@ -46,7 +46,7 @@ pub struct Scenario {
     pub(crate) output: Output,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Links {
     /// Of every link, in each direction.
@@ -57,6 +57,19 @@ pub struct Links {
     /// The chance, from 0 to 1, that a link corrupts a packet, which is then dropped. Default: `0`.
     #[serde(default)]
     pub loss: f64,
+    /// Routers whose links all run slowly, both ways. Routing is not told.
+    #[serde(default)]
+    pub slow: Vec<Slow>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Slow {
+    /// The router's number.
+    pub router: u64,
+    /// The share of their rate that its links keep, from 0.001 to 1. Their private Ethernet queues and their ECN
+    /// thresholds shrink likewise.
+    pub factor: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
@@ -73,19 +86,93 @@ pub struct Latency {
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Router {
-    /// From the arrival of a packet's head until it may leave.
+    /// The kind of router. Default: `"credit"`.
+    #[serde(default)]
+    pub kind: RouterKind,
+    /// From the arrival of a packet's head until it may leave; or from that of its last bit, in a switch that stores and
+    /// forwards.
     pub delay: Time,
-    /// From the departure of a packet's last bit until its credit is sent back. Default: none.
+    /// For `credit`: from the departure of a packet's last bit until its credit is sent back. Default: none.
     #[serde(default)]
     pub credit_delay: Time,
-    /// For each virtual channel of each input. It must hold a packet: `mtu` + `header`.
-    pub buffer: Bytes,
-    /// Where packets wait. Default: `"voq"`.
+    /// For `credit`: the room in each virtual channel of each input. It must hold a packet: `mtu` + `header`.
+    pub buffer: Option<Bytes>,
+    /// For `credit`: where packets wait. Default: `"voq"`.
     #[serde(default)]
     pub queueing: Queueing,
-    /// From 1 to 255 for each link. Too few get a warning, and may deadlock. Default: as many as the routing
+    /// For `credit`: from 1 to 255 for each link. Too few get a warning, and may deadlock. Default: as many as the routing
     /// needs.
     pub virtual_channels: Option<u64>,
+    /// For `ethernet`: when a packet may go on. Default: `"store-and-forward"`.
+    #[serde(default)]
+    pub forwarding: Forwarding,
+    /// For `ethernet`: each output's own data queue, for each class. Default: what an endpoint's link carries in
+    /// `transport.base_rtt`, in whole packets.
+    pub queue: Option<Bytes>,
+    /// For `ethernet`: a buffer that all of a switch's queues share, in place of `queue`. Default: none.
+    pub shared_buffer: Option<Bytes>,
+    /// For `ethernet`: a queue, or under PFC an input, may take so many times what is unused of the shared buffer.
+    /// Default: 1, or 1/16 under PFC.
+    pub dynamic_threshold: Option<f64>,
+    /// For `ethernet`: each output's queue of control packets. Default: twice `queue`, or no limit beside a shared
+    /// buffer.
+    pub control_queue: Option<Bytes>,
+    /// For `ethernet`: packets that leave a long queue are marked. Without this table none is.
+    pub ecn: Option<Ecn>,
+    /// For `ethernet`: whether a data packet that finds no room is cut down to its header, and not dropped.
+    /// Default: `false`.
+    #[serde(default)]
+    pub trimming: bool,
+    /// For `ethernet`: whether an input that holds too much of the shared buffer pauses its neighbour. Default:
+    /// `false`.
+    #[serde(default)]
+    pub pfc: bool,
+    /// For `ethernet`: under PFC, the room for what is on the way to each class of each input when it sends a pause.
+    /// Default: the most that can be.
+    pub headroom: Option<Bytes>,
+    /// For `ethernet`: under PFC, what each class of each input keeps out of the pool besides its headroom. It may
+    /// hold a quarter of this beyond the dynamic threshold. Default: 8 packets.
+    pub reserved: Option<Bytes>,
+    /// For `ethernet`: under PFC, how far below its threshold an input must be to resume its neighbour. Default:
+    /// `"1B"`.
+    pub resume_offset: Option<Bytes>,
+    /// For `ethernet`: under PFC, the size of a pause or a resume. Default: `"43B"`.
+    pub pause_frame: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum RouterKind {
+    /// Virtual cut-through, with credit flow control.
+    #[default]
+    Credit,
+    /// An output-queued Ethernet switch, for the transports `uet` and `roce`.
+    Ethernet,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Forwarding {
+    /// Once all of it has arrived.
+    #[default]
+    StoreAndForward,
+    /// Once its head has. If its link is not the network's fastest, it is held until that one could not outrun it.
+    CutThrough,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Ecn {
+    /// A queue of up to this length marks nothing. Default: a fifth of `queue` in whole packets, or 100kB in a shared
+    /// buffer.
+    pub min: Option<Bytes>,
+    /// A longer one than this marks everything. Default: four fifths of `queue` in whole packets, or 400kB in a
+    /// shared buffer.
+    pub max: Option<Bytes>,
+    /// In between, the chance of a mark rises linearly to this. Default: 1, or 0.2 in a shared buffer.
+    pub probability: Option<f64>,
+    /// Whether the ports that lead to endpoints mark too. Default: they do, unless receivers give grants.
+    pub last_hop: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -105,16 +192,47 @@ pub struct Transport {
     pub kind: TransportKind,
     /// The most payload in one packet. Default: `"4KiB"`.
     pub mtu: Option<Bytes>,
-    /// What each packet takes on the wire besides its payload, and the size of an acknowledgement. Default:
-    /// `"64B"`.
+    /// What each packet takes on the wire besides its payload. It is the size of a trimmed packet, and by default
+    /// of an acknowledgement. Default: `"64B"`.
     pub header: Option<Bytes>,
-    /// For `reliable`: the most unacknowledged payload from one source to one destination. Default: 32 ×
-    /// `mtu`.
+    /// For `reliable`, `uet`: the most unacknowledged payload from one source to one destination. Under `uet` it is
+    /// each flow's first and largest window, in bytes on the wire. Default: 32 × `mtu`; under `uet`, what an endpoint can
+    /// send in 1.5 × `base_rtt`.
     pub window: Option<Bytes>,
-    /// For `reliable`: how long a packet may go unanswered. It doubles at each retry. Default: `"100us"`.
+    /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered. Under `reliable` it doubles at each retry.
+    /// Default: 100us; under `uet`, 15us and the time to drain six queues; under `roce`, 4ms.
     pub retransmit_after: Option<Time>,
-    /// For `reliable`: the retries after which a sender gives a packet up. Default: `8`.
+    /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up. Under `uet` and `roce` only
+    /// timeouts count, and it gives the whole message up. Default: 8, or 100 under `uet`.
     pub max_retries: Option<u64>,
+    /// For `uet`, `roce`: the size of an acknowledgement, a request or a grant. Default: `header`.
+    pub ack: Option<Bytes>,
+    /// For `uet`: a receiver acknowledges when so much has come, if nothing has made it do so sooner. Default:
+    /// `"16KiB"`.
+    pub ack_every: Option<Bytes>,
+    /// For `uet`, `roce`: when a flow may send. Give a name, or a table with that `kind` and any of its keys. Default:
+    /// `nscc` under `uet`, and `dcqcn` under `roce`.
+    pub congestion_control: Option<KindChoice>,
+    /// For `uet`, `roce`: the round trip that every flow starts from. Default: that of the longest path, when idle.
+    pub base_rtt: Option<Time>,
+    /// For `uet`, `roce`: how a flow picks each packet's entropy, which switches hash. Default: `reps` under `uet`, and
+    /// `ecmp` under `roce`.
+    pub load_balancing: Option<LoadBalancing>,
+    /// For `uet`, `roce`: how many entropies a flow has. Default: `64`.
+    pub entropies: Option<u64>,
+    /// For `uet`, `roce`: after a timeout, REPS keeps to the entropies that it knows for so long. Default: `"10ms"`.
+    pub freeze_for: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum LoadBalancing {
+    /// Always the same, so that a flow keeps to one path.
+    Ecmp,
+    /// Each once in a round, in an order that changes from round to round.
+    Oblivious,
+    /// One that has lately come back unmarked, or else a random one.
+    Reps,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
@@ -125,6 +243,10 @@ pub enum TransportKind {
     Reliable,
     /// Nothing is acknowledged, and what is lost stays lost.
     None,
+    /// Ultra Ethernet: packets are sprayed, may arrive in any order, and are acknowledged selectively.
+    Uet,
+    /// RoCE: each packet is acknowledged, and a loss is mended by go-back-N.
+    Roce,
 }
 
 #[derive(Clone, Debug, Deserialize, JsonSchema)]

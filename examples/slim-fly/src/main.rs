@@ -1,8 +1,9 @@
-//! warpsim, with three more kinds. See `docs/tutorial-extending.md`.
+//! warpsim, with four more kinds. See `docs/tutorial-extending.md`.
 
 mod flowlet;
 mod halo;
 mod slim_fly;
+mod swift;
 
 use warpsim::ModelKind;
 use warpsim_network::{Kinds, Network};
@@ -12,6 +13,7 @@ fn main() -> std::process::ExitCode {
         .topology("slim-fly", slim_fly::ABOUT, slim_fly::SlimFly::new)
         .routing("flowlet", flowlet::ABOUT, flowlet::Flowlets::new)
         .traffic("halo", halo::ABOUT, halo::Halo::new)
+        .congestion_control("swift", swift::ABOUT, swift::Swift::new)
         .install();
     warpsim::main(&[ModelKind::of::<Network>()])
 }

@@ -133,7 +133,7 @@ impl Endpoint {
         let Manifest { entry, tag, created, .. } = manifest;
         if failed {
             let message = Message::new(source, self.nic.id, manifest, Time::MAX);
-            cx.observe(Observation::Failed { message, tag });
+            cx.observe(Observation::Failed(message));
             return Ok(());
         }
         self.messages_received += 1;

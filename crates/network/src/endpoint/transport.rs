@@ -16,10 +16,11 @@ const DEFAULT_RETRIES: u64 = 8;
 pub struct Transport {
     pub mtu: u32,
     pub header: u32,
+    /// Whether packets are acknowledged.
     pub reliable: bool,
     /// The most unacknowledged payload from one source to one destination.
     pub window: u64,
-    retransmit_after: Time,
+    pub retransmit_after: Time,
     pub max_retries: u32,
     /// Whether senders may [forget](super::unanswered) old transmissions that were never answered.
     pub forgets_transmissions: bool,
@@ -34,13 +35,13 @@ impl Transport {
         let mut transport = Self {
             mtu: mtu.0 as u32,
             header: header.0 as u32,
-            reliable: given.kind == TransportKind::Reliable,
+            reliable: given.kind != TransportKind::None,
             window: u64::MAX,
             retransmit_after: Time::MAX,
             max_retries: 0,
             forgets_transmissions: true,
         };
-        if transport.reliable {
+        if given.kind == TransportKind::Reliable {
             let window = given.window.unwrap_or(mtu * DEFAULT_WINDOW);
             if window < mtu {
                 let problem = format!("a window of {window} has no room for a packet");

@@ -73,6 +73,15 @@ statistics! {
 }
 
 impl BottleneckTally {
+    /// Adds a link that has sent so many bytes in the `window`, and in all. Returns whether it was full.
+    pub fn add_busy(&mut self, name: LinkName, link: &Link, bytes: [u64; 2], window: Window) -> bool {
+        let [in_window, in_all] = bytes.map(|bytes| sending_time(bytes, link));
+        let full = window.to().map_or(Time::MAX, |to| full_time(window.length(to)));
+        self.busiest.record(Some(BusyLink { in_window: in_window.min(full), in_all, name }));
+        self.most_sending.record(in_all);
+        in_window >= full
+    }
+
     /// Adds a port that has sent `measured_bytes` in the `window`.
     pub fn add(
         &mut self,
@@ -83,11 +92,8 @@ impl BottleneckTally {
         network: &Network,
     ) {
         let link = &network.links[port.link];
-        let (in_window, in_all) = (sending_time(measured_bytes, link), sending_time(port.bytes_sent, link));
-        let full = window.to().map_or(Time::MAX, |to| full_time(window.length(to)));
-        self.busiest.record(Some(BusyLink { in_window: in_window.min(full), in_all, name }));
-        self.most_sending.record(in_all);
-
+        let is_full = self.add_busy(name, link, [measured_bytes, port.bytes_sent], window);
+        let in_all = sending_time(port.bytes_sent, link);
         let rate = credit_rate(link.pipe, network);
         // A router counts each packet that waits. An endpoint counts only the first of those that the credits of one
         // round trip let go.
@@ -96,11 +102,7 @@ impl BottleneckTally {
             Node::Endpoint(_) => network.router.buffer,
         };
         let stalled = f64::from(stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
-        if port.far == Far::Router
-            && rate < ENOUGH_CREDIT
-            && stalled >= LEAST_SHARE_STALLED
-            && in_window < full
-        {
+        if port.far == Far::Router && rate < ENOUGH_CREDIT && stalled >= LEAST_SHARE_STALLED && !is_full {
             let (needs, round_trip) =
                 (Time((in_all.0 as f64 / rate) as u64), sending_time(link.pipe.into(), link));
             self.most_starved.record(Some(StarvedLink { needs, pipe: link.pipe, round_trip, name }));

@@ -11,7 +11,7 @@ use crate::ids::{Channel, PortId, RouterId};
 use crate::router::Router;
 use crate::topology::far_end;
 
-/// One virtual channel of one input.
+/// One virtual channel of one input, or under PFC one priority class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Buffer {
     pub router: RouterId,
@@ -22,9 +22,11 @@ pub struct Buffer {
 impl Buffer {
     pub fn name(self, network: &Network) -> String {
         let Self { router, input, channel } = self;
+        let channel =
+            if network.ethernet.is_some() { format!("class {}", channel.0) } else { format!("{channel:?}") };
         match far_end(&*network.topology, router, input) {
-            Some(wire) => format!("{router:?}, {channel:?} of {input:?} (from {:?})", wire.router),
-            None => format!("{router:?}, {channel:?} of {input:?}"),
+            Some(wire) => format!("{router:?}, {channel} of {input:?} (from {:?})", wire.router),
+            None => format!("{router:?}, {channel} of {input:?}"),
         }
     }
 }
@@ -38,6 +40,10 @@ statistics! {
 }
 
 impl WaitTally {
+    pub fn add_pair(&mut self, holder: Buffer, awaited: Buffer) {
+        self.pairs.insert((holder, awaited));
+    }
+
     pub fn add(&mut self, router: &Router, network: &Network) {
         let mut awaited = BTreeMap::new();
         for blocked in router.blocked() {

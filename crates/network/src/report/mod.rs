@@ -2,6 +2,7 @@
 
 mod bottleneck;
 mod deadlock;
+pub mod ethernet;
 mod late_faults;
 mod quarters;
 mod records;
@@ -80,12 +81,25 @@ pub enum Observation {
     Delivered(Delivery),
     /// It arrived again.
     Duplicate,
-    Completed(Message),
-    /// A message has lost a packet for good. Those that its destination is not told of are found at the end.
-    Failed {
-        message: Message,
-        tag: u32,
+    /// A data packet reached its receiver marked, or only its header did.
+    Marked(Time),
+    Trimmed(Time),
+    /// A port that was running has been paused.
+    Paused(Time),
+    /// The longest queue of a switch so far, in an interval of the time series.
+    Queued {
+        time: Time,
+        bytes: u32,
     },
+    Completed(Message),
+    /// In an Ethernet fabric, the sender of a message that was completed has seen it `acknowledged`, or has given it up
+    /// if that is [`Time::MAX`].
+    Closed {
+        message: Message,
+        acknowledged: Time,
+    },
+    /// A message has lost a packet for good. Those that its destination is not told of are found at the end.
+    Failed(Message),
     /// All of the response to a request has arrived.
     Answered {
         entry: EntryId,
@@ -121,6 +135,7 @@ pub struct Message {
     source: EndpointId,
     destination: EndpointId,
     entry: EntryId,
+    tag: u32,
     size: Bytes,
     created: Time,
     /// [`Time::MAX`] for never.
@@ -129,7 +144,7 @@ pub struct Message {
 
 impl Message {
     pub fn new(source: EndpointId, destination: EndpointId, manifest: Manifest, delivered: Time) -> Self {
-        let Manifest { size, created, entry, .. } = manifest;
-        Self { source, destination, entry, size, created, delivered }
+        let Manifest { size, created, entry, tag, .. } = manifest;
+        Self { source, destination, entry, tag, size, created, delivered }
     }
 }

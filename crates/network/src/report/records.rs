@@ -18,10 +18,16 @@ pub fn node(lp: LpId, network: &Network) -> [Cell; 2] {
     }
 }
 
+/// It was `acknowledged` at [`Time::MAX`] if that is not known.
 #[inline]
-pub fn record_message(message: &Message, network: &Network, output: &mut Output<impl Statistics>) {
+pub fn record_message(
+    message: &Message,
+    acknowledged: Time,
+    network: &Network,
+    output: &mut Output<impl Statistics>,
+) {
     if network.recording.messages {
-        let &Message { source, destination, entry, size, created, delivered } = message;
+        let &Message { source, destination, entry, tag, size, created, delivered } = message;
         let delivered = (delivered != Time::MAX).then_some(delivered.0);
         output.record(
             MESSAGES,
@@ -33,6 +39,8 @@ pub fn record_message(message: &Message, network: &Network, output: &mut Output<
                 size.0.into(),
                 delivered.into(),
                 delivered.map(|delivered| delivered - created.0).into(),
+                network.traffic[entry.index()].message_id(tag).into(),
+                (acknowledged != Time::MAX).then_some(acknowledged.0).into(),
             ],
         );
     }

@@ -12,6 +12,11 @@ statistics! {
         pub payload: Sum,
         pub latency_sum: Sum<u128>,
         pub latency_max: Max<u64>,
+        /// In an Ethernet fabric.
+        pub marked: Sum,
+        pub trimmed: Sum,
+        pub pauses: Sum,
+        pub longest_queue: Max<u32>,
     }
 }
 
@@ -24,5 +29,9 @@ impl Sample {
         self.payload += other.payload;
         self.latency_sum += other.latency_sum;
         self.latency_max = self.latency_max.max(other.latency_max);
+        self.marked += other.marked;
+        self.trimmed += other.trimmed;
+        self.pauses += other.pauses;
+        self.longest_queue = self.longest_queue.max(other.longest_queue);
     }
 }

@@ -1,7 +1,7 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{FromScenario, Histogram, Output, Summary, Time};
+use warpsim_model::{Bytes, FromScenario, Histogram, Output, Summary, Time};
 
 use super::series::Sample;
 use super::tables;
@@ -133,10 +133,13 @@ impl<'a> Findings<'a> {
                 "dropped": packets.dropped,
                 "retransmitted": packets.retransmitted,
                 "duplicates": totals.duplicates,
+                "marked": packets.marked,
+                "trimmed": packets.trimmed,
                 "stuck": totals.stuck,
                 "indirect": totals.indirect,
                 "detoured": totals.detoured,
             },
+            "pauses": packets.pauses,
             "bytes_delivered": packets.payload,
             "deadlocked": !cycle.is_empty(),
             "deadlock_cycle": cycle,
@@ -165,6 +168,11 @@ impl<'a> Findings<'a> {
             format!("accepted load    {accepted_load:.3}, over {mean_hops:.2} routers a packet"),
             format!("packet latency   {}", spread(&totals.packet_latency)),
         ];
+        if network.ethernet.is_some() {
+            let Sample { marked, trimmed, pauses, longest_queue, .. } = packets;
+            let longest = Bytes((*longest_queue).into());
+            lines.push(format!("congestion       {marked} marked, {trimmed} trimmed, {pauses} pauses, queues of up to {longest}"));
+        }
         // What a client waits for is its response, so where all traffic is RPCs the latency of a message would mislead.
         let rpcs = Vec::from_iter(
             totals.entries.iter().filter(|(id, _)| network.traffic[id.index()].has_responses()),

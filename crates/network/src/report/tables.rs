@@ -15,8 +15,8 @@ use crate::placement::Node;
 use crate::port::{Far, Port, PortCounters};
 use crate::router::Router;
 
-const LINKS: TableId = TableId(0);
-const ENDPOINTS: TableId = TableId(1);
+pub(super) const LINKS: TableId = TableId(0);
+pub(super) const ENDPOINTS: TableId = TableId(1);
 const SERIES: TableId = TableId(2);
 const LATENCY: TableId = TableId(3);
 const OUTAGES: TableId = TableId(4);
@@ -29,6 +29,7 @@ pub fn tables(network: &Network) -> Vec<Table> {
     let integers =
         |names: &[&'static str]| names.iter().map(|&name| Column::integer(name)).collect::<Vec<_>>();
     let table = |name, columns: &[Vec<Column>]| Table { name, columns: columns.concat() };
+    let ethernet = |names| if network.ethernet.is_some() { integers(names) } else { Vec::new() };
     let real = |name| vec![Column::real(name)];
     let label = |name, words| vec![Column::label(name, words)];
     let mut tables = vec![
@@ -40,6 +41,7 @@ pub fn tables(network: &Network) -> Vec<Table> {
                 integers(&["to", "wire_bytes"]),
                 real("utilisation"),
                 integers(&["stalls", "peak_queue_bytes"]),
+                ethernet(&["marked", "trimmed", "dropped", "paused_ps"]),
             ],
         ),
         table(
@@ -49,6 +51,7 @@ pub fn tables(network: &Network) -> Vec<Table> {
                 integers(&["packets_retransmitted", "wire_bytes"]),
                 real("utilisation"),
                 integers(&["stalls", "mean_message_latency_ps", "max_message_latency_ps"]),
+                ethernet(&["paused_ps"]),
             ],
         ),
         table(
@@ -59,6 +62,7 @@ pub fn tables(network: &Network) -> Vec<Table> {
                 real("accepted_load"),
                 real("mean_packet_latency_ps"),
                 integers(&["max_packet_latency_ps"]),
+                ethernet(&["packets_marked", "packets_trimmed", "pauses", "max_queue_bytes"]),
             ],
         ),
         table("latency", &[label("of", MEASURED), integers(&["traffic", "latency_ps", "count"])]),
@@ -67,7 +71,7 @@ pub fn tables(network: &Network) -> Vec<Table> {
     if network.recording.messages {
         let columns =
             ["created_ps", "source", "destination", "traffic", "bytes", "delivered_ps", "latency_ps"];
-        tables.push(table("messages", &[integers(&columns)]));
+        tables.push(table("messages", &[integers(&columns), integers(&["id", "acknowledged_ps"])]));
     }
     if network.recording.events {
         tables.push(table(
@@ -97,7 +101,7 @@ fn measure(
     let bytes = counters.meter.measured_bytes(port.booked(), window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
     output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
-    super::utilisation::cell(port, bytes, network, output)
+    super::utilisation::cell(network.links[port.link].bandwidth, bytes, network, output)
 }
 
 pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
@@ -154,7 +158,7 @@ pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Outp
     }
     output.statistics.waiting_endpoints += u64::from(endpoint.is_waiting(network));
     endpoint.finish_traffic(network, &mut output.statistics.patterns);
-    endpoint.failed(network).for_each(|message| record_message(&message, network, output));
+    endpoint.failed(network).for_each(|message| record_message(&message, Time::MAX, network, output));
 }
 
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
@@ -172,25 +176,25 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
 }
 
 fn record_sample(start: Time, sample: Sample, network: &Network, output: &mut Output<Totals>) {
-    let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max } = sample;
+    let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max, .. } = sample;
     let wire_bytes = payload + delivered * u64::from(network.transport.header);
     let passed = output.stopped_at().filter(|&stop| stop > start).map_or(Time::MAX, |stop| stop - start);
     let load =
         utilisation(wire_bytes, output.statistics.capacity, network.recording.sample_every.min(passed));
-    output.record(
-        SERIES,
-        &[
-            start.0.into(),
-            sent.into(),
-            retransmitted.into(),
-            dropped.into(),
-            delivered.into(),
-            payload.into(),
-            load.into(),
-            (delivered > 0).then(|| latency_sum as f64 / delivered as f64).into(),
-            (delivered > 0).then_some(latency_max).into(),
-        ],
-    );
+    let row = [
+        start.0.into(),
+        sent.into(),
+        retransmitted.into(),
+        dropped.into(),
+        delivered.into(),
+        payload.into(),
+        load.into(),
+        (delivered > 0).then(|| latency_sum as f64 / delivered as f64).into(),
+        (delivered > 0).then_some(latency_max).into(),
+    ];
+    let ethernet =
+        [sample.marked, sample.trimmed, sample.pauses, sample.longest_queue.into()].map(Cell::from);
+    output.record(SERIES, &[&row[..], if network.ethernet.is_some() { &ethernet } else { &[] }].concat());
 }
 
 /// The bins of the histograms that `result.json` takes its percentiles from.

@@ -111,6 +111,13 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
+        Observation::Marked(time) => totals.sample(time, network).marked += 1,
+        Observation::Trimmed(time) => totals.sample(time, network).trimmed += 1,
+        Observation::Paused(time) => totals.sample(time, network).pauses += 1,
+        Observation::Queued { time, bytes } => totals.sample(time, network).longest_queue.record(bytes),
+        Observation::Closed { message, acknowledged } => {
+            records::record_message(&message, acknowledged, network, output)
+        }
         Observation::Completed(message) => {
             let messages = totals.entries.at(message.entry);
             messages.delivered += 1;
@@ -127,12 +134,15 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                     messages.quarters[quarter].add_created(latency);
                 }
             }
-            records::record_message(&message, network, output);
+            if recording.messages && network.ethernet.is_none() {
+                records::record_message(&message, Time::MAX, network, output);
+            }
         }
-        Observation::Failed { message, tag } => {
+        Observation::Failed(message) => {
             totals.entries.at(message.entry).lost += 1;
-            network.traffic[message.entry.index()].note_failed(tag, totals.patterns.at(message.entry));
-            records::record_message(&message, network, output);
+            network.traffic[message.entry.index()]
+                .note_failed(message.tag, totals.patterns.at(message.entry));
+            records::record_message(&message, Time::MAX, network, output);
         }
         Observation::Answered { entry, asked, answered } => {
             if recording.window.contains(asked) {

@@ -3,17 +3,16 @@
 //! A window with no `to` ends at the last delivery, which no single router or endpoint knows. Their rows then
 //! hold the time for which they were sending, and are divided by the window's length as they are published.
 
-use warpsim_model::{Cell, Output, Table, TableId, Time};
+use warpsim_model::{Bandwidth, Cell, Output, Table, TableId, Time};
 
 use super::totals::{Tally, Totals};
 use crate::Network;
 use crate::link::utilisation;
-use crate::port::Port;
 
-/// What is recorded for a port that sent so many bytes in the window.
-pub fn cell(port: &Port, bytes: u64, network: &Network, output: &Output<Tally>) -> Cell {
+/// What is recorded for a link that sent so many bytes in the window.
+pub fn cell(bandwidth: Bandwidth, bytes: u64, network: &Network, output: &Output<Tally>) -> Cell {
     let window = network.recording.window.so_far(output.stopped_at());
-    let share_of = |time| utilisation(bytes, network.links[port.link].bandwidth.0.into(), time);
+    let share_of = |time| utilisation(bytes, bandwidth.0.into(), time);
     window.to().map_or_else(|| share_of(Time(1)), |to| share_of(window.length(to)).min(1.0)).into()
 }
 

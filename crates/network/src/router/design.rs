@@ -4,15 +4,18 @@ use warpsim_model::{Bytes, Invalid, Time};
 
 use crate::keys::Keys;
 use crate::link::{Link, Links, Tier};
-use crate::scenario::{self, Queueing};
+use crate::scenario::{self, Queueing, RouterKind};
 
 const LARGEST_BUFFER: Bytes = Bytes(1 << 30);
+/// For estimates, an Ethernet switch whose queues have no given size is taken to hold so many packets in each.
+const TYPICAL_QUEUE: u64 = 64;
 
 /// What all routers have in common.
 pub struct RouterDesign {
+    pub kind: RouterKind,
     pub delay: Time,
     pub credit_delay: Time,
-    /// The bytes of each virtual channel of each input.
+    /// The bytes of each virtual channel of each input; or about those of an Ethernet switch's queue.
     pub buffer: u32,
     pub queueing: Queueing,
 }
@@ -21,16 +24,23 @@ impl RouterDesign {
     pub fn new(given: &scenario::Router, largest_packet: u32) -> Result<Self, Invalid> {
         let keys = Keys("router");
         let packet = Bytes(largest_packet.into());
-        if given.buffer < packet {
-            let problem = format!("a buffer of {} is smaller than a packet", given.buffer);
+        let buffer = match given.kind {
+            RouterKind::Credit => keys.required("buffer", given.buffer)?,
+            RouterKind::Ethernet => {
+                given.queue.unwrap_or(packet * TYPICAL_QUEUE).min(LARGEST_BUFFER).max(packet)
+            }
+        };
+        if buffer < packet {
+            let problem = format!("a buffer of {buffer} is smaller than a packet");
             return Err(keys.invalid(
                 "buffer",
                 problem,
                 format!("make it at least `mtu` + `header`, which is {packet}"),
             ));
         }
-        let buffer = keys.within("buffer", Some(given.buffer), packet..=LARGEST_BUFFER)?.0 as u32;
+        let buffer = keys.within("buffer", buffer, packet..=LARGEST_BUFFER)?.0 as u32;
         Ok(Self {
+            kind: given.kind,
             delay: keys.delay("delay", Some(given.delay))?,
             credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
             buffer,
@@ -41,11 +51,21 @@ impl RouterDesign {
     /// The least time that anything takes from one router to the next, beyond the link's latency. A packet has
     /// the router's delay to go through, and a credit waits for its packet's last bit and then for the credit delay.
     pub fn least_overhead(&self, links: &Links, smallest_packet: u32) -> Time {
-        self.delay.min(least_time_on_wire(links, smallest_packet) + self.credit_delay)
+        match self.kind {
+            RouterKind::Credit => {
+                self.delay.min(least_time_on_wire(links, smallest_packet) + self.credit_delay)
+            }
+            RouterKind::Ethernet => self.delay,
+        }
     }
 
     /// The least time that any event takes from one device to another, where routers add the `overhead` between them.
     pub fn least_delay(&self, links: &Links, smallest_packet: u32, overhead: Time) -> Time {
+        if self.kind == RouterKind::Ethernet {
+            let over =
+                |link: &Link| link.latency + if link.tier == Tier::Endpoint { Time::ZERO } else { overhead };
+            return links.kinds().iter().map(over).min().unwrap_or_default();
+        }
         let on_wire = least_time_on_wire(links, smallest_packet);
         let over = |link: &Link| link.latency + if link.tier == Tier::Endpoint { on_wire } else { overhead };
         // Endpoints of one router send each other word in its delay.

@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure};
+use warpsim_model::{Impossible, Link, Portable, Time, ensure};
 
 use super::design::Hello;
 use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::keys::HORIZON;
+use crate::link::LinkKind;
 use crate::placement::Node;
 use crate::port::{Far, Port};
 use crate::topology::far_end;
@@ -68,6 +69,32 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
     Some(links[out.link].latency.max(links[topology.wire(out.router, out.port)?.link].latency))
 }
 
+/// What the protocol needs of a port, on any kind of router.
+pub trait Greeted {
+    /// The router that it leads to, if it does, with that router's port and the link there.
+    fn neighbour(&self) -> Option<(Link, PortId, LinkKind)>;
+
+    /// Whether the link loses what is sent on it at `time`.
+    fn is_down(&self, time: Time, network: &Network) -> bool;
+
+    /// Whether the protocol has given up on it.
+    fn dead(&mut self) -> &mut bool;
+}
+
+impl Greeted for Port {
+    fn neighbour(&self) -> Option<(Link, PortId, LinkKind)> {
+        (self.far == Far::Router).then_some((self.peer, self.peer_port, self.link))
+    }
+
+    fn is_down(&self, time: Time, network: &Network) -> bool {
+        Port::is_down(self, time, network)
+    }
+
+    fn dead(&mut self) -> &mut bool {
+        &mut self.dead
+    }
+}
+
 /// One router's side of the protocol.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct HelloState {
@@ -86,12 +113,18 @@ impl HelloState {
 
     /// The timer goes off ahead of each round, for the greetings. If a neighbour has long been silent, it goes off
     /// again at the round's own time, for the verdict.
-    pub fn on_timer(&mut self, me: RouterId, ports: &mut [Port], network: &Network, cx: &mut Context) {
+    pub fn on_timer(
+        &mut self,
+        me: RouterId,
+        ports: &mut [impl Greeted],
+        network: &Network,
+        cx: &mut Context,
+    ) {
         let Some(hello) = network.hello else { return };
         if cx.now() == hello.every * self.round {
             for ((id, port), &heard) in (0..).map(PortId).zip(ports).zip(&self.heard) {
                 let Some(latency) = slower_direction(me, id, network) else { continue };
-                port.dead |= self.round >= hello.verdict_round(heard, latency);
+                *port.dead() |= self.round >= hello.verdict_round(heard, latency);
             }
             return;
         }
@@ -100,11 +133,12 @@ impl HelloState {
         // The planted bug goes back to the number that neighbours start from, which is old to all of them.
         let is_stale = network.faults.has_stale_hello(cx.me(), time - hello.every..time);
         let sequence = if is_stale { 0 } else { self.round };
-        for (port, &heard) in ports.iter().zip(&self.heard).filter(|(port, _)| port.far == Far::Router) {
+        for (port, &heard) in ports.iter().zip(&self.heard) {
+            let Some((peer, peer_port, link)) = port.neighbour() else { continue };
             is_any_silent |= self.round > heard + hello.dead_after;
             if !port.is_down(time, network) {
-                let delay = hello.lead + network.links[port.link].latency;
-                cx.send_over(port.peer, delay, Event::Greeting(Greeting { port: port.peer_port, sequence }));
+                let delay = hello.lead + network.links[link].latency;
+                cx.send_over(peer, delay, Event::Greeting(Greeting { port: peer_port, sequence }));
             }
         }
         if is_any_silent {
@@ -115,13 +149,18 @@ impl HelloState {
         }
     }
 
-    pub fn on_greeting(&mut self, id: PortId, sequence: u64, port: &mut Port) -> Result<(), Impossible> {
+    pub fn on_greeting(
+        &mut self,
+        id: PortId,
+        sequence: u64,
+        port: &mut impl Greeted,
+    ) -> Result<(), Impossible> {
         let heard = &mut self.heard[id.index()];
         ensure!(
             sequence > *heard,
             "a greeting is out of sequence: number {sequence} came on {id:?} after number {heard}"
         );
-        (*heard, port.dead) = (sequence, false);
+        (*heard, *port.dead()) = (sequence, false);
         Ok(())
     }
 }

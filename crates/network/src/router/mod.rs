@@ -7,7 +7,7 @@
 
 pub mod design;
 mod fifo;
-mod hello;
+pub mod hello;
 mod per_channel;
 mod ports;
 mod route_view;

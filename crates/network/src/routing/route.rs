@@ -110,6 +110,38 @@ impl Routing {
         packet: &Packet,
         from_router: bool,
     ) -> Option<Way> {
+        self.follow(topology, switch, state, (at, goal), (packet, from_router), || self.salt(packet))
+    }
+
+    /// The same for a switch that has no virtual channels, and a salt of its own.
+    pub fn route_without_channels(
+        &self,
+        topology: &dyn Topology,
+        switch: &mut impl Switch,
+        state: &mut AnyState,
+        Trip { at, to, salt }: Trip,
+        mut packet: Packet,
+        from_router: bool,
+    ) -> Option<Way> {
+        packet.class = if packet.leg == Leg::Inbound { self.classes_per_leg } else { 0 };
+        self.follow(topology, switch, state, (at, to), (&packet, from_router), || salt)
+    }
+
+    /// Whether the rule gives all of a flow's packets the same salt.
+    pub fn keeps_flows_together(&self) -> bool {
+        self.traits.keeps_flows_together
+    }
+
+    #[inline(always)]
+    fn follow(
+        &self,
+        topology: &dyn Topology,
+        switch: &mut impl Switch,
+        state: &mut AnyState,
+        (at, goal): (RouterId, RouterId),
+        (packet, from_router): (&Packet, bool),
+        salt: impl FnOnce() -> u64,
+    ) -> Option<Way> {
         let (mut leg, mut waypoint) = (packet.leg, packet.waypoint());
         let base = |leg| if leg == Leg::Inbound { self.classes_per_leg } else { 0 };
         let end = |leg, waypoint| if leg == Leg::Outbound { waypoint } else { goal };
@@ -122,7 +154,7 @@ impl Routing {
         }
 
         let cx = &mut RouteContext { topology, switch, at, flow: (packet.source, packet.destination) };
-        let (salt, mut previous) = (self.salt(packet), from_router.then_some(previous));
+        let (salt, mut previous) = (salt(), from_router.then_some(previous));
         if leg == Leg::Detour {
             return self.detour(packet, Trip { at, to: goal, salt }, cx);
         }

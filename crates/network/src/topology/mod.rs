@@ -16,6 +16,7 @@ pub(crate) mod hyperx;
 mod lattice;
 mod path_table;
 mod shape;
+pub(crate) mod slow;
 #[cfg(test)]
 mod tests;
 mod wiring;

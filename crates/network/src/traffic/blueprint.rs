@@ -24,6 +24,9 @@ pub struct EntryKeys {
     /// The endpoints that take part; all of them, if this is left out.
     #[serde(default)]
     endpoints: Selection,
+    /// Its priority class, from 0 to 7. A higher one goes first. Default: `0`.
+    #[serde(default)]
+    pub class: u64,
 }
 
 /// What traffic needs to know of the network that carries it.

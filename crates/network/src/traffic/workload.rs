@@ -52,6 +52,11 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// The number that the message with this tag has in the pattern's own file, if any.
+    fn message_id(&self, _tag: u32) -> Option<u64> {
+        None
+    }
+
     /// Adds one of its messages that never arrived whole to its own statistics, if it keeps any.
     fn note_failed(&self, _tag: u32, _tally: &mut Tally) {}
 

@@ -3,6 +3,7 @@
 mod booksim;
 mod bugs;
 mod deadlock;
+mod ethernet;
 mod failures;
 mod graphs;
 mod measuring;

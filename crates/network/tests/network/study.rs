@@ -163,12 +163,14 @@ impl Study {
         let outcome = Outcome { json, text: summary.text, totals, tables: tables.collect() };
         let sum =
             |keys: &[&str]| keys.iter().map(|key| outcome.count(&format!("packets/{key}"))).sum::<u64>();
-        let (into, out_of) =
-            (sum(&["sent", "retransmitted"]), sum(&["delivered", "duplicates", "dropped", "stuck"]));
+        let (into, out_of) = (
+            sum(&["sent", "retransmitted"]),
+            sum(&["delivered", "duplicates", "dropped", "trimmed", "stuck"]),
+        );
         assert_eq!(into, out_of, "packets are not conserved in\n{self}");
         assert_eq!(
             outcome.count("credits_owed_bytes") > 0,
-            outcome.deadlocked(),
+            outcome.deadlocked() && outcome.count("pauses") == 0,
             "credits are not conserved in\n{self}"
         );
         outcome

@@ -56,7 +56,7 @@ pub(super) fn remove_other_kinds(table: &mut Table, schema: &Value, path: &str) 
             return false;
         }
         for (path, inner) in tables_in(value, &path) {
-            removed.extend(remove_other_kinds(inner, keys::item(key), &path));
+            removed.extend(remove_other_kinds(inner, keys::as_table(keys::item(key)), &path));
         }
         true
     });

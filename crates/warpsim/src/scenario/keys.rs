@@ -8,7 +8,7 @@ pub(super) fn at<'a>(schema: &'a Value, path: &[String]) -> &'a Value {
 }
 
 /// Of a key that may be a table or something else, the table. Otherwise the key itself.
-fn as_table(key: &Value) -> &Value {
+pub(super) fn as_table(key: &Value) -> &Value {
     key["anyOf"].as_array().into_iter().flatten().find(|form| is_table(form)).unwrap_or(key)
 }
 

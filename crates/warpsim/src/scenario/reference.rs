@@ -67,6 +67,12 @@ impl Page {
             inner["description"] = key["description"].clone();
             self.table(&format!("{path}{name}."), &inner);
         }
+        for (name, table) in
+            plain().map(|(name, key)| (name, keys::as_table(key))).filter(|(_, table)| has_kind(table))
+        {
+            self.blocks.push(format!("### `[{path}{name}]`"));
+            self.table(&format!("{path}{name}."), table);
+        }
     }
 
     /// What is written after the `=`.
@@ -89,6 +95,7 @@ impl Page {
             return Vec::from_iter(words.iter().map(|word| format!("`{word}`"))).join(" or ");
         }
         match text(&key["type"]) {
+            _ if has_kind(key) => "`{ kind = …, … }`".to_owned(),
             _ if keys::is_table(key) => format!("`{}`", keys::template(key)),
             "array" => format!("a list, each {}", self.value(&key["items"])),
             "integer" => "a whole number".to_owned(),
@@ -98,6 +105,11 @@ impl Page {
             _ => "any".to_owned(),
         }
     }
+}
+
+/// Whether it is a table whose keys depend on its `kind`. Such a table gets a section even if a name can stand for it.
+fn has_kind(table: &Value) -> bool {
+    table["properties"]["kind"].is_object()
 }
 
 /// A key's doc comment, in the parts that [`warpsim_model::schema_of`] describes.

@@ -50,6 +50,17 @@ fn in_the_ai_cluster_hashed_flows_take_over_twice_as_long() {
 }
 
 #[test]
+fn on_ethernet_a_flood_hurts_bystanders_far_more_under_pfc() {
+    let [uet, roce] = run_commands_in("examples/ethernet.toml");
+    for (run, signal) in [(&uet, "packets/trimmed"), (&roce, "pauses")] {
+        assert_eq!((figure(run, "messages/failed"), figure(run, "packets/dropped")), (0.0, 0.0));
+        assert!(figure(run, signal) > 0.0 && figure(run, "packets/marked") > 0.0);
+    }
+    let [quick, slow] = [&uet, &roce].map(|run| figure(run, "traffic/1/message_latency_ps/max"));
+    assert!(slow > 10.0 * quick, "{slow} and {quick}");
+}
+
+#[test]
 fn the_torus_deadlocks_with_one_virtual_channel() {
     let [two, one] = run_commands_in("examples/torus.toml");
     assert_eq!((figure(&two, "messages/failed"), &*two.stderr), (0.0, ""));

@@ -105,6 +105,21 @@ fn its_kinds_work_with_the_built_in_ones() {
 }
 
 #[test]
+fn swift_fills_a_flooded_link_with_few_trims_however_it_is_run() {
+    let program = Program::at(&PROGRAM, &locate("examples/ethernet.toml"));
+    let run = |control: &str, way: &str| {
+        let flood =
+            "--set traffic.1.duration=0us --set traffic.0.size=1MiB --set traffic.0.endpoints.count=8";
+        program.run(&format!("{way} {flood} --set transport.congestion_control={control}"))
+    };
+    let swift = "{kind=\"swift\",beta=0.7}";
+    let (with, without) = (run(swift, "--sequential"), run("none", "--sequential"));
+    assert!(figure(&with, "completion_time_ps") < 1.05 * 8.0 * 256.0 * 332_800.0);
+    assert!(figure(&with, "packets/trimmed") < figure(&without, "packets/trimmed") / 10.0);
+    assert_eq!(run(swift, "--workers 3 --optimism unbounded").result(), with.result());
+}
+
+#[test]
 fn its_keys_are_in_the_schema_and_its_errors_name_them() {
     let schema: Value = serde_json::from_str(&command("schema").1).unwrap();
     assert_eq!(schema["properties"]["routing"]["properties"]["entries"]["default"], 4096);

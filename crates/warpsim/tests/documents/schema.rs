@@ -110,7 +110,7 @@ fn spelling_out_the_defaults_changes_nothing() {
     for (path, key) in keys(&schema, "", 3).iter().filter(|(_, key)| !key["default"].is_null()) {
         settings += &format!(" --set {path}={}", key["default"]);
     }
-    assert!(settings.contains("transport.max_retries"));
+    assert!(settings.contains("transport.mtu"));
     let program = Program::warpsim(&locate(path));
     let (spelt_out, left_out) = (program.run(&settings), program.run("--sequential"));
     assert_eq!(spelt_out.result(), left_out.result());

@@ -47,7 +47,9 @@ pub fn check(scenario: &Scenario, run: &Run) {
 /// A job that is unfinished although nothing can be lost must end once its senders are patient enough.
 pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
     if reference.outcome() == "unfinished" && !trial.scenario.may_drop && !trial.scenario.has_stuck_trace {
-        let patient = trial.run("patient", "--sequential --set transport.max_retries=20");
+        // An Ethernet sender does not back off.
+        let retries = if trial.scenario.may_give_up { 10_000 } else { 20 };
+        let patient = trial.run("patient", &format!("--sequential --set transport.max_retries={retries}"));
         assert_ne!(patient.outcome(), "unfinished", "more retries do not help");
         check(&trial.scenario, &patient);
     }
@@ -55,11 +57,15 @@ pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
 
 fn packets(scenario: &Scenario, network: &Value) {
     let packets = |key| count(&network["packets"], key);
-    let accounted_for = packets("delivered") + packets("duplicates") + packets("dropped") + packets("stuck");
+    let accounted_for =
+        ["delivered", "duplicates", "dropped", "trimmed", "stuck"].map(packets).iter().sum::<u64>();
     law!(packets("sent") + packets("retransmitted"), ==, accounted_for);
     law!(packets("delivered"), <=, packets("sent"));
-    law!(packets("duplicates"), <=, packets("retransmitted"));
-    if !scenario.may_drop {
+    // What is left of a message that an Ethernet sender has given up counts as duplicates.
+    if scenario.keys["router"]["kind"] != "ethernet" || count(network, "messages/failed") == 0 {
+        law!(packets("duplicates"), <=, packets("retransmitted"));
+    }
+    if !scenario.may_drop && !scenario.may_discard {
         law!(packets("dropped"), ==, 0);
     }
     if network["deadlocked"] == false {
@@ -86,11 +92,12 @@ fn messages(scenario: &Scenario, network: &Value) {
 
 fn outcome(scenario: &Scenario, network: &Value) {
     let outcome = network["outcome"].as_str().unwrap();
+    let may_lose = scenario.may_drop || scenario.may_give_up;
     let is_explained = match outcome {
         "completed" => count(network, "messages/failed") == 0 && !scenario.has_stuck_trace,
         "deadlocked" => scenario.may_deadlock,
-        "unfinished" => scenario.may_drop || scenario.has_stuck_trace || has_sender_that_gave_up(network),
-        "lossy" => scenario.may_drop && count(network, "messages/failed") > 0,
+        "unfinished" => may_lose || scenario.has_stuck_trace || has_sender_that_gave_up(network),
+        "lossy" => may_lose && count(network, "messages/failed") > 0,
         _ => false,
     };
     assert!(is_explained, "nothing explains the outcome {outcome}");

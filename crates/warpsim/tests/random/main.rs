@@ -1,8 +1,8 @@
 //! Random scenarios through the real program. A seed decides the scenario and the flags of its runs.
 //!
 //! ```sh
-//! cargo test -p warpsim --test random                            # the first 400 seeds
-//! WARPSIM_SEEDS=400..10000 cargo test -p warpsim --test random   # more
+//! cargo test -p warpsim --test random                            # the first 550 seeds
+//! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --nocapture
 //! ```
@@ -27,7 +27,7 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: Range<u64> = 0..400;
+const DEFAULT_SEEDS: Range<u64> = 0..generator::ETHERNET_SEEDS.end;
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;
 

@@ -8,6 +8,9 @@ use crate::routing::rule::{Blueprint, Rule};
 pub const ABOUT: &str =
     "One shortest path for each flow, picked by a hash; dimension order on a torus, mesh or HyperX.";
 
+pub const ABOUT_ECMP: &str =
+    "Another name for `minimal`. An Ethernet switch hashes the packet's entropy too.";
+
 pub struct Minimal;
 
 impl Minimal {

@@ -253,6 +253,10 @@ impl Workload for Trace {
         self.schedule.header().volume
     }
 
+    fn message_id(&self, tag: u32) -> Option<u64> {
+        self.schedule.label(OpId(tag)).strip_prefix("flow ")?.parse().ok()
+    }
+
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
         let count = self.schedule.operations().len() as u64;
         // In most traces a third of the operations or more are sends.

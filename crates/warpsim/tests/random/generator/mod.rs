@@ -1,9 +1,10 @@
 //! Makes a small valid scenario from a seed.
 //!
 //! To add a kind of topology, traffic or fault, write a function that returns its keys, and list it in
-//! that file's `KINDS`. Kinds of routing, router and transport are in `fabric.rs`. A test fails for as
+//! that file's `KINDS`. Kinds of routing, router and transport are in `fabric.rs` and `ethernet.rs`. A test fails for as
 //! long as the schema has a key or a kind that is never generated.
 
+mod ethernet;
 mod fabric;
 mod faults;
 mod graph;
@@ -12,10 +13,14 @@ mod traces;
 mod traffic;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde_json::{Value, json};
 
 use crate::dice::Dice;
+
+/// These seeds make Ethernet fabrics, and so do those that are a multiple of the range's end higher.
+pub const ETHERNET_SEEDS: Range<u64> = 400..550;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
@@ -30,7 +35,11 @@ pub struct Scenario {
     pub messages: Vec<Option<u64>>,
     /// Whether links corrupt packets, or fail.
     pub may_drop: bool,
-    /// Whether there may be fewer virtual channels than the routing needs.
+    /// Whether an Ethernet switch or NIC may discard packets, which a patient sender makes up for.
+    pub may_discard: bool,
+    /// Whether an Ethernet sender may run out of retries, although no link loses anything.
+    pub may_give_up: bool,
+    /// Whether there may be fewer virtual channels than the routing needs, or there is PFC.
     pub may_deadlock: bool,
     /// Whether a trace waits for something that never happens.
     pub has_stuck_trace: bool,
@@ -54,11 +63,15 @@ pub fn generate(seed: u64) -> Scenario {
     (scenario.routers, scenario.endpoints) = (topology.routers, topology.endpoints);
     let mut keys = fabric::generate(&mut dice("fabric"), &topology, &mut scenario);
     keys["model"] = json!(dice("model").maybe(0.1, |_| "network"));
+    keys["router"]["kind"] = json!(dice("router").maybe(0.1, |_| "credit"));
     keys["seed"] = json!(seed);
     keys["traffic"] = traffic::generate(&mut dice("traffic"), &mut scenario);
     keys["faults"] = faults::generate(&mut dice("faults"), &topology, &keys, &mut scenario);
     keys["output"] = output(&mut dice("output"));
     traffic::vary_streams(&mut dice("streams"), &mut keys, &mut scenario);
+    if ETHERNET_SEEDS.contains(&(seed % ETHERNET_SEEDS.end)) {
+        ethernet::convert(&mut dice("ethernet"), &mut keys, &mut scenario);
+    }
     keys["topology"] = topology.keys;
     remove_nulls(&mut keys);
     Scenario { keys, ..scenario }

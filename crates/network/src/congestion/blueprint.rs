@@ -1,0 +1,52 @@
+//! What a congestion control is built from, besides its own keys.
+
+use warpsim_model::{Bandwidth, Bytes, Invalid, Time};
+
+use crate::keys::Keys;
+use crate::link::BIT_PICOSECONDS_PER_BYTE;
+
+/// For checking the values of a congestion control's keys.
+pub const KEYS: Keys = Keys("transport.congestion_control");
+
+/// The transport that carries the flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// Ultra Ethernet: packets may arrive in any order, and are acknowledged selectively.
+    Uet,
+    /// RoCE: packets must arrive in order, each is acknowledged, and recovery is go-back-N.
+    Roce,
+}
+
+/// What the scenario says of the network. It is the same for every flow.
+#[non_exhaustive]
+pub struct Blueprint {
+    /// `transport.kind`.
+    pub protocol: Protocol,
+    /// Of an endpoint's links together.
+    pub bandwidth: Bandwidth,
+    /// The round trip of a full packet and its acknowledgement on the longest path of an idle network.
+    pub base_round_trip: Time,
+    /// `transport.window`, or one and a half times what an endpoint can send in that round trip.
+    pub window: Bytes,
+    /// The size on the wire of a full packet.
+    pub packet: u32,
+    /// Its payload.
+    pub mtu: u32,
+}
+
+impl Blueprint {
+    /// How many bytes an endpoint can send in a picosecond.
+    pub fn bytes_per_picosecond(&self) -> f64 {
+        self.bandwidth.0 as f64 / BIT_PICOSECONDS_PER_BYTE as f64
+    }
+
+    /// Refuses the congestion control with this `name` unless the scenario has the transport that it is made for.
+    pub fn require(&self, protocol: Protocol, name: &str) -> Result<(), Invalid> {
+        if self.protocol == protocol {
+            return Ok(());
+        }
+        let kind = if protocol == Protocol::Uet { "uet" } else { "roce" };
+        let fix = format!("set `transport.kind` to \"{kind}\", or leave this key out");
+        Err(Invalid::new(KEYS.0, format!("\"{name}\" is made for another transport"), fix))
+    }
+}

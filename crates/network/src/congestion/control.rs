@@ -1,0 +1,151 @@
+//! The trait that a congestion control implements.
+
+use warpsim_model::{Bandwidth, Time};
+
+use crate::state::{AnyState, State};
+
+/// When a flow may send. A flow is one message, and starts afresh. The transport numbers its packets, finds out
+/// which are lost and sends them again. All sizes are of bytes on the wire.
+///
+/// There are no timers. A control that has clocks runs them up to [`Flow::now`] whenever it is called.
+pub trait Control: Send + Sync {
+    /// What the sender remembers for each flow.
+    type State: State;
+
+    /// What it relies on. A scenario whose switches lack that gets a warning.
+    fn needs(&self) -> Needs {
+        Needs::default()
+    }
+
+    /// The state of a flow that begins `now`.
+    fn start(&self, now: Time) -> Self::State;
+
+    /// The time from which a packet of so many `bytes` may go, or `None` if it must wait for an answer. Unless
+    /// receivers give [grants](Needs::grants), a flow with nothing in flight has no answer to wait for.
+    fn may_send(&self, state: &Self::State, bytes: u32, flow: &Flow) -> Option<Time>;
+
+    /// A packet is leaving, and `flow` counts it already. Returns whether it asks for an acknowledgement at once.
+    fn on_send(&self, state: &mut Self::State, bytes: u32, flow: &Flow) -> bool;
+
+    /// An acknowledgement has come, and `flow` counts it already.
+    fn on_ack(&self, _state: &mut Self::State, _ack: Ack, _flow: &Flow) {}
+
+    /// The receiver has reported a packet of so many `bytes` as trimmed or missing.
+    fn on_nack(&self, _state: &mut Self::State, _bytes: u32, _round_trip: Option<Time>, _flow: &Flow) {}
+
+    /// Packets of so many `bytes` in all have gone unanswered, and will be sent again.
+    fn on_timeout(&self, _state: &mut Self::State, _bytes: u64, _flow: &Flow) {}
+
+    /// With [grants](Needs::grants): how many bytes a packet asks for, beyond all that the flow has heard of.
+    fn demand(&self, _state: &Self::State, _flow: &Flow) -> i64 {
+        0
+    }
+
+    /// With [grants](Needs::grants): the receiver has granted so many more `bytes`, which may be none.
+    fn on_grant(&self, _state: &mut Self::State, _bytes: u32, _flow: &Flow) {}
+}
+
+/// What a congestion control relies on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Needs {
+    /// Switches that mark packets.
+    pub marks: bool,
+    /// Switches that trim packets, and don't drop them.
+    pub trimming: bool,
+    /// Receivers that share out their links.
+    pub grants: Option<Grants>,
+}
+
+/// How a receiver grants bytes to the flows that ask, in turn. When none asks, the others get some too.
+#[derive(Clone, Copy, Debug)]
+pub struct Grants {
+    /// The rate of all its grants.
+    pub rate: Bandwidth,
+    /// The most in one turn.
+    pub quantum: u32,
+    /// What a grant of nothing counts as.
+    pub least: u32,
+    /// How far beyond what it has asked for a flow may get.
+    pub ahead: u32,
+    /// Whether a flow loses its turns once all of it has arrived.
+    pub stops_at_end: bool,
+}
+
+/// A flow as its transport sees it.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct Flow {
+    /// The virtual time.
+    pub now: Time,
+    /// The bytes that have been sent, and are not known to have arrived or been lost.
+    pub in_flight: u64,
+    /// The bytes still to send, or to send again.
+    pub backlog: u64,
+    /// Whether any of those have never been sent.
+    pub has_new_data: bool,
+    /// How many flows wait for the sender's link, counting this one if it is its turn.
+    pub waiting_flows: u32,
+}
+
+/// What an acknowledgement says.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct Ack {
+    /// How many more bytes are now known to have arrived.
+    pub bytes: u64,
+    /// Whether a switch marked the packet that it answers.
+    pub is_marked: bool,
+    /// From that packet's first bit leaving, unless it is in doubt which copy arrived.
+    pub round_trip: Option<Time>,
+}
+
+/// A [`Control`] with any type of state.
+pub trait AnyControl: Send + Sync {
+    fn needs(&self) -> Needs;
+    fn start(&self, now: Time) -> AnyState;
+    fn may_send(&self, state: &AnyState, bytes: u32, flow: &Flow) -> Option<Time>;
+    fn on_send(&self, state: &mut AnyState, bytes: u32, flow: &Flow) -> bool;
+    fn on_ack(&self, state: &mut AnyState, ack: Ack, flow: &Flow);
+    fn on_nack(&self, state: &mut AnyState, bytes: u32, round_trip: Option<Time>, flow: &Flow);
+    fn on_timeout(&self, state: &mut AnyState, bytes: u64, flow: &Flow);
+    fn demand(&self, state: &AnyState, flow: &Flow) -> i64;
+    fn on_grant(&self, state: &mut AnyState, bytes: u32, flow: &Flow);
+}
+
+impl<C: Control> AnyControl for C {
+    fn needs(&self) -> Needs {
+        Control::needs(self)
+    }
+
+    fn start(&self, now: Time) -> AnyState {
+        AnyState::new(Control::start(self, now))
+    }
+
+    fn may_send(&self, state: &AnyState, bytes: u32, flow: &Flow) -> Option<Time> {
+        Control::may_send(self, state.get(), bytes, flow)
+    }
+
+    fn on_send(&self, state: &mut AnyState, bytes: u32, flow: &Flow) -> bool {
+        Control::on_send(self, state.get_mut(), bytes, flow)
+    }
+
+    fn on_ack(&self, state: &mut AnyState, ack: Ack, flow: &Flow) {
+        Control::on_ack(self, state.get_mut(), ack, flow);
+    }
+
+    fn on_nack(&self, state: &mut AnyState, bytes: u32, round_trip: Option<Time>, flow: &Flow) {
+        Control::on_nack(self, state.get_mut(), bytes, round_trip, flow);
+    }
+
+    fn on_timeout(&self, state: &mut AnyState, bytes: u64, flow: &Flow) {
+        Control::on_timeout(self, state.get_mut(), bytes, flow);
+    }
+
+    fn demand(&self, state: &AnyState, flow: &Flow) -> i64 {
+        Control::demand(self, state.get(), flow)
+    }
+
+    fn on_grant(&self, state: &mut AnyState, bytes: u32, flow: &Flow) {
+        Control::on_grant(self, state.get_mut(), bytes, flow);
+    }
+}

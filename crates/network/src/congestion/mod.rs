@@ -1,0 +1,15 @@
+//! Congestion control for the Ethernet transports: when each flow may send.
+//!
+//! To add one, implement [`Control`] in a file of its own, and list it with
+//! [`Kinds::congestion_control`](crate::Kinds::congestion_control).
+
+mod blueprint;
+mod control;
+pub(crate) mod dcqcn;
+pub(crate) mod fixed;
+pub(crate) mod nscc;
+pub(crate) mod rccc;
+
+pub use self::blueprint::{Blueprint, KEYS, Protocol};
+pub(crate) use self::control::AnyControl;
+pub use self::control::{Ack, Control, Flow, Grants, Needs};

@@ -1,0 +1,287 @@
+//! What crosses an Ethernet link, and the other events of an Ethernet fabric.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use crate::ids::{EndpointId, PortId, RouterId};
+use crate::packet::Leg;
+
+/// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
+/// Three of its fields mean different things in different kinds, and have a method for each meaning.
+#[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
+#[repr(C, packed(2))]
+pub struct Frame {
+    source: [u8; 3],
+    /// From the lowest bit up: its kind, its priority class and its leg.
+    form: u8,
+    destination: [u8; 3],
+    flags: u8,
+    /// The data packet that it is or that it answers, by its place among all the packets of its flow's source.
+    pub sequence: u32,
+    /// A time of sending, or a map of packets.
+    long: u64,
+    /// A running count of bytes, which wraps round.
+    count: u32,
+    /// What switches hash, together with its two ends.
+    pub entropy: u16,
+    /// A payload, or a distance between sequence numbers.
+    short: u16,
+    waypoint: [u8; 3],
+    /// How many switches it has crossed.
+    pub hops: u8,
+    /// The port by which it enters the device that it is sent to.
+    pub input: PortId,
+}
+
+const WORDS: usize = size_of::<Frame>().div_ceil(size_of::<u32>());
+const KIND_MASK: u8 = 0b111;
+const CLASS_SHIFT: u8 = 3;
+const LEG_SHIFT: u8 = 6;
+
+/// All kinds but `Data` are control packets, which go ahead of data and are never paused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Data,
+    /// The header of a data packet for which a switch had no room.
+    Trimmed,
+    /// From a sender that may send no data. It draws an acknowledgement, and a grant.
+    Request,
+    Ack,
+    /// The packet was trimmed; or under go-back-N, a later one came in its place.
+    Nack,
+    Grant,
+}
+
+/// An answer repeats the flags of the packet that it answers.
+#[derive(Clone, Copy)]
+pub enum Flag {
+    Marked = 1,
+    AsksForAck = 2,
+    Retransmitted = 4,
+    TrimmedAtLastHop = 8,
+    /// It is a request, so its answer says nothing of a data packet's path.
+    Probe = 16,
+}
+
+impl Frame {
+    /// Endpoints' numbers must be below this.
+    pub const ENDPOINTS: u32 = 1 << 24;
+    /// How many priority classes there can be.
+    pub const CLASSES: u8 = 8;
+    /// How far an acknowledgement's cumulative number can be from its own.
+    pub const SPAN: u32 = i16::MAX as u32;
+
+    #[inline]
+    pub fn new(kind: Kind, [source, destination]: [EndpointId; 2], sequence: u32, entropy: u16) -> Self {
+        let (source, destination) = (narrow(source.0), narrow(destination.0));
+        Self { source, form: kind as u8, destination, sequence, entropy, ..Self::new_zeroed() }
+    }
+
+    /// Makes it a data packet's: of a `class`, with so much `payload`, and with its first bit `sent` then.
+    #[inline]
+    pub fn carry(&mut self, class: u8, payload: u32, sent: Time) {
+        self.form |= class << CLASS_SHIFT;
+        (self.short, self.long) = (payload as u16, sent.0);
+    }
+
+    /// A control packet that goes back to its source with its entropy, its flags and its time of sending.
+    #[inline]
+    pub fn answer(&self, kind: Kind) -> Self {
+        let back = Self::new(kind, [self.destination(), self.source()], self.sequence, self.entropy);
+        Self { flags: self.flags, long: self.long, ..back }
+    }
+
+    /// Makes it an acknowledgement's: all packets before `cumulative` have come, and so many `bytes` in all.
+    /// A cumulative number that is too far ahead is understated.
+    #[inline]
+    pub fn acknowledge(&mut self, cumulative: u32, bytes: u32) {
+        let ahead = (i64::from(cumulative) - i64::from(self.sequence)).min(Self::SPAN.into());
+        (self.short, self.count) = (ahead as u16, bytes);
+    }
+
+    #[inline]
+    pub fn trim(&mut self) {
+        self.form = self.form & !KIND_MASK | Kind::Trimmed as u8;
+    }
+
+    #[inline(always)]
+    pub fn kind(&self) -> Kind {
+        match self.form & KIND_MASK {
+            0 => Kind::Data,
+            1 => Kind::Trimmed,
+            2 => Kind::Request,
+            3 => Kind::Ack,
+            4 => Kind::Nack,
+            _ => Kind::Grant,
+        }
+    }
+
+    /// Whether it began as a data packet, and so counts in the results.
+    #[inline]
+    pub fn is_counted(&self) -> bool {
+        matches!(self.kind(), Kind::Data | Kind::Trimmed)
+    }
+
+    #[inline(always)]
+    pub fn source(&self) -> EndpointId {
+        EndpointId(widen(self.source))
+    }
+
+    #[inline(always)]
+    pub fn destination(&self) -> EndpointId {
+        EndpointId(widen(self.destination))
+    }
+
+    /// The same for all the packets that are to keep to one path.
+    #[inline(always)]
+    pub fn path_label(&self) -> u64 {
+        u64::from(self.source().0) << 40 | u64::from(self.destination().0) << 16 | u64::from(self.entropy)
+    }
+
+    #[inline(always)]
+    pub fn class(&self) -> u8 {
+        (self.form >> CLASS_SHIFT) % Self::CLASSES
+    }
+
+    #[inline(always)]
+    pub fn has(&self, flag: Flag) -> bool {
+        self.flags & flag as u8 != 0
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, flag: Flag, is_set: bool) {
+        self.flags |= flag as u8 * u8::from(is_set);
+    }
+
+    /// Of a data packet.
+    #[inline(always)]
+    pub fn payload(&self) -> u32 {
+        self.short.into()
+    }
+
+    /// When a data packet's first bit left its source. An answer has it too, unless it has a [map](Self::map).
+    #[inline]
+    pub fn sent(&self) -> Time {
+        Time(self.long)
+    }
+
+    /// Of an acknowledgement.
+    #[inline]
+    pub fn cumulative(&self) -> u32 {
+        self.sequence.wrapping_add_signed((self.short as i16).into())
+    }
+
+    /// The sequence number at which a selective acknowledgement's map begins.
+    #[inline]
+    pub fn map_start(&self) -> u32 {
+        if self.has(Flag::Marked) || self.has(Flag::AsksForAck) {
+            return self.sequence;
+        }
+        self.sequence.saturating_sub(u64::BITS - 1).max(self.cumulative().saturating_add(1))
+    }
+
+    /// A bit for each of the 64 packets from there on that has arrived.
+    #[inline]
+    pub fn map(&self) -> u64 {
+        self.long
+    }
+
+    #[inline]
+    pub fn set_map(&mut self, map: u64) {
+        self.long = map;
+    }
+
+    /// For the whole flow so far: the bytes that an acknowledgement has seen, that a grant allows, or that any other
+    /// kind asks to be allowed.
+    #[inline]
+    pub fn running_total(&self) -> u32 {
+        self.count
+    }
+
+    #[inline]
+    pub fn set_running_total(&mut self, bytes: u32) {
+        self.count = bytes;
+    }
+
+    #[inline(always)]
+    pub fn leg(&self) -> Leg {
+        [Leg::Direct, Leg::Outbound, Leg::Inbound, Leg::Detour][usize::from(self.form >> LEG_SHIFT)]
+    }
+
+    pub fn waypoint(&self) -> RouterId {
+        RouterId(widen(self.waypoint))
+    }
+
+    pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
+        (self.form, self.waypoint) =
+            ((self.form % (1 << LEG_SHIFT)) | (leg as u8) << LEG_SHIFT, narrow(waypoint.0));
+    }
+
+    /// Its bytes, as the fields of a [`Packed`](warpsim_model::Packed) event.
+    #[inline]
+    pub fn to_fields(self) -> [u32; WORDS] {
+        let mut fields = [0; WORDS];
+        fields.as_mut_bytes()[..size_of::<Self>()].copy_from_slice(self.as_bytes());
+        fields
+    }
+
+    #[inline]
+    pub fn from_fields(fields: &[u32]) -> Option<Self> {
+        Some(Self::read_from_prefix(fields.as_bytes()).ok()?.0)
+    }
+}
+
+#[inline(always)]
+fn narrow(number: u32) -> [u8; 3] {
+    let [low, middle, high, _] = number.to_le_bytes();
+    [low, middle, high]
+}
+
+#[inline(always)]
+fn widen([low, middle, high]: [u8; 3]) -> u32 {
+    u32::from_le_bytes([low, middle, high, 0])
+}
+
+/// By how much one running total is ahead of another, which is negative if it is behind.
+#[inline]
+pub fn lead(total: u32, other: u32) -> i32 {
+    total.wrapping_sub(other) as i32
+}
+
+impl fmt::Debug for Frame {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { sequence, entropy, .. } = *self;
+        match self.kind() {
+            Kind::Data => write!(f, "packet {sequence} of {}B", self.payload()),
+            Kind::Trimmed => write!(f, "trimmed packet {sequence}"),
+            Kind::Request => write!(f, "request about packet {sequence}"),
+            Kind::Ack => {
+                write!(f, "acknowledgement of packet {sequence} and all before {}", self.cumulative())
+            }
+            Kind::Nack => write!(f, "negative acknowledgement of packet {sequence}"),
+            Kind::Grant => write!(f, "grant of {}B in all", self.running_total()),
+        }?;
+        let mark = if self.has(Flag::Marked) { ", marked" } else { "" };
+        write!(f, " from {:?} to {:?}, entropy {entropy}{mark}", self.source(), self.destination())
+    }
+}
+
+/// An event that is not a packet. A flow is named by the sequence number of its first packet.
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
+pub enum Signal {
+    /// The neighbour on a port wants no more data of a class.
+    Pause { port: PortId, class: u8 },
+    /// It has room again.
+    Resume { port: PortId, class: u8 },
+    /// A flow's oldest unanswered packet may be overdue.
+    Timeout { flow: u32 },
+    /// A flow's congestion control lets its next packet go.
+    Pace { flow: u32 },
+    /// A receiver may give its next grant.
+    NextGrant,
+    /// A sender has forgotten a flow, so its receiver can. It takes no bandwidth, like the manifest that opened it.
+    Close { source: EndpointId, flow: u32, is_acknowledged: bool },
+}

@@ -1,0 +1,13 @@
+//! Ethernet fabrics: output-queued switches, and NICs for Ultra Ethernet and RoCE. `docs/ethernet.md` says what they do.
+//!
+//! They take the place of credit routers and their endpoints, and share the topologies, routing rules, traffic, hellos
+//! and faults with those.
+
+pub mod design;
+pub mod device;
+pub mod frame;
+pub mod nic;
+pub mod parts;
+mod path;
+pub mod port;
+pub mod switch;

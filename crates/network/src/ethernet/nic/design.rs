@@ -1,0 +1,122 @@
+//! What all Ethernet NICs have in common, from the keys of `[transport]`.
+
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
+
+use crate::congestion::{self, AnyControl, Grants, Protocol};
+use crate::ethernet::frame::Frame;
+use crate::ethernet::parts::Parts;
+use crate::ethernet::path::LongestPath;
+use crate::keys::{Keys, LONGEST_DELAY};
+use crate::kinds::Kinds;
+use crate::registry::KindChoice;
+use crate::scenario::{self, LoadBalancing, TransportKind};
+
+const KEYS: Keys = Keys("transport");
+/// Running totals wrap round, so no two that are compared may be much further apart than this.
+const LARGEST_WINDOW: Bytes = Bytes(1 << 29);
+const DEFAULT_ENTROPIES: u64 = 64;
+const DEFAULT_ACK_EVERY: Bytes = Bytes(16_384);
+const DEFAULT_FREEZE: Time = Time::from_ns(10_000_000);
+const ROCE_TIMEOUT: Time = Time::from_ns(4_000_000);
+/// Ultra Ethernet's timeout is this, and the time that so many full queues take to drain.
+const UET_TIMEOUT: (Time, u64) = (Time::from_ns(15_000), 6);
+
+pub struct NicDesign {
+    pub protocol: Protocol,
+    pub control: Box<dyn AnyControl>,
+    /// The congestion control's `kind`.
+    pub control_name: &'static str,
+    pub grants: Option<Grants>,
+    pub load_balancing: LoadBalancing,
+    pub entropies: u32,
+    /// For how long REPS keeps to the entropies that it knows, after a timeout.
+    pub freeze: Time,
+    pub ack_every: u32,
+    pub timeout: Time,
+    pub max_retries: u16,
+    /// How far a flow may get past its first unacknowledged packet.
+    pub span: u32,
+}
+
+impl NicDesign {
+    /// Its timeout is yet to be [set](Self::set_timeout).
+    pub fn new(
+        given: &scenario::Transport,
+        path: &LongestPath,
+        parts: Parts,
+        inputs: &mut dyn Inputs,
+    ) -> Result<Self, Invalid> {
+        let is_uet = given.kind == TransportKind::Uet;
+        let protocol = if is_uet { Protocol::Uet } else { Protocol::Roce };
+        let default_balancing = if is_uet { LoadBalancing::Reps } else { LoadBalancing::Ecmp };
+        let load_balancing = given.load_balancing.unwrap_or(default_balancing);
+        let (packet, is_sprayed) = (parts.transport.largest_packet(), load_balancing != LoadBalancing::Ecmp);
+        let bandwidth = Bandwidth(path.bandwidth.0 * if is_sprayed { parts.planes.into() } else { 1 });
+        let held = u128::from(path.link_bytes()) * u128::from(bandwidth.0 / path.bandwidth.0);
+        let window = Bytes((held * 3 / 2).clamp(packet.into(), LARGEST_WINDOW.0.into()) as u64);
+        let window = KEYS.within("window", given.window.unwrap_or(window), Bytes(1)..=LARGEST_WINDOW)?;
+        let blueprint = congestion::Blueprint {
+            protocol,
+            bandwidth,
+            base_round_trip: path.round_trip,
+            window: window.max(Bytes(packet.into())),
+            packet,
+            mtu: parts.transport.mtu,
+        };
+        let table = given
+            .congestion_control
+            .clone()
+            .unwrap_or(KindChoice::named(if is_uet { "nscc" } else { "dcqcn" }))
+            .table;
+        let (kind, keys) = Kinds::installed().controls.select(&table, congestion::KEYS)?;
+        let control = (kind.build)(&keys, &blueprint)?;
+        if control.needs().grants.is_some() {
+            blueprint.require(Protocol::Uet, kind.name)?;
+        }
+        if given.freeze_for.is_some() && load_balancing != LoadBalancing::Reps {
+            inputs.ignore("transport.freeze_for", "the load balancing is not \"reps\"");
+        }
+        let entropies =
+            KEYS.within("entropies", given.entropies.unwrap_or(DEFAULT_ENTROPIES), 1..=1 << 16)?;
+        if entropies > 1 && given.entropies.is_some() && !is_sprayed {
+            inputs.ignore("transport.entropies", "under \"ecmp\" a flow has only one");
+        }
+        let max_retries = given.max_retries.unwrap_or(if is_uet { 100 } else { 8 });
+        let ack_every = given.ack_every.unwrap_or(DEFAULT_ACK_EVERY);
+        Ok(Self {
+            protocol,
+            grants: control.needs().grants,
+            control,
+            control_name: kind.name,
+            load_balancing,
+            entropies: entropies as u32,
+            freeze: KEYS.delay("freeze_for", given.freeze_for.unwrap_or(DEFAULT_FREEZE))?,
+            ack_every: KEYS.within("ack_every", ack_every, Bytes(1)..=LARGEST_WINDOW)?.0 as u32,
+            timeout: Time::MAX,
+            max_retries: KEYS.within("max_retries", max_retries, 0..=u64::from(u16::MAX) - 1)? as u16,
+            span: Frame::SPAN.min(LARGEST_WINDOW.0 as u32 / packet),
+        })
+    }
+
+    /// By default it allows for queues of so many bytes.
+    pub fn set_timeout(
+        &mut self,
+        given: Option<Time>,
+        queue: u64,
+        path: &LongestPath,
+    ) -> Result<(), Invalid> {
+        let default = match self.protocol {
+            Protocol::Uet => UET_TIMEOUT.0 + path.bandwidth.time_for(Bytes(UET_TIMEOUT.1 * queue)),
+            Protocol::Roce => ROCE_TIMEOUT,
+        };
+        let default = default.max(path.round_trip * 2).min(LONGEST_DELAY);
+        self.timeout = KEYS.period("retransmit_after", given.unwrap_or(default))?;
+        Ok(())
+    }
+
+    /// Whether a flow's packets go into all planes.
+    #[inline(always)]
+    pub fn is_sprayed(&self) -> bool {
+        self.load_balancing != LoadBalancing::Ecmp
+    }
+}

@@ -1,0 +1,119 @@
+//! Load balancing at the sender: which of its entropies, and so which path, a flow gives each packet.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Random, Time};
+
+/// How many entropies REPS remembers.
+const CACHED: u8 = 8;
+
+/// A flow's choice of entropies in one plane. They are numbered from 0.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub enum Entropies {
+    Oblivious(Round),
+    Reps(Recycler),
+}
+
+/// A walk that visits each value once, by a step that has no factor in common with their count.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+pub struct Round {
+    at: u16,
+    step: u16,
+    left: u32,
+}
+
+/// The entropies that have lately come back unmarked.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
+pub struct Recycler {
+    ring: [u16; CACHED as usize],
+    /// Where the next one goes. The `unused` ones are just before it, and the `stored` ones are the ring's first.
+    end: u8,
+    unused: u8,
+    stored: u8,
+    /// While a flow is frozen, it goes round the stored ones and tries no others.
+    cycle: u8,
+}
+
+impl Entropies {
+    /// The next of `count` values. The flow may be `frozen_until` some time after a timeout.
+    #[inline]
+    pub fn next(&mut self, count: u32, [now, frozen_until]: [Time; 2], random: &mut Random) -> u16 {
+        match self {
+            Self::Oblivious(round) => round.next(count, random),
+            Self::Reps(recycler) => {
+                recycler.next(now < frozen_until).unwrap_or_else(|| random.below(count.into()) as u16)
+            }
+        }
+    }
+
+    /// Notes that a packet with this entropy has crossed the fabric unmarked.
+    #[inline]
+    pub fn recycle(&mut self, entropy: u16) {
+        if let Self::Reps(Recycler { ring, end, unused, stored, .. }) = self {
+            ring[usize::from(*end % CACHED)] = entropy;
+            (*end, *unused, *stored) =
+                ((*end + 1) % CACHED, CACHED.min(*unused + 1), CACHED.min(*stored + 1));
+        }
+    }
+}
+
+impl Round {
+    #[inline]
+    fn next(&mut self, count: u32, random: &mut Random) -> u16 {
+        if self.left == 0 {
+            let mut draw = || random.below(count.into()) as u32;
+            let at = draw() as u16;
+            let step = std::iter::repeat_with(draw).find(|&step| greatest_common_divisor(step, count) == 1);
+            *self = Self { at, step: step.unwrap_or(1) as u16, left: count };
+        }
+        let ahead = u32::from(self.at) + u32::from(self.step);
+        (self.at, self.left) = (if ahead < count { ahead } else { ahead - count } as u16, self.left - 1);
+        self.at
+    }
+}
+
+fn greatest_common_divisor(a: u32, b: u32) -> u32 {
+    if a == 0 { b } else { greatest_common_divisor(b % a, a) }
+}
+
+impl Recycler {
+    #[inline]
+    fn next(&mut self, is_frozen: bool) -> Option<u16> {
+        if is_frozen && self.stored > 0 {
+            self.cycle = (self.cycle + 1) % self.stored;
+            return Some(self.ring[usize::from(self.cycle)]);
+        }
+        let oldest = (self.end + CACHED - self.unused) % CACHED;
+        self.unused = self.unused.checked_sub(1)?;
+        Some(self.ring[usize::from(oldest)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const THAWED: [Time; 2] = [Time(5), Time::ZERO];
+
+    #[test]
+    fn oblivious_spraying_uses_each_value_once_a_round_in_a_new_order() {
+        let random = &mut Random::new(1, 0);
+        for count in [1, 2, 12, 64, 1 << 16] {
+            let mut entropies = Entropies::Oblivious(Round::default());
+            let mut round =
+                || Vec::from_iter((0..count).map(|_| u32::from(entropies.next(count, THAWED, random))));
+            let (mut first, second) = (round(), round());
+            assert!(count < 12 || first != second);
+            first.sort_unstable();
+            assert_eq!(first, Vec::from_iter(0..count));
+        }
+    }
+
+    #[test]
+    fn reps_reuses_the_last_eight_oldest_first_and_keeps_to_them_while_frozen() {
+        let (mut entropies, random) = (Entropies::Reps(Recycler::default()), &mut Random::new(1, 0));
+        (100..110).for_each(|entropy| entropies.recycle(entropy));
+        let mut draw = |times| Vec::from_iter((0..9).map(|_| entropies.next(1, times, random)));
+        assert_eq!(draw(THAWED), [102, 103, 104, 105, 106, 107, 108, 109, 0]);
+        assert!(draw([Time(5), Time(6)]).iter().all(|entropy| (102..110).contains(entropy)));
+    }
+}

@@ -1,0 +1,301 @@
+//! One message at its sender, from its creation until all of it is acknowledged or it is given up.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Impossible, Portable, Random, Time, ensure};
+
+use super::design::NicDesign;
+use super::entropy::{Entropies, Recycler, Round};
+use super::extent::Extent;
+use super::go_back_n::GoBackN;
+use super::scoreboard::Scoreboard;
+use crate::Network;
+use crate::congestion::{self, Ack, Protocol};
+use crate::ethernet::frame::{Flag, Frame, Kind, lead};
+use crate::event::Manifest;
+use crate::ids::EndpointId;
+use crate::scenario::LoadBalancing;
+use crate::state::AnyState;
+
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Flow {
+    pub ends: [EndpointId; 2],
+    /// The sequence number of its first packet.
+    pub first: u32,
+    pub extent: Extent,
+    pub class: u8,
+    pub turn: Turn,
+    pub has_timer: bool,
+    /// Its entropies are counted from here.
+    first_entropy: u16,
+    /// The requests that have gone unanswered in a row, and when it last sent or heard anything.
+    probes: u16,
+    last_active: Time,
+    /// The total of its receiver's grants, as far as it has heard.
+    granted: u32,
+    recovery: Recovery,
+    control: AnyState,
+    /// For each plane, if it sprays.
+    entropies: Vec<Entropies>,
+    frozen_until: Time,
+}
+
+/// What a flow's next packet waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+pub enum Turn {
+    /// An answer, if there is such a packet at all.
+    Answer,
+    /// The time that its congestion control has named.
+    Pacing,
+    /// The flows ahead of it.
+    Link,
+}
+
+#[derive(Debug, Serialize, Deserialize, Portable)]
+enum Recovery {
+    Selective(Scoreboard),
+    GoBackN(GoBackN),
+}
+
+/// What a flow needs to know of its NIC.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    pub design: &'a NicDesign,
+    pub now: Time,
+    pub waiting_flows: u32,
+}
+
+/// What a flow does when its timer goes off.
+pub enum Expiry {
+    GiveUp,
+    Request(Frame),
+    Nothing,
+}
+
+impl Flow {
+    pub fn new(ends: [EndpointId; 2], manifest: Manifest, first_entropy: u16, network: &Network) -> Self {
+        let (design, planes) = (&network.ethernet().nic, network.planes().into());
+        Self {
+            ends,
+            first: manifest.first,
+            extent: Extent::new(manifest.size, &network.transport),
+            class: network.classes[manifest.entry.index()],
+            turn: Turn::Answer,
+            has_timer: false,
+            first_entropy,
+            probes: 0,
+            last_active: manifest.created,
+            granted: 0,
+            recovery: match design.protocol {
+                Protocol::Uet => Recovery::Selective(Scoreboard::default()),
+                Protocol::Roce => Recovery::GoBackN(GoBackN::default()),
+            },
+            control: design.control.start(manifest.created),
+            entropies: match design.load_balancing {
+                LoadBalancing::Ecmp => Vec::new(),
+                LoadBalancing::Oblivious => vec![Entropies::Oblivious(Round::default()); planes],
+                LoadBalancing::Reps => vec![Entropies::Reps(Recycler::default()); planes],
+            },
+            frozen_until: Time::ZERO,
+        }
+    }
+
+    /// The plane that it keeps to if it does not spray.
+    #[inline]
+    pub fn home_plane(&self, planes: usize) -> usize {
+        (usize::from(self.first_entropy) * planes) >> u16::BITS
+    }
+
+    /// Its first unacknowledged packet, the one to send next, and the first that has never been sent.
+    #[inline(always)]
+    fn positions(&self) -> [u32; 3] {
+        match &self.recovery {
+            Recovery::Selective(board) => [board.acknowledged, board.next(), board.sent()],
+            Recovery::GoBackN(state) => [state.acknowledged, state.next, state.sent],
+        }
+    }
+
+    #[inline]
+    pub fn is_acknowledged(&self) -> bool {
+        self.positions()[0] == self.extent.packets
+    }
+
+    #[inline(always)]
+    fn view(&self, Setting { now, waiting_flows, .. }: Setting) -> congestion::Flow {
+        let (in_flight, backlog) = match &self.recovery {
+            Recovery::Selective(board) => board.flight_and_backlog(self.extent),
+            Recovery::GoBackN(state) => state.flight_and_backlog(self.extent),
+        };
+        let has_new_data = self.positions()[2] < self.extent.packets;
+        congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
+    }
+
+    /// The time from which its next packet may go, unless it has none or must wait for an answer.
+    #[inline]
+    pub fn may_send(&self, setting: Setting) -> Option<Time> {
+        let [acknowledged, next, _] = self.positions();
+        if next == self.extent.packets || next - acknowledged >= setting.design.span {
+            return None;
+        }
+        setting.design.control.may_send(&self.control, self.extent.bytes(next), &self.view(setting))
+    }
+
+    /// Takes its next packet, which leaves into a `plane` at `start`.
+    #[inline]
+    pub fn send(
+        &mut self,
+        (plane, start): (usize, Time),
+        header: u32,
+        random: &mut Random,
+        setting: Setting,
+    ) -> Frame {
+        let ([_, packet, sent], control) = (self.positions(), &setting.design.control);
+        match &mut self.recovery {
+            Recovery::Selective(board) => board.send(self.extent, start),
+            Recovery::GoBackN(state) => state.send(start),
+        }
+        let (bytes, view) = (self.extent.bytes(packet), self.view(setting));
+        let asks = control.on_send(&mut self.control, bytes, &view);
+        let mut frame = self.frame(Kind::Data, packet, plane, random, setting);
+        frame.carry(self.class, bytes - header, start);
+        frame.set(Flag::Retransmitted, packet < sent);
+        let is_at_limit =
+            packet + 1 == self.extent.packets || packet + 1 - self.positions()[0] >= setting.design.span;
+        frame.set(Flag::AsksForAck, asks || packet < sent || is_at_limit);
+        frame.set_running_total(self.target(&view, setting));
+        self.last_active = setting.now;
+        frame
+    }
+
+    #[inline(always)]
+    fn frame(
+        &mut self,
+        kind: Kind,
+        packet: u32,
+        plane: usize,
+        random: &mut Random,
+        setting: Setting,
+    ) -> Frame {
+        let times = [setting.now, self.frozen_until];
+        let choose = |entropies: &mut Entropies| entropies.next(setting.design.entropies, times, random);
+        let entropy = self.first_entropy.wrapping_add(self.entropies.get_mut(plane).map_or(0, choose));
+        Frame::new(kind, self.ends, self.first + packet, entropy)
+    }
+
+    /// The total that it wants its receiver to grant.
+    #[inline(always)]
+    fn target(&self, view: &congestion::Flow, Setting { design, .. }: Setting) -> u32 {
+        let demand = design.grants.map_or(0, |_| design.control.demand(&self.control, view));
+        self.granted.wrapping_add(demand as u32)
+    }
+
+    /// Takes what its receiver has sent back.
+    #[inline]
+    pub fn on_answer(&mut self, answer: &Frame, setting: Setting) -> Result<(), Impossible> {
+        let (Setting { design, now, .. }, first, extent) = (setting, self.first, self.extent);
+        ensure!(answer.source() == self.ends[1], "the answer is for a flow to {:?}", self.ends[1]);
+        (self.probes, self.last_active) = (0, now);
+        let packet = answer.sequence - first;
+        match answer.kind() {
+            // Its running total can't be compared any more, and later ones have said all that it does.
+            Kind::Ack if packet + design.span < self.positions()[0] => return Ok(()),
+            Kind::Ack => {
+                let news = match &mut self.recovery {
+                    Recovery::Selective(board) => board.on_ack(answer, first, extent, now)?,
+                    Recovery::GoBackN(state) => state.on_ack(answer, first, extent, now)?,
+                };
+                let ack = Ack {
+                    bytes: news.bytes,
+                    is_marked: answer.has(Flag::Marked),
+                    round_trip: news.round_trip,
+                };
+                let view = self.view(setting);
+                design.control.on_ack(&mut self.control, ack, &view);
+            }
+            Kind::Nack => {
+                let news = match &mut self.recovery {
+                    Recovery::Selective(board) => board.on_nack(answer, packet, extent, now),
+                    Recovery::GoBackN(state) => state.on_nack(packet, extent),
+                };
+                let (Some(news), view) = (news, self.view(setting)) else { return Ok(()) };
+                design.control.on_nack(&mut self.control, news.bytes as u32, news.round_trip, &view);
+            }
+            _ => {
+                let (bytes, view) =
+                    (lead(answer.running_total(), self.granted).max(0) as u32, self.view(setting));
+                self.granted = self.granted.wrapping_add(bytes);
+                design.control.on_grant(&mut self.control, bytes, &view);
+                return Ok(());
+            }
+        }
+        // A trim at the last hop would have happened on any path.
+        let has_crossed = answer.kind() == Kind::Ack || answer.has(Flag::TrimmedAtLastHop);
+        if let Some(entropies) = self.entropies.get_mut(answer.input.index())
+            && has_crossed
+            && !(answer.has(Flag::Marked) || answer.has(Flag::Probe))
+        {
+            entropies.recycle(answer.entropy.wrapping_sub(self.first_entropy));
+        }
+        Ok(())
+    }
+
+    /// When its timer must next go off, if it must. A flow with nothing in flight still needs one while it waits for
+    /// a grant, which may have been lost.
+    pub fn deadline(&self, design: &NicDesign) -> Option<Time> {
+        let since = self.waiting_since().or((self.turn == Turn::Answer).then_some(self.last_active))?;
+        Some(since + design.timeout)
+    }
+
+    fn waiting_since(&self) -> Option<Time> {
+        match &self.recovery {
+            Recovery::Selective(board) => board.waiting_since(),
+            Recovery::GoBackN(state) => state.waiting_since(),
+        }
+    }
+
+    /// Has what is overdue sent again. Any request is for this `plane`.
+    pub fn expire(
+        &mut self,
+        plane: usize,
+        random: &mut Random,
+        setting: Setting,
+    ) -> Result<Expiry, Impossible> {
+        let Setting { design, now, .. } = setting;
+        if self.deadline(design).is_none_or(|deadline| deadline > now) {
+            return Ok(Expiry::Nothing);
+        }
+        let overdue = match &mut self.recovery {
+            Recovery::Selective(board) => board.expire(now - design.timeout, self.extent),
+            Recovery::GoBackN(state) => state.expire(now - design.timeout, self.extent),
+        };
+        let (view, mut target) = (self.view(setting), self.granted);
+        if overdue.bytes > 0 {
+            design.control.on_timeout(&mut self.control, overdue.bytes, &view);
+            (self.frozen_until, target) = (now + design.freeze, self.target(&view, setting));
+        } else {
+            ensure!(
+                design.grants.is_some(),
+                "the congestion control holds back a flow that has nothing in flight"
+            );
+        }
+        if overdue.timeouts.max(self.probes) > design.max_retries {
+            return Ok(Expiry::GiveUp);
+        }
+        if design.protocol == Protocol::Roce || self.may_send(setting).is_some() {
+            return Ok(Expiry::Nothing);
+        }
+        (self.probes, self.last_active) = (self.probes + u16::from(overdue.bytes == 0), now);
+        let packet = self.positions()[1].min(self.positions()[2].saturating_sub(1));
+        let mut request = self.frame(Kind::Request, packet, plane, random, setting);
+        request.set(Flag::AsksForAck, true);
+        request.set(Flag::Probe, true);
+        request.set_running_total(target);
+        Ok(Expiry::Request(request))
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Recovery::Selective(board) = &self.recovery {
+            board.prefetch();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! One message at its receiver, and the answers that its packets draw.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+
+use super::arrivals::Arrivals;
+use super::design::NicDesign;
+use super::extent::Extent;
+use crate::congestion::Protocol;
+use crate::endpoint::transport::Transport;
+use crate::ethernet::frame::{Flag, Frame, Kind};
+use crate::event::Manifest;
+
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Incoming {
+    pub manifest: Manifest,
+    pub extent: Extent,
+    arrivals: Arrivals,
+    /// The bytes of distinct packets: in all, which wraps round, and since the last acknowledgement.
+    bytes: u32,
+    unacknowledged: u32,
+    has_begun: bool,
+    /// Under selective acknowledgement: whether a packet has asked for one since there was last no gap. Under
+    /// go-back-N: whether the sender has been told of the gap.
+    has_noted_gap: bool,
+    /// When the last of it came, or [`Time::MAX`].
+    pub delivered: Time,
+}
+
+/// What a packet was to its receiver.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reception {
+    New,
+    Copy,
+    /// Go-back-N has no use for it.
+    OutOfOrder,
+    /// It has no payload.
+    Header,
+}
+
+impl Incoming {
+    pub fn new(manifest: Manifest, transport: &Transport) -> Self {
+        Self {
+            manifest,
+            extent: Extent::new(manifest.size, transport),
+            arrivals: Arrivals::default(),
+            bytes: 0,
+            unacknowledged: 0,
+            has_begun: false,
+            has_noted_gap: false,
+            delivered: Time::MAX,
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_complete(&self) -> bool {
+        self.arrivals.cumulative == self.extent.packets
+    }
+
+    /// Takes a packet from the sender, and gives the answer, if it draws one.
+    #[inline]
+    pub fn receive(&mut self, frame: &Frame, design: &NicDesign) -> (Reception, Option<Frame>) {
+        let packet = frame.sequence - self.manifest.first;
+        let reception = match frame.kind() {
+            Kind::Data if self.arrivals.contains(packet) => Reception::Copy,
+            Kind::Data if design.protocol == Protocol::Roce && packet > self.arrivals.cumulative => {
+                Reception::OutOfOrder
+            }
+            Kind::Data => Reception::New,
+            _ => Reception::Header,
+        };
+        if reception == Reception::New {
+            self.arrivals.insert(packet);
+            self.bytes = self.bytes.wrapping_add(self.extent.bytes(packet));
+            self.unacknowledged += self.extent.bytes(packet);
+        }
+        let is_missing = frame.kind() != Kind::Request && !self.arrivals.contains(packet);
+        let answer = match design.protocol {
+            Protocol::Uet if is_missing => Some(frame.answer(Kind::Nack)),
+            Protocol::Uet => self.is_ack_due(frame, reception, design).then(|| {
+                let mut ack = self.acknowledge(frame);
+                ack.set_map(self.arrivals.map(ack.map_start() - self.manifest.first));
+                ack
+            }),
+            Protocol::Roce if is_missing => (!std::mem::replace(&mut self.has_noted_gap, true)).then(|| {
+                let mut nack = frame.answer(Kind::Nack);
+                nack.sequence = self.manifest.first + self.arrivals.cumulative;
+                nack
+            }),
+            Protocol::Roce => {
+                self.has_noted_gap &= reception != Reception::New;
+                Some(self.acknowledge(frame))
+            }
+        };
+        (reception, answer)
+    }
+
+    #[inline(always)]
+    fn is_ack_due(&mut self, frame: &Frame, reception: Reception, design: &NicDesign) -> bool {
+        let has_asked = self.has_noted_gap || frame.has(Flag::AsksForAck);
+        self.has_noted_gap = has_asked && self.arrivals.has_gaps();
+        let is_first = !std::mem::replace(&mut self.has_begun, true);
+        is_first
+            || reception != Reception::New
+            || frame.has(Flag::Marked)
+            || frame.has(Flag::AsksForAck)
+            || (has_asked && !self.arrivals.has_gaps())
+            || self.unacknowledged >= design.ack_every
+    }
+
+    #[inline(always)]
+    fn acknowledge(&mut self, frame: &Frame) -> Frame {
+        self.unacknowledged = 0;
+        let mut ack = frame.answer(Kind::Ack);
+        ack.acknowledge(self.manifest.first + self.arrivals.cumulative, self.bytes);
+        ack
+    }
+}

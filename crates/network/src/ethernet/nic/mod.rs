@@ -1,0 +1,23 @@
+//! A NIC for Ultra Ethernet or RoCE.
+//!
+//! ```text
+//!  traffic ─▶ sender ─▶ flow ─▶ port ══▶ … ══▶ incoming ─▶ traffic
+//!                        │ ▲                    │      │
+//!   congestion control, ─┘ └─ Ack, Nack ◀───────┘      ▼
+//!   recovery, entropy         Grant ◀───────────────  pacer
+//! ```
+
+mod arrivals;
+pub mod design;
+pub mod endpoint;
+mod entropy;
+mod extent;
+mod flow;
+mod flow_table;
+mod go_back_n;
+mod host;
+mod incoming;
+mod pacer;
+mod recovery;
+mod scoreboard;
+mod sender;

@@ -1,0 +1,336 @@
+//! The sending half of an Ethernet NIC. Its flows take turns, a packet each, and higher classes go first.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time, impossible};
+
+use super::flow::{Expiry, Flow, Setting, Turn};
+use super::flow_table::FlowTable;
+use crate::capacity::ReleaseSpare;
+use crate::ethernet::frame::{Flag, Frame, Signal};
+use crate::ethernet::port::{Port, PortCounters};
+use crate::event::{Announcement, Event, Manifest};
+use crate::ids::{EndpointId, EntryId, PortId};
+use crate::port::Far;
+use crate::report::Observation;
+use crate::{Context, Network};
+
+/// The first of the seed's streams from which NICs draw entropies. With the endpoints' own, a change of transport
+/// would change the traffic too.
+const STREAMS: u64 = 16 << 32;
+/// While both wait, so many control packets go for each data packet.
+const CONTROL_BURST: u8 = 10;
+
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Sender {
+    pub id: EndpointId,
+    /// One into each plane.
+    #[serde(with = "warpsim_model::in_bulk")]
+    pub ports: Vec<Port>,
+    /// By the sequence number of the first packet.
+    flows: FlowTable<u32, Flow>,
+    /// The flows that wait for a link, for each class; and for each plane too, unless they spray.
+    turns: Vec<VecDeque<u32>>,
+    waiting_flows: u32,
+    /// The plane that is offered the next packet first.
+    next_plane: u16,
+    /// When it will next be woken, or [`Time::MAX`].
+    wake_at: Time,
+    random: Random,
+    pub next_sequence: u32,
+    pub messages_sent: u64,
+    pub retransmitted: u64,
+    /// For each port, once any has been paused.
+    pub counters: Vec<PortCounters>,
+}
+
+impl Sender {
+    pub fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
+        let (fabric, planes) = (network.ethernet(), network.planes());
+        let ports = (0..planes).map(|plane| {
+            let (router, port, link) = network.uplink(id, plane);
+            Port::new(network, Far::Router, cx.link_to(network.placement.router_lp(router)), port, link)
+        });
+        let lanes = if fabric.nic.is_sprayed() { 1 } else { planes.into() };
+        Self {
+            id,
+            ports: ports.collect(),
+            flows: FlowTable::default(),
+            turns: vec![VecDeque::new(); lanes * usize::from(fabric.switch.classes)],
+            waiting_flows: 0,
+            next_plane: (id.0 % u32::from(planes)) as u16,
+            wake_at: Time::MAX,
+            random: Random::new(network.seed, STREAMS + u64::from(id.0)),
+            next_sequence: 0,
+            messages_sent: 0,
+            retransmitted: 0,
+            counters: Vec::new(),
+        }
+    }
+
+    /// Of all its links together.
+    pub fn bandwidth(&self, network: &Network) -> Bandwidth {
+        Bandwidth(self.ports.iter().map(|port| network.links[port.link].bandwidth.0).sum())
+    }
+
+    /// Begins a flow, and returns the sequence numbers of its packets.
+    pub fn submit(
+        &mut self,
+        (to, size): (EndpointId, Bytes),
+        (entry, tag): (EntryId, u32),
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<Range<u32>, Impossible> {
+        let first = self.next_sequence;
+        self.next_sequence = u32::try_from(u64::from(first) + network.transport.packets(size))
+            .map_err(|_| impossible!("it has used up its {} sequence numbers", u32::MAX))?;
+        self.messages_sent += 1;
+        cx.observe(Observation::Created(entry));
+        let manifest = Manifest { first, size, created: cx.now(), entry, tag };
+        self.send_word(to, Event::Manifest(Announcement { source: self.id, manifest }), network, cx);
+        let flow = Flow::new([self.id, to], manifest, self.random.bits() as u16, network);
+        self.flows.entry(first, || flow);
+        self.offer(first, network, cx);
+        self.serve(network, cx);
+        Ok(first..self.next_sequence)
+    }
+
+    pub fn send_word(&self, to: EndpointId, word: Event, network: &Network, cx: &mut Context) {
+        cx.send(network.placement.endpoint_lp(to), Self::word_delay([self.id, to], network), word);
+    }
+
+    /// Word takes no bandwidth, less time than any packet could, and no less than the model promises.
+    pub fn word_delay(ends: [EndpointId; 2], network: &Network) -> Time {
+        let [from, to] = ends.map(|endpoint| network.placement.home(endpoint).0);
+        network.least_delay.max(network.router.delay + network.placement.separation(from, to))
+    }
+
+    #[inline]
+    pub fn send_control(&mut self, frame: &Frame, plane: PortId, network: &Network, cx: &mut Context) {
+        let port = &self.ports[plane.index()];
+        // Data that is booked ahead could not be paused, so under PFC it waits for all control packets.
+        if port.control_run >= CONTROL_BURST
+            && port.control_backlog(cx.now()) > Time::ZERO
+            && !network.ethernet().switch.is_lossless()
+        {
+            self.send_data(plane.index(), network, cx);
+        }
+        self.ports[plane.index()].send_control(frame, network, cx);
+        self.set_alarm(network, cx);
+    }
+
+    /// Takes an acknowledgement or a grant. Returns the packets of the flow that it completes, if any.
+    #[inline]
+    pub fn on_answer(
+        &mut self,
+        answer: &Frame,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<Range<u32>, Impossible> {
+        let (setting, sequence) = (self.setting(network, cx), answer.sequence);
+        let covers = |(first, flow): &(u32, &mut Flow)| sequence - first < flow.extent.packets;
+        let Some((first, flow)) = self.flows.at_or_before(sequence).filter(covers) else {
+            return match sequence < self.next_sequence {
+                true => Ok(0..0),
+                false => Err(impossible!("a packet is answered that has not been sent")),
+            };
+        };
+        flow.on_answer(answer, setting)?;
+        if flow.is_acknowledged() {
+            let packets = first..first + flow.extent.packets;
+            self.close(first, true, network, cx);
+            return Ok(packets);
+        }
+        if flow.turn == Turn::Answer {
+            self.offer(first, network, cx);
+            self.serve(network, cx);
+        }
+        Ok(0..0)
+    }
+
+    #[inline]
+    pub fn on_wake(&mut self, network: &Network, cx: &mut Context) {
+        if self.wake_at == cx.now() {
+            self.wake_at = Time::MAX;
+            self.serve(network, cx);
+        }
+    }
+
+    pub fn on_pace(&mut self, first: u32, network: &Network, cx: &mut Context) {
+        self.offer(first, network, cx);
+        self.serve(network, cx);
+    }
+
+    pub fn on_pause(&mut self, plane: PortId, class: u8, cx: &mut Context) -> Result<(), Impossible> {
+        self.counters.resize(self.ports.len(), PortCounters::default());
+        self.ports[plane.index()].pause(class, &mut self.counters[plane.index()], cx)
+    }
+
+    pub fn on_resume(
+        &mut self,
+        plane: PortId,
+        class: u8,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.counters.resize(self.ports.len(), PortCounters::default());
+        self.ports[plane.index()].resume(class, &mut self.counters[plane.index()], cx.now())?;
+        self.serve(network, cx);
+        Ok(())
+    }
+
+    pub fn on_timeout(&mut self, first: u32, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let (setting, planes) = (self.setting(network, cx), self.ports.len());
+        let Some(flow) = self.flows.get_mut(first) else { return Ok(()) };
+        let plane = match setting.design.is_sprayed() {
+            true => self.random.below(planes as u64) as usize,
+            false => flow.home_plane(planes),
+        };
+        let is_blocked = flow.turn == Turn::Answer;
+        match flow.expire(plane, &mut self.random, setting)? {
+            Expiry::GiveUp => self.close(first, false, network, cx),
+            Expiry::Request(request) => self.send_control(&request, PortId(plane as u16), network, cx),
+            Expiry::Nothing if is_blocked => self.offer(first, network, cx),
+            Expiry::Nothing => {}
+        }
+        if let Some(flow) = self.flows.get_mut(first) {
+            let deadline = flow.deadline(setting.design);
+            flow.has_timer = deadline.is_some();
+            if let Some(deadline) = deadline {
+                cx.schedule(
+                    deadline.saturating_sub(cx.now()),
+                    Event::Signal(Signal::Timeout { flow: first }),
+                );
+            }
+        }
+        self.serve(network, cx);
+        Ok(())
+    }
+
+    fn close(&mut self, first: u32, is_acknowledged: bool, network: &Network, cx: &mut Context) {
+        let Some(flow) = self.flows.remove(first) else { return };
+        let word = Signal::Close { source: self.id, flow: first, is_acknowledged };
+        self.send_word(flow.ends[1], Event::Signal(word), network, cx);
+    }
+
+    #[inline(always)]
+    fn setting<'a>(&self, network: &'a Network, cx: &Context) -> Setting<'a> {
+        Setting { design: &network.ethernet().nic, now: cx.now(), waiting_flows: self.waiting_flows }
+    }
+
+    /// The place in [`Self::turns`] of a plane's lowest class.
+    #[inline(always)]
+    fn lane(plane: usize, network: &Network) -> usize {
+        let fabric = network.ethernet();
+        if fabric.nic.is_sprayed() { 0 } else { plane * usize::from(fabric.switch.classes) }
+    }
+
+    /// Finds out what a flow that is not in line waits for, and puts it in line if that is only the link.
+    #[inline]
+    fn offer(&mut self, first: u32, network: &Network, cx: &mut Context) {
+        let setting = self.setting(network, cx);
+        let Some(flow) = self.flows.get_mut(first) else { return };
+        let plane = flow.home_plane(self.ports.len());
+        // It could not go before its link is free in any case.
+        let soonest =
+            if setting.design.is_sprayed() { cx.now() } else { self.ports[plane].free_at.max(cx.now()) };
+        flow.turn = match flow.may_send(setting) {
+            Some(time) if time <= soonest => {
+                self.turns[Self::lane(plane, network) + usize::from(flow.class)].push_back(first);
+                self.waiting_flows += 1;
+                Turn::Link
+            }
+            Some(time) => {
+                cx.schedule(time - cx.now(), Event::Signal(Signal::Pace { flow: first }));
+                Turn::Pacing
+            }
+            None => {
+                set_timer(flow, setting, cx);
+                Turn::Answer
+            }
+        };
+    }
+
+    /// Sends a packet on each link that is free, and arranges to be woken when the next one is.
+    #[inline]
+    fn serve(&mut self, network: &Network, cx: &mut Context) {
+        let (planes, start) = (self.ports.len(), usize::from(self.next_plane));
+        for plane in (start..planes).chain(0..start) {
+            if self.waiting_flows == 0 {
+                return;
+            }
+            if self.ports[plane].free_at <= cx.now() {
+                self.send_data(plane, network, cx);
+            }
+        }
+        self.set_alarm(network, cx);
+    }
+
+    #[inline]
+    fn set_alarm(&mut self, network: &Network, cx: &mut Context) {
+        if self.waiting_flows == 0 {
+            return;
+        }
+        let wanted =
+            self.ports.iter().enumerate().filter(|&(plane, _)| self.next_lane(plane, network).is_some());
+        if let Some(time) =
+            wanted.map(|(_, port)| port.free_at.max(cx.now())).min().filter(|&time| time < self.wake_at)
+        {
+            self.wake_at = time;
+            cx.schedule(time - cx.now(), Event::Wake(PortId(0)));
+        }
+    }
+
+    /// The line of the highest class that has a flow waiting for a plane, and is not paused there.
+    #[inline(always)]
+    fn next_lane(&self, plane: usize, network: &Network) -> Option<usize> {
+        let (lowest, port) = (Self::lane(plane, network), &self.ports[plane]);
+        let classes = (0..network.ethernet().switch.classes).rev().filter(|&class| !port.is_paused(class));
+        classes.map(|class| lowest + usize::from(class)).find(|&lane| !self.turns[lane].is_empty())
+    }
+
+    /// Sends the packet whose turn it is into a plane, if there is one.
+    #[inline]
+    fn send_data(&mut self, plane: usize, network: &Network, cx: &mut Context) {
+        while let Some(lane) = self.next_lane(plane, network)
+            && let Some(first) = self.turns[lane].pop_front()
+        {
+            self.turns[lane].release_spare();
+            let (setting, start) = (self.setting(network, cx), self.ports[plane].free_at.max(cx.now()));
+            self.waiting_flows -= 1;
+            // While it waited it may have ended, or its window may have shrunk.
+            let flow = self
+                .flows
+                .get_mut(first)
+                .filter(|flow| flow.may_send(setting).is_some_and(|time| time <= start));
+            let Some(flow) = flow else {
+                self.offer(first, network, cx);
+                continue;
+            };
+            let frame = flow.send((plane, start), network.transport.header, &mut self.random, setting);
+            set_timer(flow, setting, cx);
+            let retry = frame.has(Flag::Retransmitted);
+            self.retransmitted += u64::from(retry);
+            cx.observe(Observation::Sent { time: start, retry });
+            self.ports[plane].send_data(&frame, network, cx);
+            self.next_plane = if plane + 1 == self.ports.len() { 0 } else { plane as u16 + 1 };
+            return self.offer(first, network, cx);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        warpsim_model::touch(&self.ports);
+        self.flows.iter().take(2).for_each(|(_, flow)| flow.prefetch());
+    }
+}
+
+/// A flow has one timer. It is not moved when packets are answered.
+#[inline(always)]
+fn set_timer(flow: &mut Flow, setting: Setting, cx: &mut Context) {
+    if !std::mem::replace(&mut flow.has_timer, true) {
+        cx.schedule(setting.design.timeout, Event::Signal(Signal::Timeout { flow: flow.first }));
+    }
+}

@@ -1,0 +1,125 @@
+//! What the devices of an Ethernet fabric add to the tables and the totals when a run ends.
+
+use warpsim_model::{Cell, Output, Time};
+
+use super::bottleneck::LinkName;
+use super::deadlock::Buffer;
+use super::records::{node, record_message};
+use super::tables::{ENDPOINTS, LINKS};
+use super::totals::Tally;
+use super::utilisation;
+use crate::Network;
+use crate::ethernet::device::Device;
+use crate::ethernet::nic::endpoint::Endpoint;
+use crate::ethernet::port::Port;
+use crate::ethernet::switch::Switch;
+use crate::ids::{Channel, PortId};
+use crate::placement::Node;
+use crate::topology::far_end;
+
+pub fn finish(device: &Device, end: Time, network: &Network, output: &mut Output<Tally>) {
+    let end = output.stopped_at().unwrap_or(end);
+    match device {
+        Device::Switch(switch) => finish_switch(switch, end, network, output),
+        Device::Endpoint(endpoint) => finish_endpoint(endpoint, end, network, output),
+    }
+}
+
+/// Notes how busy a sender's port was, and returns the bytes that it sent in the measuring window.
+fn measure(
+    (from, number): (Node, PortId),
+    port: &Port,
+    network: &Network,
+    output: &mut Output<Tally>,
+) -> u64 {
+    let window = network.recording.window.so_far(output.stopped_at());
+    let bytes = port.measured_bytes(window.end(), network);
+    let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
+    output.statistics.bottleneck.add_busy(name, &network.links[port.link], [bytes, port.bytes_sent], window);
+    bytes
+}
+
+fn finish_switch(switch: &Switch, end: Time, network: &Network, output: &mut Output<Tally>) {
+    for (number, port, counters) in switch.ports() {
+        let ([_, to], link) = (node(port.peer.lp(), network), &network.links[port.link]);
+        let measured = measure((Node::Router(switch.id), number), port, network, output);
+        let row = [
+            switch.id.0.into(),
+            Cell(number.0.into()),
+            Cell(link.tier as u64),
+            to,
+            port.bytes_sent.into(),
+            utilisation::cell(link.bandwidth, measured, network, output),
+            counters.pauses.into(),
+            port.peak_queue.into(),
+            counters.marked.into(),
+            counters.trimmed.into(),
+            counters.dropped.into(),
+            port.paused_for(&counters, end).0.into(),
+        ];
+        output.record(LINKS, &row);
+    }
+    // While a run goes on, packets in queues are on their way.
+    if output.stopped_at().is_some() {
+        return;
+    }
+    // Each packet that is left waits for a paused output, and keeps its own input paused.
+    for (port, frame) in switch.queued() {
+        output.statistics.stuck += 1;
+        if let Some(wire) = far_end(&*network.topology, switch.id, port) {
+            let channel = Channel(frame.class());
+            let holder = Buffer { router: switch.id, input: frame.input, channel };
+            output
+                .statistics
+                .waits
+                .add_pair(holder, Buffer { router: wire.router, input: wire.port, channel });
+        }
+    }
+}
+
+fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &mut Output<Tally>) {
+    let (sender, id) = (&endpoint.sender, endpoint.sender.id);
+    let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
+    let ports = (0..).map(PortId).zip(&sender.ports);
+    let measured =
+        ports.map(|(number, port)| measure((Node::Endpoint(id), number), port, network, output)).sum();
+    let paused =
+        sender.ports.iter().zip(&sender.counters).map(|(port, counters)| port.paused_for(counters, end).0);
+    output.statistics.capacity += u128::from(sender.bandwidth(network).0);
+    let row = [
+        id.0.into(),
+        network.placement.home(id).0.0.into(),
+        sender.messages_sent.into(),
+        endpoint.messages_received.into(),
+        endpoint.bytes_received.into(),
+        sender.retransmitted.into(),
+        sender.ports.iter().map(|port| port.bytes_sent).sum::<u64>().into(),
+        utilisation::cell(sender.bandwidth(network), measured, network, output),
+        sender.counters.iter().map(|counters| counters.pauses).sum::<u64>().into(),
+        mean_latency.into(),
+        mean_latency.map(|_| endpoint.worst_latency.0).into(),
+        paused.fold(0, u64::saturating_add).into(),
+    ];
+    output.record(ENDPOINTS, &row);
+    // While a run goes on, nobody can tell which messages will fail.
+    let has_ended = output.stopped_at().is_none();
+    for message in endpoint.open_messages() {
+        let is_delivered = message.delivered != Time::MAX;
+        if is_delivered || has_ended {
+            record_message(&message, Time::MAX, network, output);
+        }
+        if !is_delivered && has_ended {
+            network.traffic[message.entry.index()]
+                .note_failed(message.tag, output.statistics.patterns.at(message.entry));
+        }
+    }
+    if has_ended {
+        let mut is_waiting = false;
+        for (entry, role) in &endpoint.roles {
+            let pattern = &network.traffic[entry.index()];
+            is_waiting |= pattern.is_waiting(role);
+            pattern.finish(role, output.statistics.patterns.at(*entry));
+        }
+        output.statistics.waiting_endpoints += u64::from(is_waiting);
+    }
+}

@@ -1,0 +1,119 @@
+//! `links.slow`: any topology, with the links of some routers at a share of their rate. Its paths stay as they are.
+
+use std::collections::BTreeMap;
+
+use warpsim_model::{Invalid, Warning};
+
+use super::shape::Shape;
+use super::wiring::{Previous, Topology, Trip, Wire, wires};
+use crate::ids::{EndpointId, PortId, RouterId};
+use crate::keys::Keys;
+use crate::link::{LinkKind, Links};
+use crate::port_set::PortSet;
+
+pub struct Slowed {
+    whole: Box<dyn Topology>,
+    /// The links that are slow, by the port that sends on them and by endpoint.
+    ports: BTreeMap<(RouterId, PortId), LinkKind>,
+    endpoints: BTreeMap<EndpointId, LinkKind>,
+}
+
+/// A link between two slow routers runs at the lower of their shares.
+pub fn apply(whole: Box<dyn Topology>, links: &mut Links) -> Result<Box<dyn Topology>, Invalid> {
+    if links.given.slow.is_empty() {
+        return Ok(whole);
+    }
+    let (mut ports, mut endpoints) = (BTreeMap::new(), BTreeMap::new());
+    let mut entries = Vec::from_iter(links.given.slow.iter().copied().enumerate());
+    entries.sort_by(|one, other| other.1.factor.total_cmp(&one.1.factor));
+    for (number, given) in entries {
+        let path = format!("links.slow.{number}");
+        let router = RouterId(Keys(&path).member("router", given.router, "router", whole.shape().routers)?);
+        let share = Keys(&path).within("factor", given.factor, 0.001..=1.0)?;
+        for (port, wire) in wires(&*whole, router) {
+            ports.insert((router, port), links.slowed(wire.link, share)?);
+            if let Some(back) = whole.wire(wire.router, wire.port) {
+                ports.insert((wire.router, wire.port), links.slowed(back.link, share)?);
+            }
+        }
+        let first: u32 = (0..router.0).map(|before| whole.endpoints_at(RouterId(before))).sum();
+        for position in first..first + whole.endpoints_at(router) {
+            let endpoint =
+                whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
+            endpoints.insert(endpoint, links.slowed(whole.endpoint_link(endpoint), share)?);
+        }
+    }
+    Ok(Box::new(Slowed { whole, ports, endpoints }))
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Topology for Slowed {
+    fn wire(&self, router: RouterId, port: PortId) -> Option<Wire> {
+        let wire = self.whole.wire(router, port)?;
+        Some(Wire { link: self.ports.get(&(router, port)).copied().unwrap_or(wire.link), ..wire })
+    }
+
+    fn endpoint_link(&self, endpoint: EndpointId) -> LinkKind {
+        self.endpoints.get(&endpoint).copied().unwrap_or_else(|| self.whole.endpoint_link(endpoint))
+    }
+
+    fn shape(&self) -> &Shape {
+        self.whole.shape()
+    }
+
+    fn ports(&self, router: RouterId) -> u16 {
+        self.whole.ports(router)
+    }
+
+    fn endpoints_at(&self, router: RouterId) -> u32 {
+        self.whole.endpoints_at(router)
+    }
+
+    fn endpoint_numbers(&self) -> Option<&[EndpointId]> {
+        self.whole.endpoint_numbers()
+    }
+
+    fn arrange(&self, place: &mut dyn FnMut(RouterId, u32)) {
+        self.whole.arrange(place);
+    }
+
+    fn next_hops(&self, trip: Trip) -> PortSet {
+        self.whole.next_hops(trip)
+    }
+
+    fn class(&self, trip: Trip, previous: Option<Previous>, output: PortId) -> u8 {
+        self.whole.class(trip, previous, output)
+    }
+
+    fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
+        self.whole.sole_hop(at, to, previous)
+    }
+
+    fn waypoints(&self) -> u32 {
+        self.whole.waypoints()
+    }
+
+    fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
+        self.whole.distance(from, to)
+    }
+
+    fn distance_bound(&self, from: RouterId, to: RouterId) -> u32 {
+        self.whole.distance_bound(from, to)
+    }
+
+    fn radix(&self, router: RouterId) -> u32 {
+        self.whole.radix(router)
+    }
+
+    fn bisection_links(&self) -> Option<u64> {
+        self.whole.bisection_links()
+    }
+
+    fn unused_ports(&self) -> Option<Warning> {
+        self.whole.unused_ports()
+    }
+
+    fn table_bytes(&self) -> u64 {
+        self.whole.table_bytes()
+    }
+}

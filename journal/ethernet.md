@@ -1,0 +1,55 @@
+# Ethernet: few events a packet, and one case that misses
+
+**The problem.** A credit port books a packet's departure, its arrival and its credit at once, which a later pause or a more urgent packet can't undo. An
+Ethernet switch needs real queues, and its transports need per-flow state that the credit NIC lacks. Neither was to slow the main job, whose `Event` is 36 bytes.
+
+The model was written from a prose description of uet-htsim and conweave-ns3, and compared with 20 cases measured on them ([the comparison](../docs/ethernet.md#how-it-compares)).
+
+## Events
+
+| choice | what it saves | what it costs |
+| --- | --- | --- |
+| A data packet that finds its port idle is sent at once. | A wake-up at each idle hop. | It can't be marked for a burst that comes while it is leaving. |
+| A packet is marked as it starts to leave, by its queue with itself in it. htsim marks at the last bit, by what is behind. | An event at the end of every transmission. | Under NSCC the counts of marks are within 7% of the reference's. |
+| Control packets are booked ahead, as on a credit port, since nothing overtakes them. | A queue, and a wake-up for each. | A data packet behind them is woken twice. A pause frame overlaps them. |
+| DCQCN's three clocks are run up to the present when the flow is touched. | A timer every microsecond for each flow. | Nothing: the rate matters only when a packet leaves. |
+| One timer for each flow, which is not moved. | A timer for each packet. | A scan of the window when it goes off. |
+
+A data packet then takes 13 to 14 events on three tiers (`halves8192`, `perm1024_oblivious`), with its share of the acknowledgements, and 11 under RoCE on two.
+
+## A frame in 34 bytes
+
+An acknowledgement needs two ends, a sequence number, an entropy, a map of 64 packets, a cumulative number and a count of bytes, beside what routing keeps. It fits because:
+
+- There is no flow id. The sequence number finds the flow, and the flow's identity in the hash is a random base for its entropies, as with a UDP source port.
+- Endpoints take 24 bits, and the cumulative number is a 16-bit distance. That limits a flow to 32,767 packets past its first gap.
+- The map's start follows from the flags, and it lies where a data packet has its time of sending.
+
+A message's manifest goes ahead as it does between credit routers. A `close` follows it when the sender is done, so a receiver forgets every flow, failed or not, and knows when to write the row with `acknowledged_ps`.
+
+## Bytes in flight are computed, not counted
+
+The description raises and lowers a counter at five places. Here it is what has been sent once, less what waits to be sent again, less what the receiver has counted. It can't leak when a timeout was too early, so a window can't close for good.
+
+## RCCC, and the miss
+
+The first run met 129 of 134 figures. Two passages had been read loosely:
+
+| reading, cumulative | `outcast_rccc`: the lone flow | `poisson_rccc`: mean, small flows' p99, end | retransmitted |
+| --- | --- | --- | --- |
+| the reference | 177.8 us | 32.6, 128, 590 us | 10,535 |
+| first version | 185.6 | 28.1, 46, 503 | 11,829 |
+| a flow that has ended keeps its turns for unasked grants (`stop_at_end` turns that off) | 185.6 | 28.9, 49, 504 | 10,473 |
+| the flow that is sending counts among those that wait for the link | 178.0 | 29.3, 53, 503 | 9,548 |
+
+**`poisson_rccc` still misses four figures, and the cause has not been found.** Large flows' mean and p99 agree. The difference is in small and middling flows that have had a
+packet trimmed after their last request, and so wait until their receiver has no active flow. htsim sends more grants than warpsim does (222,000 to 167,000 here, and 21,100 to 13,900 in `outcast_rccc`, but
+21,800 to 21,100 in `incast128_rccc`), which suggests that its pacer spends time that this one doesn't. Tried, and not it:
+
+- The request that a waiting flow sends after a timeout, which htsim lacks. With a timeout of 10 ms the run is much the same.
+- Taking the total back to the target when a flow that is beyond it asks again. The mean rose to 29.7 us, and `outcast_rccc` got worse.
+- No rounding of demands, and empty grants that cost four times as much: 29.7 and 29.4 us, on one seed.
+
+## Not tried
+
+Letting a busy port send several packets at one wake-up. A packet must be sent a whole lookahead before it arrives, which leaves slack for only one.
