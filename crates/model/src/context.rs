@@ -5,7 +5,7 @@ use std::cell::Cell;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::kernel::{Counters, Effects, Lane};
+use crate::kernel::{Counters, Effects};
 use crate::{Credit, Envelope, Key, LpId, Model, Output, Portable, Random, Time};
 
 /// A handler's view of the simulation: the time, its own identity, and the means to act.
@@ -119,7 +119,8 @@ impl<M: Model> Context<'_, M> {
     pub fn send_credit(&mut self, link: Link, delay: Time, credit: Credit) {
         let (key, list) = self.address(link.lp(), delay, link.closeness());
         if self.effects.quantum.credits.write(list, Envelope { key, to: link.lp(), event: credit }) {
-            self.follow_up(Lane::Credits, list);
+            std::hint::cold_path();
+            self.follow_up::<true>(list);
         }
     }
 
@@ -127,7 +128,8 @@ impl<M: Model> Context<'_, M> {
     fn post(&mut self, to: LpId, delay: Time, event: M::Event, closeness: usize) {
         let (key, list) = self.address(to, delay, closeness);
         if self.effects.quantum.events.write(list, Envelope { key, to, event }) {
-            self.follow_up(Lane::Events, list);
+            std::hint::cold_path();
+            self.follow_up::<false>(list);
         }
     }
 
@@ -145,17 +147,17 @@ impl<M: Model> Context<'_, M> {
     }
 
     /// Follows a write that has filled a page, or that was not routine.
-    #[cold]
     #[inline(never)]
-    fn follow_up(&mut self, lane: Lane, list: usize) {
-        let Some(Envelope { key, to, event }) = self.effects.quantum.make_room(lane, list) else { return };
+    fn follow_up<const IS_CREDIT: bool>(&mut self, list: usize) {
+        let Some(Envelope { key, to, event }) = self.effects.quantum.make_room(IS_CREDIT, list) else {
+            return;
+        };
         let delay = Time(key.time().0.wrapping_sub(self.now().0));
+        let is_right =
+            delay.0 as i64 > 0 && self.now().0 as i64 >= 0 && Key::is_routine(self.counters.issued);
+        let key = if is_right { key } else { self.counters.last_key(self.key, delay, self.me) };
         self.effects.quantum.needs_attention = true;
-        self.effects.sends.push(Envelope {
-            key: self.counters.last_key(self.key, delay, self.me),
-            to,
-            event,
-        });
+        self.effects.sends.push(Envelope { key, to, event });
     }
 
     /// As [`Self::schedule`], for an event that may be due after the run has ended, such as a fault.

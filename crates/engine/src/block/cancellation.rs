@@ -14,18 +14,23 @@ use crate::round::mail::AntiMessage;
 impl<M: Model> Turn<'_, M> {
     /// Compares what an event has just sent with what is unconfirmed. It drops the sends that stand already,
     /// and cancels those that the event has not repeated.
-    #[inline]
+    #[inline(always)]
     pub(super) fn confirm_or_cancel(&mut self, envelope: &Envelope<M::Event>) {
+        if self.block.lps[self.block.index(envelope.to)].was_undone {
+            self.compare_sends(envelope);
+        }
+    }
+
+    #[inline(never)]
+    fn compare_sends(&mut self, envelope: &Envelope<M::Event>) {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let (unconfirmed, sends) = (&mut block.unconfirmed, &mut self.worker.effects.sends);
-        if block.lps[index].was_undone {
-            let all = sends.len();
-            sends.retain(|sent| !unconfirmed.confirm(sent));
-            self.worker.activity.spared += (all - sends.len()) as u64;
-            unconfirmed.refute(envelope.to, envelope.key);
-            block.lps[index].was_undone = unconfirmed.has_sends_of(envelope.to);
-            self.cancel_refuted();
-        }
+        let all = sends.len();
+        sends.retain(|sent| !unconfirmed.confirm(sent));
+        self.worker.activity.spared += (all - sends.len()) as u64;
+        unconfirmed.refute(envelope.to, envelope.key);
+        block.lps[index].was_undone = unconfirmed.has_sends_of(envelope.to);
+        self.cancel_refuted();
     }
 
     /// Cancels all that is unconfirmed, without waiting for its causes to run again.

@@ -7,6 +7,7 @@ use super::quantum::CENSUS_EVERY;
 use super::{Turn, Workspace};
 use crate::Malformed;
 use crate::round::mail::{AntiMessage, Mailbox};
+use crate::round::plan::RoundOutput;
 use crate::round::routes::Routes;
 
 impl<M: Model> Turn<'_, M> {
@@ -64,47 +65,45 @@ impl<M: Model> Turn<'_, M> {
         if !effects.sends.is_empty() {
             self.commit_sends();
         }
-        if extremes.sent < Time::MAX {
-            // All were sent with some delay, so these keys are above those of their causes.
-            let exported = if extremes.exported < Time::MAX { Key::at(extremes.exported) } else { Key::MAX };
-            self.note_mail(Key::at(extremes.sent), exported);
+        // All were sent with some delay, so these keys are above those of their causes.
+        for (first, is_exported) in [(extremes.sent, false), (extremes.exported, true)] {
+            if first < Time::MAX {
+                note_mail(self.output, Key::at(first), is_exported);
+            }
         }
     }
 
     /// Puts what an event has sent outside a quantum on its way.
-    #[inline]
+    #[inline(always)]
     pub(super) fn dispatch(&mut self) {
         let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.setup.routes);
-        let mut sends = std::mem::take(&mut self.worker.effects.sends);
-        for sent in &sends {
+        for sent in &self.worker.effects.sends {
             if block.holds(sent.to) {
-                self.block.calendar.push(*sent);
+                self.block.calendar.push(sent);
             } else {
-                self.output.mail[routes.task_of(sent.to)].push_event(sent);
-                self.note_mail_for(sent.to, sent.key);
+                let task = routes.task_of(sent.to);
+                self.output.mail[task].push_event(sent);
+                note_mail(self.output, sent.key, routes.is_link(task));
             }
         }
-        sends.clear();
-        self.worker.effects.sends = sends;
+        self.worker.effects.sends.clear();
     }
 
     /// Cancels an event that was sent to another block.
     pub(super) fn send_anti_message(&mut self, to: LpId, key: Key) {
-        self.output.mail[self.setup.routes.task_of(to)].push_anti_message(AntiMessage { to, key });
-        self.note_mail_for(to, key);
+        let task = self.setup.routes.task_of(to);
+        self.output.mail[task].push_anti_message(AntiMessage { to, key });
+        note_mail(self.output, key, self.setup.routes.is_link(task));
     }
+}
 
-    #[inline]
-    fn note_mail_for(&mut self, to: LpId, key: Key) {
-        self.note_mail(key, if self.setup.routes.is_here(to) { Key::MAX } else { key });
-    }
-
-    /// GVT must not pass what is in the mail.
-    #[inline]
-    fn note_mail(&mut self, earliest: Key, earliest_exported: Key) {
-        self.output.has_mail = true;
-        self.output.report.floor = self.output.report.floor.min(earliest);
-        self.output.report.exported = self.output.report.exported.min(earliest_exported);
+/// GVT must not pass what is in the mail.
+#[inline(always)]
+fn note_mail<M: Model>(output: &mut RoundOutput<M>, key: Key, is_exported: bool) {
+    output.has_mail = true;
+    output.report.floor = output.report.floor.min(key);
+    if is_exported {
+        output.report.exported = output.report.exported.min(key);
     }
 }
 

@@ -7,7 +7,7 @@
 //!    are due within the quantum are *late*, and are merged in from a heap.
 //! 4. What was sent to other blocks is put in the mail.
 //!
-//! Only a block with no history runs quanta, so nothing here is ever undone, and a failure is a real bug.
+//! Nothing here is ever undone, so a failure is a real bug.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -19,8 +19,9 @@ use warpsim_model::{Credit, Envelope, Event, Impossible, Key, LpId, Model, Time}
 use super::calendar::Taken;
 use super::calendar::sorting::{Ticket, digit_bits, time_digits};
 use super::lanes::{Lanes, POSITION_BITS, from_first_cold_lane};
+use super::page::Mark;
 use super::quantum_room::{Late, QuantumRoom};
-use super::{Lp, Turn, Workspace};
+use super::{Block, Lp, Turn, Workspace};
 use crate::current_event::CurrentEvent;
 use crate::fetch::{AHEAD, anticipate, fetch_lp};
 use crate::lookahead::Lookaheads;
@@ -34,14 +35,21 @@ impl<M: Model> Turn<'_, M> {
     /// Runs and commits the next quantum before `horizon`, if there is one.
     #[inline]
     pub(super) fn run_quantum(&mut self, horizon: Key) -> Taken {
-        let Workspace { quantum_room, effects, .. } = self.worker;
+        let (has_history, Workspace { quantum_room, effects, lookaheads, .. }) =
+            (self.block.has_history(), &mut *self.worker);
+        if has_history && Time(1 << self.block.calendar.shift()) > lookaheads[2] {
+            return Taken::Open;
+        }
         let taken = self.block.calendar.take_quantum(
             horizon,
             &mut quantum_room.events,
             &mut effects.quantum.early.credits,
         );
         if let Taken::Quantum(limit) = taken {
-            if !effects.quantum.early.credits.is_empty() {
+            if has_history && !self.settle_quantum() {
+                return Taken::Open;
+            }
+            if !self.worker.effects.quantum.early.credits.is_empty() {
                 self.count_credits();
             }
             if !self.worker.quantum_room.events.is_empty() {
@@ -50,6 +58,29 @@ impl<M: Model> Turn<'_, M> {
             self.worker.effects.quantum.early.clear();
         }
         taken
+    }
+
+    /// Makes the history of the quantum's LPs final. If any of them has gone too far, or has sends that are
+    /// unconfirmed, it puts the quantum back and returns false.
+    #[inline(never)]
+    fn settle_quantum(&mut self) -> bool {
+        let (events, credits) =
+            (&mut self.worker.quantum_room.events, &mut self.worker.effects.quantum.early.credits);
+        let Block { lps, history, calendar, ids, .. } = self.block;
+        let index = |lp: LpId| (lp.0 - ids.start) as usize;
+        let due = events
+            .iter()
+            .map(|event| (index(event.to), event.key))
+            .chain(credits.iter().map(|credit| (index(credit.to), credit.key)));
+        let is_ready = |(lp, key): (usize, Key)| !lps[lp].was_undone && history.is_ready(&lps[lp], key);
+        // The calendar may have been tuned since the quantum's length was looked at.
+        if Time(1 << calendar.shift()) <= self.worker.lookaheads[2] && due.clone().all(is_ready) {
+            due.for_each(|(lp, _)| lps[lp].mark = Mark::NOWHERE);
+            return true;
+        }
+        events.extend(credits.drain(..).map(|credit| as_event(&credit)));
+        calendar.put_back(events);
+        false
     }
 
     /// Counts the quantum's credits early, as far as they can be.

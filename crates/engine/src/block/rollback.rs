@@ -25,7 +25,7 @@ impl<M: Model> Turn<'_, M> {
         let mut undone = 0;
         while let Some((envelope, status, sends)) = block.history.undo_from(key, &mut block.lps[index]) {
             block.unconfirmed.add(&envelope, sends.iter());
-            block.calendar.push(envelope);
+            block.calendar.push(&envelope);
             undone += 1;
             activity.rolled_back += u64::from(status != Status::Deferred);
             if status == Status::Failed {

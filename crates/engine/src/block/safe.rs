@@ -1,6 +1,6 @@
 //! Running the events that lookahead proves safe, and committing them on the spot.
 //!
-//! Nearly all run in [quanta](super::quantum). They run one at a time, here, while the block has a history, where the
+//! Nearly all run in [quanta](super::quantum). They run one at a time, here, where an LP may have to go back, where the
 //! run may be about to end, and where the lookahead is too short for a quantum to pay.
 
 use warpsim_model::kernel::Call;
@@ -24,7 +24,7 @@ impl<M: Model> Turn<'_, M> {
         while self.worker.work < enough {
             let in_run = horizon.min(self.worker.last_real.next());
             let has_more = self.block.bug.is_none()
-                && match if self.block.has_history() { Taken::Open } else { self.run_quantum(in_run) } {
+                && match self.run_quantum(in_run) {
                     Taken::Quantum(limit) => limit < horizon,
                     Taken::Nothing if in_run == horizon => false,
                     Taken::Nothing | Taken::Open => self.run_next_safe_event(),
@@ -42,7 +42,7 @@ impl<M: Model> Turn<'_, M> {
         let (calendar, last_real) = (&mut self.block.calendar, &mut self.worker.last_real);
         let Some(envelope) = calendar.pop_before(self.plan.horizon) else { return false };
         if envelope.key > *last_real && envelope.event.is_maintenance() {
-            calendar.push(envelope);
+            calendar.push(&envelope);
             return false;
         }
         *last_real = envelope.key.max(*last_real);
@@ -68,7 +68,7 @@ impl<M: Model> Turn<'_, M> {
     }
 
     /// Runs one event, outside any quantum. A safe event's observations are tallied for good.
-    #[inline]
+    #[inline(always)]
     pub(super) fn execute(
         &mut self,
         envelope: &Envelope<M::Event>,

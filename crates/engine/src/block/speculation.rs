@@ -10,6 +10,9 @@ use super::{Block, Spent, Turn, Workspace};
 /// In a storm, a block does only one part in so many of its quota of work, and that in a whole round of GVT.
 const STORM_RATION: usize = 32;
 
+/// A block weighs its history after so much work, in events. Saving a large state counts as many.
+const WEIGHING: usize = 8;
+
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.
     pub fn speculate(&mut self) {
@@ -24,12 +27,17 @@ impl<M: Model> Turn<'_, M> {
     }
 
     /// Speculates until the worker's count of work reaches `end`.
-    #[inline]
+    #[inline(never)]
     fn speculate_until(&mut self, end: usize) {
-        while self.worker.work < end && self.block.calendar.has_before(self.plan.limit) {
-            if self.block.is_short_of_memory() {
-                self.worker.activity.memory_stalls += 1;
-                return;
+        let mut next_weighing = 0;
+        while self.worker.work < end {
+            if self.worker.work >= next_weighing {
+                if self.block.is_short_of_memory() {
+                    self.worker.activity.memory_stalls +=
+                        u64::from(self.block.calendar.has_before(self.plan.limit));
+                    return;
+                }
+                next_weighing = self.worker.work + WEIGHING;
             }
             let Some(envelope) = self.pop_unless_ended() else { return };
             self.run_speculative_event(envelope);
@@ -37,7 +45,7 @@ impl<M: Model> Turn<'_, M> {
     }
 
     /// Takes the next event within the window, unless the run may well have ended before it.
-    #[inline]
+    #[inline(always)]
     fn pop_unless_ended(&mut self) -> Option<Envelope<M::Event>> {
         let (block, last_real) = (&mut *self.block, self.worker.last_real);
         if block.revival > last_real && block.calendar.earliest() == block.revival {
@@ -48,7 +56,7 @@ impl<M: Model> Turn<'_, M> {
         // in every round, only for the next real event to undo them all.
         if envelope.event.is_maintenance() && envelope.key > last_real {
             if block.spent.past_the_end >= block.quota.work.div_ceil(8) {
-                block.calendar.push(envelope);
+                block.calendar.push(&envelope);
                 return None;
             }
             block.spent.past_the_end += 1;
@@ -56,7 +64,7 @@ impl<M: Model> Turn<'_, M> {
         Some(envelope)
     }
 
-    #[inline]
+    #[inline(always)]
     fn run_speculative_event(&mut self, envelope: Envelope<M::Event>) {
         self.worker.work += 1;
         if !self.check_straggler(envelope) {
@@ -100,7 +108,7 @@ impl<M: Model> Turn<'_, M> {
 
     /// Brings an LP to the state in which `envelope` finds it, rolling it back if the event is a
     /// straggler. Returns false if the LP is suspended, and has kept the event.
-    #[inline]
+    #[inline(always)]
     fn check_straggler(&mut self, envelope: Envelope<M::Event>) -> bool {
         let is_ready =
             self.block.history.is_ready(&self.block.lps[self.block.index(envelope.to)], envelope.key);
@@ -121,7 +129,7 @@ impl<M: Model> Turn<'_, M> {
     }
 
     /// Logs an event with its effects, and confirms or cancels what it sent when it ran before.
-    #[inline]
+    #[inline(always)]
     pub(super) fn record(&mut self, envelope: Envelope<M::Event>, status: Status, before: Before) {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let Workspace { effects, last_real, .. } = self.worker;

@@ -42,16 +42,14 @@ impl<M: Model> Block<M> {
     /// The earliest key at which one of its LPs has failed.
     #[inline]
     pub(super) fn first_trigger(&self) -> Key {
-        match self.bug {
-            Some((trigger, _)) => trigger,
-            None => self.suspended.first_key_value().map_or(Key::MAX, |(&(trigger, _), _)| trigger),
-        }
+        let suspended = self.suspended.first_key_value().map_or(Key::MAX, |(&(trigger, _), _)| trigger);
+        self.bug.as_ref().map_or(suspended, |&(trigger, _)| trigger.min(suspended))
     }
 
     /// Describes the real bug at `trigger`, if its LP is in this block.
     pub fn diagnose(&self, model: &M, trigger: Key) -> Option<Diagnostic> {
-        if let Some((failed, diagnostic)) = &self.bug {
-            return (*failed == trigger).then(|| Diagnostic::clone(diagnostic));
+        if let Some((_, diagnostic)) = self.bug.as_ref().filter(|&&(failed, _)| failed == trigger) {
+            return Some(Diagnostic::clone(diagnostic));
         }
         let (envelope, reason) = self.suspended.values().next().filter(|(first, _)| first.key == trigger)?;
         Some(Diagnostic::of_event(model, envelope, &self.lps[self.index(envelope.to)].process.state, reason))

@@ -115,7 +115,8 @@ impl<E: Copy> Buckets<E> {
         }
     }
 
-    /// Adds an event to a list. If it returns true, [`Self::make_room`] must be called before anything else.
+    /// Adds an event to a list. If it returns true, [`Self::make_room`] must be called before anything else, or for the
+    /// trap [`Self::take_trapped`].
     #[inline(always)]
     pub(crate) fn write(&mut self, list: usize, envelope: Envelope<E>) -> bool {
         let cursor = self.cursor_mut(list);
@@ -129,17 +130,22 @@ impl<E: Copy> Buckets<E> {
         }
     }
 
-    /// Gives a list whose cursor has run out a new page. For the [`TRAP`], it returns the event in place of that.
+    /// Takes the event that has just been written to the [`TRAP`].
+    #[inline(always)]
+    pub(super) fn take_trapped(&mut self) -> Envelope<E> {
+        assert!(self.cursor(TRAP).next != self.landing());
+        self.reset(TRAP);
+        // SAFETY: the cursor has moved on from the landing place, so that has been written.
+        unsafe { self.landing().read() }
+    }
+
+    /// Gives a list whose cursor has run out a new page.
     #[cold]
     #[inline(never)]
-    pub(super) fn make_room(&mut self, list: usize) -> Option<Envelope<E>> {
+    pub(super) fn make_room(&mut self, list: usize) {
         let previous = self.last_page(list);
         // SAFETY: a list with no page has run out by a write to the landing place.
         let landed = previous.is_none().then(|| unsafe { self.landing().read() });
-        if list == TRAP {
-            self.reset(list);
-            return landed;
-        }
         let page = Box::into_raw(self.spare.0.pop().unwrap_or_else(Box::new_uninit)).cast::<Page<E>>();
         // SAFETY: the page is allocated, and belongs to the list from now on.
         *self.cursor_mut(list) = unsafe {
@@ -151,7 +157,6 @@ impl<E: Copy> Buckets<E> {
             self.write(list, first);
             self.set_occupied(list, true);
         }
-        None
     }
 
     #[inline(always)]

@@ -9,7 +9,6 @@ mod span;
 
 pub use buckets::{Buckets, RING, SparePages};
 pub use effects::{Counters, Effects};
-pub(crate) use quantum::Lane;
 pub use quantum::{EarlyCredits, Quantum, as_event};
 pub use span::{LpSpan, Neighbours};
 

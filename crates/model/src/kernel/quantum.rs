@@ -58,13 +58,6 @@ impl<E: Copy> Default for Quantum<E> {
     }
 }
 
-/// Which of the two sets of buckets.
-#[derive(Clone, Copy)]
-pub(crate) enum Lane {
-    Events,
-    Credits,
-}
-
 impl<E: Event> Quantum<E> {
     /// The closeness of an LP to itself.
     pub(crate) const ITSELF: usize = 3;
@@ -102,12 +95,15 @@ impl<E: Event> Quantum<E> {
     }
 
     /// Returns the send that has just been written, if it was not routine.
-    #[inline]
-    pub(crate) fn make_room(&mut self, lane: Lane, list: usize) -> Option<Envelope<E>> {
-        match lane {
-            Lane::Events => self.events.make_room(list),
-            Lane::Credits => self.credits.make_room(list).map(|credit| as_event(&credit)),
+    #[inline(always)]
+    pub(crate) fn make_room(&mut self, is_credit: bool, list: usize) -> Option<Envelope<E>> {
+        match (is_credit, list) {
+            (false, TRAP) => return Some(self.events.take_trapped()),
+            (true, TRAP) => return Some(as_event(&self.credits.take_trapped())),
+            (false, _) => self.events.make_room(list),
+            (true, _) => self.credits.make_room(list),
         }
+        None
     }
 }
 

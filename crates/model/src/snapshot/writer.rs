@@ -163,7 +163,7 @@ macro_rules! compounds {
             type Error = Error;
 
             $(
-                #[inline]
+                #[inline(always)]
                 fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? part: &T) -> Done {
                     part.serialize(Writer(self.0))
                 }

@@ -11,7 +11,6 @@ mod census;
 pub(super) mod sorting;
 
 use std::collections::BTreeMap;
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use census::Census;
@@ -88,10 +87,10 @@ impl<E: Event> Calendar<E> {
         }
     }
 
-    #[inline]
-    pub fn push(&mut self, envelope: Envelope<E>) {
+    #[inline(always)]
+    pub fn push(&mut self, envelope: &Envelope<E>) {
         self.count_delay(envelope.key, 1);
-        self.file(&[envelope]);
+        self.file(std::slice::from_ref(envelope));
     }
 
     #[inline]
@@ -183,6 +182,20 @@ impl<E: Event> Calendar<E> {
         Taken::Quantum(limit)
     }
 
+    /// Takes back the events of the quantum that was just taken, to be taken one by one.
+    pub fn put_back(&mut self, events: &mut Vec<Envelope<E>>) {
+        let is_cut = |envelope: &Envelope<E>| self.bucket_of(envelope.key) >= self.next_bucket;
+        if events.first().is_some_and(is_cut) {
+            self.file(events);
+            self.cuts = MOST_CUTS;
+        } else {
+            let tickets =
+                self.sorting.0.sort(events, |envelope, bits| time_digits(envelope, self.shift, 2 * bits));
+            self.current.extend(tickets.iter().rev().map(|ticket| events[ticket.place as usize]));
+        }
+        events.clear();
+    }
+
     /// Lends the buckets to the quantum that was just taken, or takes them back. Returns when the ring ends.
     #[inline]
     pub fn swap_buckets(&mut self, quantum: &mut Quantum<E>) -> Time {
@@ -199,7 +212,7 @@ impl<E: Event> Calendar<E> {
     }
 
     /// Takes the earliest event, if it is before `limit`.
-    #[inline]
+    #[inline(always)]
     pub fn pop_before(&mut self, limit: Key) -> Option<Envelope<E>> {
         if !self.has_before(limit) {
             return None;
@@ -400,17 +413,14 @@ fn take_before<E: Copy>(
 ) {
     buckets.take_into(bucket, taken);
     if let Some(limit) = limit {
-        // With no branch for each event: those that are due gather at the front, and the others after them all.
-        let size = taken.len();
-        taken.extend_from_within(..);
-        let (mut due, mut later) = (0, size);
-        for place in 0..size {
-            let envelope = taken[place];
-            let is_due = envelope.key < limit;
-            taken[select_unpredictable(is_due, due, later)] = envelope;
-            (due, later) = (due + usize::from(is_due), later + usize::from(!is_due));
+        // Those that are due gather at the front, with no branch for each event.
+        let mut due = 0;
+        for place in 0..taken.len() {
+            let is_due = taken[place].key < limit;
+            taken.swap(due, place);
+            due += usize::from(is_due);
         }
-        taken[size..later].iter().for_each(|envelope| buckets.push(bucket, envelope));
+        taken[due..].iter().for_each(|envelope| buckets.push(bucket, envelope));
         taken.truncate(due);
     }
 }
@@ -441,7 +451,7 @@ mod tests {
                 let time = (now + random.below(spread)).saturating_sub(random.below(spread / 8 + 1));
                 let key = Key::from_bits(u128::from(time) << 64 | u128::from(random.bits()));
                 if random.chance(pushes) {
-                    calendar.push(Envelope { key, to: LpId(0), event: Tick });
+                    calendar.push(&Envelope { key, to: LpId(0), event: Tick });
                     expected.insert(key);
                     recent.push(key);
                 } else if random.chance(0.1) && !recent.is_empty() {
