@@ -37,6 +37,19 @@ Instructions are Callgrind's. Times are of one worker, on a machine that was bus
 
 \* On `corvane-19k`, where the row above has 433. [The figures on 32 cores](../docs/performance.md) are the ones to quote.
 
+## What it cost speculation, and the mend
+
+The benchmarks showed what the main job could not: PHOLD with remote events took 1.6 s in place of 1.0. Outside a quantum every send goes to the trap, which had been made cold, and a block with any history ran
+no quanta at all. Now the trap is cheap, and a block with a history runs a quantum if every LP in it is ready. If one is not, the whole quantum is put back and runs event by event.
+
+| instructions an event | `8592cfd` | with quanta | mended |
+| --- | --- | --- | --- |
+| PHOLD, nearly all speculative | 826 | 1,242 | 999 |
+| PHOLD, all safe | 415 | 427 | 418 |
+| `corvane-1k` with a window of 2 us | 734 | 1,147 | 591 |
+
+The seeded simulation found a hole in the mend, at one seed in 30,000: a failure in a quantum hid an earlier one, of an LP that was suspended in the same block.
+
 ## Wrong guesses
 
 - **That the design alone would give a factor of two.** With the shortcut gone, the first version ran more instructions than before. The bare program runs about 225 for an event, and in the last row's
@@ -45,6 +58,7 @@ Instructions are Callgrind's. Times are of one worker, on a machine that was bus
 - **That a struct is copied cheaply.** A packet that was copied and then given its next port went by way of the stack, with wide reads of narrow writes. That one stall was 4% of the time.
 - **That `align(64)` would do a port good.** Lists of ports already begin at a cache line, and it made every LP 192 bytes larger.
 - **That warming all endpoints at the start of a turn would beat fetching them.** It was about a tenth slower: a turn touches more than the half megabyte of cache that a hardware thread has.
+- **That more fetching ahead would help.** Dispatching in two passes, twice the distance, and leaving the mail untouched each changed nothing. Warming the calendar and the ports does pay.
 - **That walking a bucket's pages was free.** Each link of the chain waited for memory, which was 12% of the time. They are now walked side by side, 16 buckets at once.
 
 ## What is left
