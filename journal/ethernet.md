@@ -1,4 +1,4 @@
-# Ethernet: few events a packet, and one case that misses
+# Ethernet: few events a packet, and one case that missed
 
 **The problem.** A credit port books a packet's departure, its arrival and its credit at once, which a later pause or a more urgent packet can't undo. An
 Ethernet switch needs real queues, and its transports need per-flow state that the credit NIC lacks. Neither was to slow the main job, whose `Event` is 36 bytes.
@@ -31,24 +31,26 @@ A message's manifest goes ahead as it does between credit routers. A `close` fol
 
 The description raises and lowers a counter at five places. Here it is what has been sent once, less what waits to be sent again, less what the receiver has counted. It can't leak when a timeout was too early, so a window can't close for good.
 
-## RCCC, and the miss
+## RCCC: three readings of one paragraph
 
-The first run met 129 of 134 figures. Two passages had been read loosely:
+The first run met 129 of 134 figures, and all five misses were of `poisson_rccc`. No constant was changed. The description had been read as what a sensible receiver would do, and not as what it says:
 
 | reading, cumulative | `outcast_rccc`: the lone flow | `poisson_rccc`: mean, small flows' p99, end | retransmitted |
 | --- | --- | --- | --- |
-| the reference | 177.8 us | 32.6, 128, 590 us | 10,535 |
-| first version | 185.6 | 28.1, 46, 503 | 11,829 |
-| a flow that has ended keeps its turns for unasked grants (`stop_at_end` turns that off) | 185.6 | 28.9, 49, 504 | 10,473 |
-| the flow that is sending counts among those that wait for the link | 178.0 | 29.3, 53, 503 | 9,548 |
+| first version | 185.6 us | 28.1, 46, 503 us | 11,829 |
+| A flow that has ended keeps its turns for unasked grants. | 185.6 | 28.9, 49, 504 | 10,473 |
+| The flow that is sending counts among those that wait for the link. | 178.0 | 29.3, 53, 503 | 9,548 |
+| A flow joins the idle line each time that it is satisfied, even if it is in it already. | 177.8 | 32.7, 122, 596 | 10,515 |
+| the reference | 177.8 | 32.6, 128, 590 | 10,535 |
 
-**`poisson_rccc` still misses four figures, and the cause has not been found.** Large flows' mean and p99 agree. The difference is in small and middling flows that have had a
-packet trimmed after their last request, and so wait until their receiver has no active flow. htsim sends more grants than warpsim does (222,000 to 167,000 here, and 21,100 to 13,900 in `outcast_rccc`, but
-21,800 to 21,100 in `incast128_rccc`), which suggests that its pacer spends time that this one doesn't. Tried, and not it:
+The last was found from a figure that no tolerance covers. In `outcast_rccc` htsim sent 21,072 grants and warpsim 13,934, and the difference was one for each time that a flow had become active.
+With that reading, one seed of each of the three cases gives 21,078, 21,794 and 221,469 grants, where the reference has 21,072, 21,781 and 221,746.
 
-- The request that a waiting flow sends after a timeout, which htsim lacks. With a timeout of 10 ms the run is much the same.
-- Taking the total back to the target when a flow that is beyond it asks again. The mean rose to 29.7 us, and `outcast_rccc` got worse.
-- No rounding of demands, and empty grants that cost four times as much: 29.7 and 29.4 us, on one seed.
+So over half of the small flows' p99 is an accident of htsim's pacer: a trimmed flow that has stopped asking waits behind stale turns. It is the default, since that is what users will compare with,
+and `fair_idle_line` turns it off.
+
+Wrong guesses on the way: the request that a waiting flow sends after a timeout, which htsim lacks (with a timeout of 10 ms the run was much the same); taking the total back to the target when a flow that is beyond it asks again
+(the mean rose to 29.7 us, and `outcast_rccc` got worse); no rounding of demands, and empty grants that cost four times as much (29.7 and 29.4 us, on one seed).
 
 ## Not tried
 

@@ -67,8 +67,9 @@ pub struct Grants {
     pub least: u32,
     /// How far beyond what it has asked for a flow may get.
     pub ahead: u32,
-    /// Whether a flow loses its turns once all of it has arrived.
-    pub stops_at_end: bool,
+    /// Whether each unfinished flow has one place among those that don't ask. Otherwise a flow gets another each time
+    /// that it has had all that it asked for, and keeps them when it ends.
+    pub is_fair: bool,
 }
 
 /// A flow as its transport sees it.

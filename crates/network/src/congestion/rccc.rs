@@ -23,10 +23,11 @@ pub struct RcccKeys {
     empty_grant: Option<Bytes>,
     /// What a flow asks for is rounded up to a multiple of this. Default: `"256B"`.
     demand_unit: Option<Bytes>,
-    /// Whether a flow loses its turns once all of it has arrived. If not, it goes on taking grants that others could
-    /// use, as on a connection that stays open. Default: `false`.
+    /// Whether each unfinished flow has one place in the line for grants that nobody has asked for. Otherwise, as in
+    /// uet-htsim, a flow gets another each time that it has had all that it asked for, and keeps them when it ends.
+    /// Default: `false`.
     #[serde(default)]
-    stop_at_end: bool,
+    fair_idle_line: bool,
 }
 
 pub struct Rccc {
@@ -67,7 +68,7 @@ impl Rccc {
                 quantum: size("grant", given.grant, 16_384)?,
                 least: size("empty_grant", given.empty_grant, 1024)?,
                 ahead: blueprint.window.0 as u32,
-                stops_at_end: given.stop_at_end,
+                is_fair: given.fair_idle_line,
             },
             packet: blueprint.packet.into(),
             window: blueprint.window.0 as i64,

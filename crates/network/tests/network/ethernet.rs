@@ -115,6 +115,19 @@ fn congestion_control_fills_the_last_link_with_far_fewer_trims() {
 }
 
 #[test]
+fn a_flow_joins_the_idle_line_each_time_that_it_is_satisfied_unless_the_line_is_fair() {
+    let grants = |is_fair: bool| {
+        let keys = format!("transport.congestion_control = {{ kind = 'rccc', fair_idle_line = {is_fair} }}");
+        // Behind a slow switch, a flow asks again and again for less than its receiver would give.
+        let study = one_flow(&tree().with(&keys).with("links.slow = [{ router = 0, factor = 0.25 }]"), 1000);
+        let outcome = study.with("transport.base_rtt = '3us'").run();
+        outcome.rows("endpoints", ["endpoint", "wire_bytes"])[31][1] / 50
+    };
+    let (unfair, fair) = (grants(false), grants(true));
+    assert!(unfair > fair + 200, "{unfair} and {fair} control packets");
+}
+
+#[test]
 fn pfc_loses_nothing_and_dcqcn_spares_it_most_of_its_pauses() {
     let [with, without] = ["", NO_CONTROL].map(|control| incast(&tree().with(ROCE).with(control)).check());
     for outcome in [&with, &without] {

@@ -22,9 +22,9 @@ pub type FlowKey = (EndpointId, u32);
 struct Claim {
     target: u32,
     granted: u32,
-    /// Whether it is in each of the pacer's lines.
+    /// Whether it is in the line of active flows, and how often it is in that of idle ones.
     is_active: bool,
-    is_idle: bool,
+    idle_turns: u32,
     /// Whether all of the flow has arrived, so that it is forgotten once it is in neither.
     has_ended: bool,
     /// Its grants' entropies are counted from that of its first packet. They go by the plane of its latest.
@@ -61,7 +61,7 @@ impl Pacer {
     /// Notes that no more of a flow will be heard.
     pub fn end(&mut self, key: FlowKey, grants: &Grants) {
         match self.claims.get_mut(key) {
-            Some(claim) if (claim.is_active || claim.is_idle) && !grants.stops_at_end => {
+            Some(claim) if (claim.is_active || claim.idle_turns > 0) && !grants.is_fair => {
                 claim.has_ended = true
             }
             _ => drop(self.claims.remove(key)),
@@ -84,11 +84,15 @@ impl Pacer {
         let wanted = lead(claim.target, claim.granted).max(0) as u32;
         let bytes = if has_asked { wanted.min(grants.quantum) } else { grants.quantum };
         claim.granted = claim.granted.wrapping_add(bytes);
-        (claim.is_active, claim.is_idle) = (has_asked && wanted > bytes, has_asked && claim.is_idle);
+        claim.is_active = has_asked && wanted > bytes;
+        claim.idle_turns -= u32::from(!has_asked);
+        let has_room = i64::from(lead(claim.granted, claim.target)) < grants.ahead.into();
+        let joins_idle =
+            if grants.is_fair { has_room && claim.idle_turns == 0 } else { has_room || has_asked };
         if claim.is_active {
             self.active.push_back(key);
-        } else if !claim.is_idle && i64::from(lead(claim.granted, claim.target)) < grants.ahead.into() {
-            claim.is_idle = true;
+        } else if joins_idle {
+            claim.idle_turns += 1;
             self.idle.push_back(key);
         }
         self.free_at =

@@ -149,7 +149,7 @@ fn rccc(dice: &mut Dice) -> Value {
         "grant": bytes(dice.number(1000..=20_000)),
         "empty_grant": bytes(dice.number(1..=2000)),
         "demand_unit": bytes(dice.pick(&[1, 4096])),
-        "stop_at_end": dice.chance(0.5),
+        "fair_idle_line": dice.chance(0.5),
     })
 }
 
