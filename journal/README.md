@@ -7,6 +7,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [GVT, and the end of a run](gvt.md)
 - [How state comes back](state-saving.md)
 - [How far to run ahead](window.md)
+- [A window that opens in the tail, and a bound on storms](window-rule.md)
 - [Cancelling lazily, and sending at once](cancellation.md)
 - [What suspension saves](suspension.md)
 - [One heap for a host's worker processes](shared-heap.md)

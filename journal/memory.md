@@ -25,7 +25,8 @@ With the old and the new program sharing one core, `corvane-19k` took 9.26 and 9
 
 Short queues at the sources were not enough. With `router.buffer = "16MiB"` the routers' own queues are long, and the incast took 3.7 s for 2,000 messages and over 30 s
 for 8,000. The window of that time counted saving as waste, but forgave waste up to the time that a worker waited, and workers were waiting for each other's saving.
-Now the part of a snapshot above 8 KiB is a debt, which only running events repays. The same runs take 0.25 and 1.4 s.
+So the part of a snapshot above 8 KiB became a debt, which only running events repaid. The same runs took 0.25 and 1.4 s.
+That debt [has since gone](window-rule.md#the-debt-for-large-states), because the window's trials time saving along with everything else.
 
 The plain incast was then linear, but at first missed its target of twice the sequential time on 4 workers: 9.2 s against 1.7 s, and 17.3 against 3.5 with acknowledgements.
 It has 4.4 events in each lookahead, so there is nothing to share. At a fifth of the size, where the sequential run takes 0.37 s, no window helped:

@@ -1,7 +1,7 @@
 # How far to run ahead
 
 **The problem.** Too little optimism makes rounds too short to pay for themselves; too much causes storms. Figures are
-from a 32-core machine with other programs running, so only the large ratios mean anything. The rule in use is [timed trials](#chosen-timed-trials).
+from a 32-core machine with other programs running, so only the large ratios mean anything. The rule in use is in [the next entry](window-rule.md).
 
 ## First try: watch the rollbacks
 
@@ -103,7 +103,7 @@ probably because LPs with long backlogs are dear to save even once. On four host
 machine's host was short of processors. `torus-short-links` took 31.6 s in 17,121 rounds, against 25.9 s in 22,201, with equal digests. Only 0.5% and 0.3% of
 their events speculated, which seems too few to cost that much, and repeats of the main job differed by more that day. The rule was not timed on a real cluster.
 
-## Chosen: timed trials
+## Fifth try: timed trials
 
 The fourth rule counted waste in events, with prices that were constants. When safe events became twice as cheap and mail was read only once a round, the prices were wrong:
 on 8 workers of a shared machine the 5 ns dragonfly took 1.19 s, against 0.39 s with `none`. That rule was last in `9d04ed8`.
@@ -137,7 +137,7 @@ So where a lone host has exactly one core for each worker, each keeps to its own
 A turn with a handful of events spent most of its instructions on finding the next bucket in two queues. Below 16 events a turn, passive events now go through the calendar like any other,
 and the next bucket is found with no loop. A round of [the plain incast](memory.md#other-large-states) fell from about 15,000 instructions to 11,000.
 
-## The table today
+## The table at `8592cfd`
 
 `scripts/bench-optimism --rounds --against OLD` makes it. These are seconds from launch to exit on a quiet 32-core machine, with rounds of GVT in brackets: medians of five runs, or one
 run if it was three times slower than the best. A row's three settings gave the same result.json. Repeats on another day differ by a tenth, and the busy torus by a factor of two.
