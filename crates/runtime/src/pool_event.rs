@@ -13,6 +13,7 @@ use crate::{Starvation, Usage, WorkerStats};
 
 /// Something that has happened in a [`WorkerPool`](crate::WorkerPool).
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "only a few are sent each second")]
 pub enum PoolEvent {
     /// How far the whole run has got.
     Progress(Progress),

@@ -39,6 +39,8 @@ pub(crate) struct Account {
     pub memory_stalls: u64,
     /// How often a worker ran a block, or served a link, in place of a worker that was late.
     pub tasks_stolen: u64,
+    /// How often a block was split, or a run of blocks was merged, to follow the load.
+    pub blocks_recut: u64,
     pub checkpoints: u64,
     pub recoveries: u64,
     /// How many times work was moved, off a slow host or to even it out.
@@ -79,6 +81,7 @@ impl Account {
             gvt_rounds: activity.gvt_rounds,
             memory_stalls: activity.memory_stalls,
             tasks_stolen: activity.stolen,
+            blocks_recut: activity.recuts,
             peak_worker_rss_bytes: usage.peak_rss,
             total_worker_rss_bytes: usage.total_rss,
             ..Self::default()

@@ -32,7 +32,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub(super) fn dispatch_quantum(&mut self, takes_census: bool) {
         let Workspace { effects, quantum_room, last_real, .. } = self.worker;
-        let (routes, mail, own) = (&self.setup.routes, &mut self.output.mail[..], self.block.task);
+        let (routes, mail, own) = (&self.plan.routes, &mut self.output.mail[..], self.block.task);
         let (quantum, staying) = (&mut effects.quantum, &mut quantum_room.staying);
         let mut extremes = Extremes { sent: Time::MAX, exported: Time::MAX, last_real: *last_real };
         quantum.events.take_unfiled(|page| {
@@ -74,7 +74,7 @@ impl<M: Model> Turn<'_, M> {
     /// Puts what an event has sent outside a quantum on its way.
     #[inline]
     pub(super) fn dispatch(&mut self) {
-        let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.setup.routes);
+        let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.plan.routes);
         let mut sends = std::mem::take(&mut self.worker.effects.sends);
         for sent in &sends {
             if block.holds(sent.to) {
@@ -90,13 +90,13 @@ impl<M: Model> Turn<'_, M> {
 
     /// Cancels an event that was sent to another block.
     pub(super) fn send_anti_message(&mut self, to: LpId, key: Key) {
-        self.output.mail[self.setup.routes.task_of(to)].push_anti_message(AntiMessage { to, key });
+        self.output.mail[self.plan.routes.task_of(to)].push_anti_message(AntiMessage { to, key });
         self.note_mail_for(to, key);
     }
 
     #[inline]
     fn note_mail_for(&mut self, to: LpId, key: Key) {
-        self.note_mail(key, if self.setup.routes.is_here(to) { Key::MAX } else { key });
+        self.note_mail(key, if self.plan.routes.is_here(to) { Key::MAX } else { key });
     }
 
     /// GVT must not pass what is in the mail.

@@ -17,6 +17,7 @@
 //! | running them | `safe` with its `quantum` and `lanes`, and `speculation` |
 //! | going back | `rollback`, `cancellation` and `suspension`, by the `history` and each `page` of it |
 //! | committing and saving | `fossil` and `shard` |
+//! | splitting and merging blocks | `recut` |
 
 mod calendar;
 mod cancellation;
@@ -28,6 +29,7 @@ mod lp;
 mod page;
 mod quantum;
 mod quantum_room;
+mod recut;
 mod rollback;
 mod safe;
 mod saving_time;
@@ -38,6 +40,7 @@ mod unconfirmed;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use calendar::{Calendar, Room};
 use history::History;
@@ -73,17 +76,22 @@ pub(crate) struct Block<M: Model> {
     pub ids: Range<u32>,
     lps: Vec<Lp<M>>,
     calendar: Calendar<M::Event>,
+    /// Until its first turn: the calendars of the blocks that it was [cut](recut) from, which have its events.
+    inherited: Option<Arc<[Calendar<M::Event>]>>,
     /// They are worked out when a quantum first needs them.
     lanes: Lanes,
     /// How many quanta it has run. The count wraps round.
     quanta: u32,
     /// Its earliest pending event, as of the end of its last turn.
     floor: Key,
-    /// The events of its last turn, and of all since the load was last measured.
+    /// Its work in events: in its last turn, since the balancer last looked, and since the host's load was measured.
     last_cost: u64,
+    pub work: u64,
     pub load: u64,
 
-    quota: Quota,
+    pub quota: Quota,
+    /// Whether it is to speculate no more, so that it can be [cut afresh](recut).
+    pub is_settling: bool,
     history: History<M>,
     /// The LPs that have been rolled back since fossils were last collected.
     stale: Vec<LpId>,
@@ -142,12 +150,15 @@ impl<M: Model> Block<M> {
             ids,
             lps: Vec::new(),
             calendar: Calendar::new(start),
+            inherited: None,
             lanes: Lanes::default(),
             quanta: 0,
             floor: Key::ZERO,
             last_cost: 0,
+            work: 0,
             load: 0,
             quota,
+            is_settling: false,
             history: History::new(),
             stale: Vec::new(),
             unconfirmed: LazyCancellation::new(),
@@ -158,15 +169,12 @@ impl<M: Model> Block<M> {
         }
     }
 
-    pub fn last_cost(&self) -> u64 {
-        self.last_cost
-    }
-
     /// Whether a turn would do nothing, unless there is mail.
     #[inline]
     pub fn is_idle(&self, plan: &RoundPlan) -> bool {
         self.floor >= plan.horizon.max(plan.limit)
             && self.history.open_steps() == 0
+            && self.inherited.is_none()
             && !self.is_short_of_memory()
     }
 
@@ -174,6 +182,7 @@ impl<M: Model> Block<M> {
     #[inline]
     pub fn report(&mut self, work: usize, output: &mut RoundOutput<M>) {
         self.last_cost = work as u64;
+        self.work += work as u64;
         self.load += work as u64;
         output.report.floor = output.report.floor.min(self.floor);
         output.report.trigger = output.report.trigger.min(self.first_trigger());
@@ -219,7 +228,7 @@ pub(crate) struct Workspace<M: Model> {
 impl<M: Model> Workspace<M> {
     /// For the host's worker number `me`.
     pub fn new(model: &M, setup: &Setup, me: usize) -> Self {
-        let mut effects = Effects::new(setup.routes.all_lps);
+        let mut effects = Effects::new(setup.all_lps);
         effects.quantum.early.first_mark = (me as u64 + 1) << MARK_BITS;
         Self {
             ledger: Ledger::default(),
@@ -282,6 +291,9 @@ impl<M: Model> Turn<'_, M> {
     pub fn begin(&mut self) {
         self.block.calendar.least_delay = self.worker.lookaheads[2];
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
+        if self.block.inherited.is_some() {
+            self.block.inherit_events();
+        }
         if self.setup.outgrows_cache {
             let Block { lanes, lps, calendar, last_cost, .. } = self.block;
             if *last_cost >= BUSY_TURN {

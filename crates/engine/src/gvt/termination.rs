@@ -25,7 +25,6 @@ pub(crate) enum Decision {
 /// The conclusions so far.
 pub(crate) struct Termination {
     gvt: Key,
-    lookahead: Time,
     /// The times of the cuts to come, the next one last. Nothing runs at or after the next.
     cuts: Vec<Time>,
     /// The next cut has been taken. It stays in force for a round more, so that nobody
@@ -34,11 +33,10 @@ pub(crate) struct Termination {
 }
 
 impl Termination {
-    /// `lookahead` bounds how far past GVT any worker may have run events for good.
-    pub fn new(lookahead: Time, mut cuts: Vec<Time>) -> Self {
+    pub fn new(mut cuts: Vec<Time>) -> Self {
         cuts.sort_by(|a, b| b.cmp(a));
         cuts.dedup();
-        Self { gvt: Key::ZERO, lookahead, cuts, cut_taken: false }
+        Self { gvt: Key::ZERO, cuts, cut_taken: false }
     }
 
     pub fn gvt(&self) -> Key {
@@ -55,7 +53,8 @@ impl Termination {
         if run.gvt() < self.gvt { Err(Malformed::Gvt(run.gvt())) } else { Ok(run) }
     }
 
-    pub fn decide(&mut self, run: &Report) -> Decision {
+    /// `lookahead` bounds how far past GVT any worker may have run events for good.
+    pub fn decide(&mut self, run: &Report, lookahead: Time) -> Decision {
         let (gvt, previous) = (run.gvt(), self.gvt());
         assert!(gvt >= previous, "GVT went back from {previous:?} to {gvt:?}");
         self.gvt = gvt;
@@ -79,7 +78,7 @@ impl Termination {
             self.cut_taken = true;
             return Decision::Cut(barrier.time());
         }
-        let soonest = gvt.time().saturating_add(self.lookahead.max(Time(1)));
+        let soonest = gvt.time().saturating_add(lookahead.max(Time(1)));
         if run.wants_cut && soonest < barrier.time() {
             self.cuts.push(soonest);
             return Decision::Prepare(soonest);

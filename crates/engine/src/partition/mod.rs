@@ -75,11 +75,13 @@ pub struct HostPlan {
     pub owners: Owners,
     /// How many workers the host with the fewest has.
     pub fewest_workers: usize,
-    /// For each of this host's workers, the LPs of each of its blocks. All of them together are ascending.
+    /// For each of this host's workers, the LPs of each block that it starts with. All of them together are ascending.
     pub blocks: Vec<Vec<Range<u32>>>,
-    /// The least delay between two of this host's blocks.
+    /// The weight that suits a block.
+    pub block_weight: u64,
+    /// The least delay between two of those blocks.
     pub near: Time,
-    /// The least delay between two hosts; in a run on one host, the same as `near`.
+    /// The least delay between two hosts. On a lone host it is the most that `near` may become as blocks change.
     pub far: Time,
 }
 
@@ -157,14 +159,9 @@ impl Partition {
         let mine = 0..seams.lps.len() - 1;
         let workers = self.worker_cuts(seams, rank);
         let longest = || interior(&mine).map(|seam| seams.lookahead[seam]).max();
-        let mut near = seams.least_lookahead(&workers).or_else(longest);
-        if self.shape.hosts() == 1 {
-            near = near.map(|near| seams.lookahead_for_stealing(&workers, near, block_weight));
-        }
-        let far = match self.shape.hosts() {
-            1 => near.unwrap_or(Time::ZERO),
-            _ => self.between_hosts().unwrap_or(Time::ZERO),
-        };
+        let near = seams.least_lookahead(&workers).or_else(longest);
+        let far =
+            if self.shape.hosts() == 1 { longest() } else { self.between_hosts() }.unwrap_or(Time::ZERO);
         let lps = self.owners.lps_of(rank);
         // A block ends where one of the host's ranges does.
         let near = near.filter(|&near| lps.len() < 2 || near < far);
@@ -176,7 +173,15 @@ impl Partition {
             places.windows(2).flat_map(|ends| at_places(&lps, ends[0]..ends[1])).collect()
         });
         let fewest_workers = self.shape.workers.iter().copied().min().unwrap_or(1);
-        HostPlan { rank, owners: self.owners.clone(), fewest_workers, blocks: blocks.collect(), near, far }
+        HostPlan {
+            rank,
+            owners: self.owners.clone(),
+            fewest_workers,
+            blocks: blocks.collect(),
+            block_weight,
+            near,
+            far,
+        }
     }
 }
 
@@ -231,16 +236,6 @@ mod tests {
         let plan = Partition::new(&dragonfly(), &Shape::even(1, 32)).plan(0, 8000);
         assert_eq!((plan.near, plan.far), (GLOBAL, GLOBAL));
         assert!(plan.blocks.iter().all(|blocks| (14..=15).contains(&blocks.len())));
-    }
-
-    #[test]
-    fn a_few_large_blocks_are_cut_so_that_workers_can_steal_them() {
-        let local = Time::from_ns(125);
-        let segment =
-            |i| Segment { lps: 49, weight: 400, lookahead: if i % 96 == 95 { GLOBAL } else { local } };
-        let pods = Vec::from_iter((0..96 * 96).map(segment));
-        let near = |workers| Partition::new(&pods, &Shape::even(1, workers)).plan(0, 8000).near;
-        assert_eq!([8, 32].map(near), [GLOBAL, local]);
     }
 
     #[test]

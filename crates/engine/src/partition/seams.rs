@@ -9,10 +9,6 @@ use crate::profile::Profile;
 /// How much the model's own weights still count beside a measured load. Quiet LPs must be built and
 /// saved like any others, and may not stay quiet.
 const PRIOR: f64 = 0.2;
-/// So many blocks for each worker are enough for stealing to even out a round.
-const ENOUGH_BLOCKS: u64 = 6;
-/// To get more blocks, rounds may become this many times shorter.
-const MOST_SHORTENING: u64 = 5;
 
 /// A layout as running totals. Seam `i` lies before segment `i`, so the two ends are seams too.
 #[derive(Clone)]
@@ -96,20 +92,6 @@ impl Seams {
             cuts.extend(around.min_by_key(|&seam| self.load[seam].abs_diff(ideal)));
         }
         cuts
-    }
-
-    /// The lookahead between the blocks of `workers`. It is shorter than `near` if `near` would leave each worker
-    /// only a few large blocks, since all would then wait for a round's last block.
-    pub fn lookahead_for_stealing(&self, workers: &[usize], near: Time, block_weight: u64) -> Time {
-        let all = workers[0]..workers[workers.len() - 1];
-        let blocks = self.blocks(all.clone(), near, block_weight).len() as u64 - 1;
-        let weight = self.weight[all.end] - self.weight[all.start];
-        let workers = workers.len() as u64 - 1;
-        if workers == 1 || blocks >= ENOUGH_BLOCKS * workers || weight < 2 * block_weight * blocks {
-            return near;
-        }
-        let shorter = interior(&all).map(|seam| self.lookahead[seam]).filter(|&seam| seam < near).max();
-        shorter.filter(|shorter| shorter.0 >= near.0 / MOST_SHORTENING).unwrap_or(near)
     }
 
     /// The LPs at which a worker's `segments` are cut into blocks, both ends included.

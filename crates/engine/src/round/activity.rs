@@ -47,4 +47,6 @@ counts! {
     memory_stalls,
     /// Tasks that a worker took from another's queue, in rounds that all could work in.
     stolen,
+    /// Blocks that were split, or runs of them that were merged, to follow the load.
+    recuts,
 }

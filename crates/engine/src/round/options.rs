@@ -79,6 +79,12 @@ pub struct Tuning {
     pub solo_round: u64,
     /// Whether frames for other hosts are compressed, which pays only on a slow network.
     pub compresses: bool,
+    /// About how many nanoseconds a round takes, however few events it has.
+    pub round_time: u64,
+    /// About how many it takes to move a unit of weight to another block, with its pending events.
+    pub move_time: u64,
+    /// The blocks are reviewed when workers have waited so many nanoseconds for each of them.
+    pub review_time: u64,
     /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
     pub shortest_period: Duration,
 }
@@ -93,6 +99,9 @@ impl Default for Tuning {
             speculation: 4096,
             solo_round: 48,
             compresses: true,
+            round_time: 10_000,
+            move_time: 100,
+            review_time: 10_000,
             shortest_period: Duration::from_millis(1),
         }
     }

@@ -4,7 +4,8 @@ use crossbeam_utils::CachePadded;
 use warpsim_model::{Key, Model};
 
 use super::mail::Mailbox;
-use super::scheduler::Reset;
+use super::routes::Routes;
+use super::scheduler::{Outputs, Reset};
 use crate::gvt::{Decision, Report};
 
 /// What every task is told about the round.
@@ -27,6 +28,22 @@ pub(crate) struct RoundPlan {
     pub senders: Vec<usize>,
     /// The reports that the links are to send, each with its step in the round between hosts.
     pub reports: Vec<(usize, Report)>,
+    /// How many tasks there are, and which has each LP. They seldom change, so they are kept apart from the rest.
+    pub tasks: usize,
+    pub routes: Box<CachePadded<Routes>>,
+}
+
+impl RoundPlan {
+    /// What a task was sent in the round that gave these outputs.
+    #[inline]
+    pub fn mail_for<'a, M: Model>(
+        &'a self,
+        task: usize,
+        outputs: &'a Outputs<RoundOutput<M>>,
+    ) -> impl Iterator<Item = &'a Mailbox<M::Event>> + Clone {
+        let mailboxes = self.senders.iter().filter_map(move |&sender| outputs.of(sender).mail.get(task));
+        mailboxes.filter(|mailbox| !mailbox.is_empty())
+    }
 }
 
 /// What the tasks that one worker ran in a round have produced.

@@ -3,32 +3,57 @@
 use warpsim_model::LpId;
 
 use crate::directory::Directory;
+use crate::gvt::Grid;
+use crate::partition::HostPlan;
 
-/// Which task takes the mail for each LP of the model.
 pub(crate) struct Routes {
-    pub directory: Directory,
-    /// The tasks from this one on are links.
-    pub first_link: usize,
-    /// The first LP of this host, and how many the model has.
-    pub first_lp: u32,
-    pub all_lps: u32,
+    directory: Directory,
+    /// The first so many tasks are links, and the rest are blocks.
+    links: usize,
+    /// The end of each range of other hosts' LPs, and the link that leads there.
+    remote: Vec<(u32, u32)>,
+    all_lps: u32,
 }
 
 impl Routes {
+    /// It knows of no blocks until they are [set](Self::set_blocks).
+    pub fn new(plan: &HostPlan, grid: &Grid) -> Self {
+        Self {
+            directory: Directory::new(Vec::new()),
+            links: grid.channels(plan.rank).len(),
+            remote: grid.remote_ranges(plan.rank, &plan.owners),
+            all_lps: plan.owners.all_lps(),
+        }
+    }
+
+    /// From the end of each block's LPs, and its task.
+    pub fn set_blocks(&mut self, blocks: impl Iterator<Item = (u32, usize)>) {
+        let mut ranges = self.remote.clone();
+        ranges.extend(blocks.map(|(end, task)| (end, task as u32)));
+        ranges.sort_unstable();
+        self.directory = Directory::new(ranges);
+    }
+
     #[inline(always)]
     pub fn task_of(&self, lp: LpId) -> usize {
         self.directory.find(lp) as usize
     }
 
+    /// Whether the model has such an LP.
+    #[inline(always)]
+    pub fn exists(&self, lp: LpId) -> bool {
+        lp.0 < self.all_lps
+    }
+
     /// Whether the mail for this task leaves the host.
     #[inline(always)]
     pub fn is_link(&self, task: usize) -> bool {
-        task >= self.first_link
+        task < self.links
     }
 
     /// Whether this host has the LP.
     #[inline(always)]
     pub fn is_here(&self, lp: LpId) -> bool {
-        lp.0 < self.all_lps && !self.is_link(self.task_of(lp))
+        self.exists(lp) && !self.is_link(self.task_of(lp))
     }
 }

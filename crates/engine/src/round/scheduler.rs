@@ -1,12 +1,12 @@
 //! Shares out each round's tasks among a host's workers, by work stealing.
 //!
-//! In a *round*, every task is run exactly once. A worker first claims the tasks in its own queue, and may
+//! In a *round*, every task that is in a queue is run exactly once. A worker first claims the tasks in its own queue, and may
 //! then steal from the others'. The round ends when the last task is finished, whether or not every worker
 //! took part, so a worker that is asleep or has lost its core holds nobody up. Whoever finishes the last
 //! task *closes* the round: it alone may change the control data, and it opens the next round.
 //!
-//! There are two exceptions. In a *full* round nothing is stolen, and it waits for every worker. A *solo* round
-//! is never announced, and the worker that opens it does all of it.
+//! There are two exceptions. A *full* round waits for every worker, and in the first nothing is stolen. A *solo*
+//! round is never announced, and the worker that opens it does all of it.
 //!
 //! Nothing here takes a lock or makes a system call, so it works between processes that share memory.
 //! These rules make the unsynchronised accesses sound:
@@ -14,16 +14,18 @@
 //! | data | written by | read by |
 //! | --- | --- | --- |
 //! | a task | whoever claimed it in this round | the same, and the closer |
-//! | the control data, and the order of the queues | the closer | whoever has unfinished work in this round |
+//! | the control data, the list of tasks, and the queues | the closer | whoever has unfinished work in this round |
 //! | a worker's output of round `r` | that worker, in round `r` | the closer of `r`, and whoever works in `r + 1` |
 #![allow(unsafe_code)]
 
-use std::cmp::Reverse;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 use crossbeam_utils::CachePadded;
 use sync::{AtomicBool, AtomicU64, UnsafeCell};
 use warpsim_model::prefetch_one;
+
+/// No queue has more tasks than this.
+const LONGEST_QUEUE: u64 = 1 << 20;
 
 /// The state that a host's workers share.
 pub(crate) struct Scheduler<Control, Task, Output> {
@@ -32,19 +34,25 @@ pub(crate) struct Scheduler<Control, Task, Output> {
     /// How many of its tasks are finished. In a full round, each worker counts as one more.
     finished: CachePadded<AtomicU64>,
     control: CachePadded<UnsafeCell<Control>>,
-    tasks: Box<[CachePadded<UnsafeCell<Task>>]>,
+    tasks: UnsafeCell<TaskList<Task>>,
     workers: Box<[WorkerSlot<Output>]>,
 }
 
 // SAFETY: the rules above give each writer exclusive access, and order it against all readers.
 unsafe impl<C: Send + Sync, T: Send, O: Send + Sync> Sync for Scheduler<C, T, O> {}
 
+struct TaskList<Task> {
+    all: Vec<CachePadded<UnsafeCell<Task>>>,
+    /// How many of them are in queues.
+    queued: usize,
+}
+
 struct WorkerSlot<Output> {
     has_joined: AtomicBool,
     /// The tasks that it runs unless they are stolen, in the order in which they are claimed.
     queue: UnsafeCell<Vec<usize>>,
-    queue_length: u64,
-    /// How many claims were ever made on the queue. Each round adds the queue's length.
+    queue_length: AtomicU64,
+    /// How many claims were made on the queue in a round, plus that round's [first](Round::first_claim).
     claims: CachePadded<AtomicU64>,
     /// Its outputs of the last even and the last odd round that it worked in.
     outputs: [CachePadded<OutputCell<Output>>; 2],
@@ -61,7 +69,7 @@ impl<Control, Task, Output: Default> Scheduler<Control, Task, Output> {
         tasks.iter().enumerate().for_each(|(task, &(worker, _))| queues[worker].push(task));
         let slot = |queue: Vec<usize>| WorkerSlot {
             has_joined: AtomicBool::new(false),
-            queue_length: queue.len() as u64,
+            queue_length: AtomicU64::new(queue.len() as u64),
             queue: UnsafeCell::new(queue),
             claims: AtomicU64::new(0).into(),
             outputs: [(); 2].map(|()| UnsafeCell::new((None, Output::default())).into()),
@@ -70,7 +78,10 @@ impl<Control, Task, Output: Default> Scheduler<Control, Task, Output> {
             open: AtomicU64::new(Round::FIRST.0).into(),
             finished: AtomicU64::new(0).into(),
             control: UnsafeCell::new(control).into(),
-            tasks: tasks.into_iter().map(|(_, task)| UnsafeCell::new(task).into()).collect(),
+            tasks: UnsafeCell::new(TaskList {
+                queued: tasks.len(),
+                all: tasks.into_iter().map(|(_, task)| UnsafeCell::new(task).into()).collect(),
+            }),
             workers: queues.into_iter().map(slot).collect(),
         }
     }
@@ -109,6 +120,10 @@ impl Round {
 
     fn is_full(self) -> bool {
         self.0 & 1 == 1
+    }
+
+    fn first_claim(self) -> u64 {
+        self.number() * LONGEST_QUEUE
     }
 
     fn parity(self) -> usize {
@@ -159,6 +174,55 @@ pub(crate) struct Access<'a, Control, Task, Output> {
     pub output: &'a mut Output,
     /// All workers' outputs of the round before.
     pub previous: Outputs<'a, Output>,
+}
+
+/// What the closer may touch between two rounds.
+pub(crate) struct Closing<'a, Control, Task, Output> {
+    pub control: &'a mut Control,
+    pub tasks: Tasks<'a, Task, Output>,
+    /// Those of the round that has ended.
+    pub outputs: Outputs<'a, Output>,
+}
+
+/// Every task and every queue, for the closer.
+pub(crate) struct Tasks<'a, Task, Output> {
+    list: &'a mut TaskList<Task>,
+    workers: &'a [WorkerSlot<Output>],
+    next_round: Round,
+}
+
+impl<Task, Output> Tasks<'_, Task, Output> {
+    pub fn len(&self) -> usize {
+        self.list.all.len()
+    }
+
+    pub fn get(&mut self, task: usize) -> &mut Task {
+        // SAFETY: the list is borrowed exclusively.
+        unsafe { self.list.all[task].get_mut() }
+    }
+
+    /// Adds a task that is in no queue, and returns its number.
+    pub fn push(&mut self, task: Task) -> usize {
+        self.list.all.push(UnsafeCell::new(task).into());
+        self.len() - 1
+    }
+
+    /// Refills the queues from pairs of a worker and a task, in order.
+    pub fn set_queues(&mut self, pairs: impl Iterator<Item = (usize, usize)>) {
+        let (mut queues, mut is_queued) = (vec![Vec::new(); self.workers.len()], vec![false; self.len()]);
+        for (worker, task) in pairs {
+            assert!(!std::mem::replace(&mut is_queued[task], true), "task {task} was queued twice");
+            queues[worker].push(task);
+        }
+        self.list.queued = queues.iter().map(Vec::len).sum();
+        assert!((1..LONGEST_QUEUE).contains(&(self.list.queued as u64)), "too few tasks or too many");
+        for (worker, queue) in self.workers.iter().zip(queues) {
+            worker.claims.store(self.next_round.first_claim(), Relaxed);
+            worker.queue_length.store(queue.len() as u64, Release);
+            // SAFETY: there is no `Tasks` but the closer's, and nothing can be claimed until it opens a round.
+            unsafe { worker.queue.get_mut() }.clone_from(&queue);
+        }
+    }
 }
 
 /// All workers' outputs of one round.
@@ -217,10 +281,13 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
             }
         }
         let workers = self.scheduler.workers.len();
-        let queues = if (may_steal || self.is_solo) && !self.round.is_full() { workers } else { 1 };
+        let queues = match may_steal || self.is_solo || self.round.is_full() {
+            true if self.round != Round::FIRST => workers,
+            _ => 1,
+        };
         let mut task = None;
         while task.is_none() && self.exhausted < queues {
-            task = self.claim_from((self.me + self.exhausted) % workers);
+            task = self.claim_from(self.owner());
             self.exhausted += usize::from(task.is_none());
         }
         if task.is_some() && self.state == State::Idle {
@@ -234,12 +301,13 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
 
     fn claim_from(&self, worker: usize) -> Option<usize> {
         let WorkerSlot { queue, queue_length, claims, .. } = &self.scheduler.workers[worker];
-        // If `self.round` has closed meanwhile, all its claims were made, and this one fails.
-        let first = (self.round.number() - 1) * queue_length;
-        let next = |claim| (claim < first + queue_length).then_some(claim + 1);
+        // If `self.round` has closed meanwhile, this fails: either all its claims were made, or the queue has changed
+        // length since, and then its claims were moved on to a later round first.
+        let (first, length) = (self.round.first_claim(), queue_length.load(Acquire));
+        let next = |claim: u64| Some(claim.max(first) + 1).filter(|&next| next <= first + length);
         let claim = claims.fetch_update(Relaxed, Relaxed, next).ok()?;
         // SAFETY: the claim keeps the round from closing, and only a closer writes to a queue.
-        Some(unsafe { queue.get() }[(claim - first) as usize])
+        Some(unsafe { queue.get() }[claim.saturating_sub(first) as usize])
     }
 
     fn begin_work(&mut self, claimed: u64) {
@@ -265,7 +333,7 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
         Some(unsafe {
             Access {
                 control: control.get(),
-                task: task.map(|task| tasks[task].get_mut()),
+                task: task.map(|task| tasks.get().all[task].get_mut()),
                 output: &mut self.own_output().get_mut().1,
                 previous: Outputs { workers, round: Round(self.round.0 - 2) },
             }
@@ -276,37 +344,22 @@ impl<Control, Task, Output: Reset> Participant<'_, Control, Task, Output> {
     pub fn finish(&mut self) -> bool {
         let State::Working { claimed, .. } = self.state else { return false };
         let Scheduler { finished, tasks, workers, .. } = self.scheduler;
-        let all = tasks.len() + if self.round.is_full() { workers.len() } else { 0 };
+        // SAFETY: the round can't close before this worker finishes.
+        let all = unsafe { tasks.get() }.queued + if self.round.is_full() { workers.len() } else { 0 };
         let is_last = finished.fetch_add(claimed, AcqRel) + claimed == all as u64;
         self.state = if is_last { State::Closing } else { State::Idle };
         is_last
     }
 
-    /// For the closer: the control data, and the outputs of the round that has ended.
-    pub fn closing(&mut self) -> Option<(&mut Control, Outputs<'_, Output>)> {
-        let Scheduler { control, workers, .. } = self.scheduler;
+    /// What it may touch, if it is the closer.
+    pub fn closing(&mut self) -> Option<Closing<'_, Control, Task, Output>> {
+        let Scheduler { control, tasks, workers, .. } = self.scheduler;
+        let outputs = Outputs { workers, round: self.round };
         // SAFETY: every task is finished, and none can be claimed until this worker opens the next round.
-        let parts = || (unsafe { control.get_mut() }, Outputs { workers, round: self.round });
-        (self.state == State::Closing).then(parts)
-    }
-
-    /// For the closer: every task.
-    pub fn tasks(&mut self) -> impl Iterator<Item = &mut Task> {
-        assert!(self.state == State::Closing, "only the closer may touch every task");
-        // SAFETY: as in `closing`.
-        self.scheduler.tasks.iter().map(|task| unsafe { task.get_mut() })
-    }
-
-    /// For the closer: puts the costliest tasks first in each queue, so that the round ends with cheap ones.
-    pub fn sort_queues(&mut self, cost: impl Fn(&Task) -> u64) {
-        assert!(self.state == State::Closing, "only the closer may sort the queues");
-        for worker in &self.scheduler.workers {
-            // SAFETY: as in `closing`.
-            let (queue, task) =
-                (unsafe { worker.queue.get_mut() }, |task: usize| &self.scheduler.tasks[task]);
-            // SAFETY: likewise.
-            queue.sort_by_key(|&index| Reverse(cost(unsafe { task(index).get() })));
-        }
+        (self.state == State::Closing).then(|| unsafe {
+            let tasks = Tasks { list: tasks.get_mut(), workers, next_round: Round(self.round.0 + 2) };
+            Closing { control: control.get_mut(), tasks, outputs }
+        })
     }
 
     /// For the closer: opens the next round.
@@ -430,8 +483,11 @@ mod tests {
                 return;
             }
             if participant.finish() {
-                participant.sort_queues(|&runs| runs);
-                let (round, outputs) = participant.closing().unwrap();
+                let Closing { control: round, mut tasks, outputs } = participant.closing().unwrap();
+                // A queue grows, one is emptied, and both stay as they are for a round.
+                if let Some(workers) = [Some([1, 1]), None, Some([1, 0]), None][*round as usize] {
+                    tasks.set_queues(workers.into_iter().zip(0..));
+                }
                 assert_eq!(outputs.iter().map(|(_, count)| count.0).sum::<u64>(), TASKS);
                 *round += 1;
                 let demand =

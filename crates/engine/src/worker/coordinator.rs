@@ -6,21 +6,18 @@ use std::time::Instant;
 
 use warpsim_model::{Key, Model, Time, prefetch_one};
 
+use super::balancer::{Balancer, EVENT_TIME};
 use super::window::Window;
 use crate::Malformed;
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
 use crate::round::options::Options;
 use crate::round::plan::{RoundOutput, RoundPlan};
+use crate::round::routes::Routes;
 use crate::round::scheduler::{Demand, Outputs};
 
-/// Rounds of at least so many events a worker are long enough to pay for sorting the queues now and then.
-const LONG_ROUND: u64 = 1024;
-const SORT_EVERY: u64 = 4;
 /// About how many rounds make up the moving average of their work.
 const RECENT: u64 = 8;
-/// About what an event takes, for a host that has no clock.
-const NANOSECONDS_AN_EVENT: u64 = 100;
 /// With so many bytes in a round's frames, it pays to wake all workers to read them.
 const WORTH_SHARING: u64 = 32 << 10;
 
@@ -29,8 +26,9 @@ pub(super) struct Coordinator {
     /// Someone has asked for a checkpoint, and none has been cut since.
     pub wants_cut: bool,
     workers: usize,
-    /// The lookahead between the host's blocks, and between hosts.
-    near: Time,
+    /// It knows the lookahead between the host's blocks.
+    pub balancer: Balancer,
+    /// The lookahead between hosts.
     far: Time,
     /// This host's part in the rounds between hosts, if there are others.
     exchange: Option<Exchange>,
@@ -49,10 +47,8 @@ pub(super) struct Coordinator {
     pace: Pace,
     /// When its first round closed.
     began: Option<Instant>,
-    long_rounds: u64,
     /// A moving average of a round's events and blocks, times [`RECENT`].
     recent_work: u64,
-    blocks: u64,
     solo_round: u64,
 }
 
@@ -63,16 +59,23 @@ pub(super) struct Closure {
     /// Who is wanted in the next round. If nobody is, it must not open until the [awaited](Coordinator::awaited)
     /// peers have sent something.
     pub demand: Option<Demand>,
-    pub should_sort_queues: bool,
 }
 
 impl Coordinator {
     /// For an epoch that begins at `start`.
-    pub fn new(host: &HostPlan, grid: &Grid, options: &Options, start: Time) -> Self {
+    pub fn new(
+        host: &HostPlan,
+        grid: &Grid,
+        options: &Options,
+        start: Time,
+        balancer: Balancer,
+        routes: Routes,
+        tasks: usize,
+    ) -> Self {
         // A run that is asked to stop in its past stops where it is.
         let until = options.until.map(|until| until.max(start));
         let cuts = options.cut_at.iter().copied().filter(|&cut| cut > start).chain(until).collect();
-        let termination = Termination::new(host.far, cuts);
+        let termination = Termination::new(cuts);
         Self {
             plan: RoundPlan {
                 decision: None,
@@ -84,10 +87,12 @@ impl Coordinator {
                 is_storm: false,
                 senders: Vec::new(),
                 reports: Vec::new(),
+                tasks,
+                routes: Box::new(routes.into()),
             },
             wants_cut: false,
             workers: host.workers(),
-            near: host.near,
+            balancer,
             far: host.far,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
             safe: Key::ZERO,
@@ -100,23 +105,17 @@ impl Coordinator {
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
             began: None,
-            long_rounds: 0,
             recent_work: 0,
-            blocks: host.blocks.iter().map(|blocks| blocks.len() as u64).sum(),
             solo_round: options.tuning.solo_round,
         }
     }
 
-    /// Makes the plan of the next round.
-    pub fn close_round<M: Model>(
+    /// Makes the plan of the next round, from the [report](Self::gather) of the last.
+    pub fn close_round(
         &mut self,
-        outputs: &Outputs<RoundOutput<M>>,
+        round: Report,
         clock: Option<fn() -> Instant>,
     ) -> Result<Closure, Malformed> {
-        // The whole host waits for this, and most of what it reads is in other cores' caches.
-        prefetch_one(self);
-        outputs.prefetch();
-        let round = self.gather(outputs);
         let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
         self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
         let host =
@@ -138,18 +137,16 @@ impl Coordinator {
         self.set_bounds(host.gvt());
 
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
-        let is_long = round.processed >= LONG_ROUND * self.workers as u64;
-        self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + self.blocks;
-        self.long_rounds += u64::from(is_long);
-        Ok(Closure {
-            run,
-            demand: self.demand(&round, has_changed || run.is_some()),
-            should_sort_queues: is_long && self.long_rounds.is_multiple_of(SORT_EVERY),
-        })
+        let blocks = self.balancer.parts.len() as u64;
+        self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + blocks;
+        Ok(Closure { run, demand: self.demand(&round, has_changed || run.is_some()) })
     }
 
     /// Merges the workers' reports.
-    fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
+    pub fn gather<M: Model>(&mut self, outputs: &Outputs<RoundOutput<M>>) -> Report {
+        // The whole host waits for this, and most of what it reads is in other cores' caches.
+        prefetch_one(self);
+        outputs.prefetch();
         let mut report = Report::EMPTY;
         self.plan.senders.clear();
         for (worker, output) in outputs.iter() {
@@ -164,12 +161,12 @@ impl Coordinator {
 
     /// With no clock, the time is reckoned from the work and the waiting.
     fn measure_pace(&mut self, round: &Report, clock: Option<fn() -> Instant>) -> Pace {
-        let pace = &mut self.pace;
+        let (pace, blocks) = (&mut self.pace, self.balancer.parts.len() as u64);
         pace.waited += round.pace.waited;
         pace.elapsed = match clock.filter(|_| self.window.is_adaptive()).map(|clock| clock()) {
             Some(now) => (now - *self.began.get_or_insert(now)).as_nanos() as u64,
             None => {
-                let work = (round.processed + round.rolled_back + self.blocks) * NANOSECONDS_AN_EVENT;
+                let work = (round.processed + round.rolled_back + blocks) * EVENT_TIME;
                 pace.elapsed + (work + round.pace.waited) / self.workers as u64
             }
         };
@@ -183,7 +180,7 @@ impl Coordinator {
             self.counts.frame_bytes - std::mem::replace(&mut self.sent_bytes, self.counts.frame_bytes);
         self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
-        let decision = self.termination.decide(run);
+        let decision = self.termination.decide(run, self.lookahead());
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             self.window.adapt(run, decision == Decision::Continue);
@@ -192,14 +189,19 @@ impl Coordinator {
         decision
     }
 
+    /// How far past GVT events are safe.
+    fn lookahead(&self) -> Time {
+        if self.exchange.is_some() { self.far } else { self.balancer.lookahead }
+    }
+
     fn set_bounds(&mut self, host_gvt: Key) {
         if self.plan.gvt_rounds == 0 {
             return;
         }
-        let (plan, gvt) = (&mut self.plan, self.termination.gvt());
+        let (lookahead, plan, gvt) = (self.lookahead(), &mut self.plan, self.termination.gvt());
         plan.barrier = self.termination.barrier();
-        self.safe = horizon(gvt, self.far).min(plan.barrier).min(self.window.ceiling(gvt));
-        plan.horizon = plan.horizon.max(self.safe.min(horizon(host_gvt, self.near)));
+        self.safe = horizon(gvt, lookahead).min(plan.barrier).min(self.window.ceiling(gvt));
+        plan.horizon = plan.horizon.max(self.safe.min(horizon(host_gvt, self.balancer.lookahead)));
         plan.limit = self.window.limit(gvt, self.safe).min(plan.barrier);
         // A host also finishes its window, and repairs what stragglers undid in it, before it reports. Its own rounds
         // are much quicker than those between hosts, and whatever it sends only after its report waits for the next.

@@ -167,7 +167,7 @@ impl<M: Model> Inbound<'_, M> {
     #[inline(always)]
     fn post(&mut self, entry: Entry<M::Event>) -> Result<(), Malformed> {
         let (Envelope { key, to, .. }, routes, output) = (entry.address(), self.routes, &mut *self.output);
-        let task = (to.0 < routes.all_lps).then(|| routes.task_of(to));
+        let task = routes.exists(to).then(|| routes.task_of(to));
         let task = task.filter(|&task| task != self.link_task && !routes.is_here(key.sender()));
         let task = task.ok_or(Malformed::Route(key))?;
         let mailbox = &mut output.mail[task];

@@ -9,12 +9,15 @@
 //! | --- | --- |
 //! | the tasks | `pool` |
 //! | who runs which, and what a round is given and gives back | the module `round` |
+//! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
 //! | planning the next round | `coordinator`, and `window` for how far to run ahead |
 //! | other hosts | `link` |
 
+mod balancer;
 mod coordinator;
 mod link;
 mod pool;
+mod review;
 mod window;
 
 use std::time::{Duration, Instant};
@@ -24,12 +27,13 @@ use crate::round::mail::Mailbox;
 pub use crate::round::options::{Optimism, Options, Tuning};
 use crate::round::plan::RoundOutput;
 pub use crate::round::scheduler::Demand;
-use crate::round::scheduler::{Access, Participant};
+use crate::round::scheduler::{Access, Closing, Participant};
 use coordinator::Coordinator;
 use link::Inbound;
 pub use link::{NoPeers, Transport};
 pub use pool::Pool;
 use pool::Task;
+use review::Review;
 use warpsim_model::{Key, Model, Rows};
 
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
@@ -198,21 +202,19 @@ impl<'p, M: Model> Worker<'p, M> {
         let owner = self.participant.owner();
         let Access { control, task, output, previous } = self.participant.access().expect("it has a task");
         let (model, pool, plan, worker) = (self.model, self.pool, &control.plan, &mut self.workspace);
-        if output.mail.is_empty() {
-            output.mail.resize_with(pool.tasks, Mailbox::default);
+        if output.mail.len() < plan.tasks {
+            output.mail.resize_with(plan.tasks, Mailbox::default);
         }
         worker.last_real = worker.last_real.max(plan.last_real);
-        let mail_for = |task: usize| {
-            let mailboxes = plan.senders.iter().map(|&sender| previous.of(sender));
-            mailboxes.map(move |output| &output.mail[task]).filter(|mailbox| !mailbox.is_empty())
-        };
+        let mail_for = |task| plan.mail_for(task, &previous);
         let block = match task.expect("it has a task") {
             Task::Block(block) => block,
+            Task::Vacant => unreachable!("a vacant task was queued"),
             Task::Link(task, link) => {
                 output.report.frame_bytes +=
                     link.export(mail_for(*task), plan, &mut self.codec, transport) as u64;
                 let inbound =
-                    Inbound { link_task: *task, routes: &pool.setup.routes, horizon: plan.horizon, output };
+                    Inbound { link_task: *task, routes: &plan.routes, horizon: plan.horizon, output };
                 link.import(inbound, &mut self.codec, transport)?;
                 worker.work += pool.setup.tuning.least_step;
                 return Ok((Work::Messaging, None));
@@ -251,7 +253,7 @@ impl<'p, M: Model> Worker<'p, M> {
                 (Work::SafeEvents, _) => turn.is_optimistic().then_some(Work::Fossils),
                 (Work::Fossils, _) => {
                     turn.collect_fossils();
-                    Some(Work::Speculation)
+                    (!turn.block.is_settling).then_some(Work::Speculation)
                 }
                 (Work::Speculation, _) => {
                     turn.speculate();
@@ -289,7 +291,7 @@ impl<'p, M: Model> Worker<'p, M> {
             None => return self.origin.take().and(None),
             Some(Decision::Continue | Decision::Prepare(_)) => return None,
             Some(Decision::Cut(time)) => {
-                self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.setup.routes.first_lp));
+                self.shards.push(Shard::of_ledger::<M>(ledger, self.pool.first_lp));
                 self.wants_cut = false;
                 Outcome::Cut(Checkpoint { time, shards: std::mem::take(&mut self.shards) })
             }
@@ -323,19 +325,23 @@ impl<'p, M: Model> Worker<'p, M> {
         if !self.participant.finish() {
             return Ok(Step::Idle);
         }
-        let (coordinator, outputs) = self.participant.closing().expect("it finished the last task");
-        let closure = coordinator.close_round(&outputs, self.workspace.saving_time.clock)?;
+        let round = self.participant.closing().expect("it finished the last task");
+        let report = round.control.gather(&round.outputs);
+        if round.control.balancer.note_round(round.outputs.iter().map(|(_, output)| output.report.processed))
+        {
+            Review { model: self.model, pool: self.pool, worker: &mut self.workspace, round }
+                .run(report.gvt())?;
+        }
+        let coordinator = self.participant.closing().expect("it finished the last task").control;
+        let closure = coordinator.close_round(report, self.workspace.saving_time.clock)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
-        if closure.should_sort_queues {
-            self.participant.sort_queues(Task::cost);
-        }
         self.phase = Phase::Opening(closure.demand);
         Ok(Step::Closed(closure.run))
     }
 
     fn open_round(&mut self, demand: Option<Demand>) -> Step<M::Statistics> {
-        let (coordinator, _) = self.participant.closing().expect("it closed the last round");
+        let coordinator = self.participant.closing().expect("it closed the last round").control;
         coordinator.wants_cut |= std::mem::take(&mut self.wants_cut);
         let demand = demand.unwrap_or_else(|| coordinator.demand_while_waiting());
         self.participant.open(demand);
@@ -367,7 +373,7 @@ impl<'p, M: Model> Worker<'p, M> {
 
     /// Whether it has just [closed](Step::Closed) a round in which any mail was sent.
     pub fn has_mail_in_flight(&mut self) -> bool {
-        self.participant.closing().is_some_and(|(coordinator, _)| coordinator.has_mail_in_flight())
+        self.participant.closing().is_some_and(|round| round.control.has_mail_in_flight())
     }
 
     /// Asks all hosts to cut a checkpoint soon. The request goes out with the next round that this worker opens.
@@ -410,11 +416,11 @@ impl<'p, M: Model> Worker<'p, M> {
     /// The work of each of the host's blocks since this was last asked, times `scale`. Only the worker that
     /// has just [closed](Step::Closed) a round may ask.
     pub fn take_profile(&mut self, scale: f64, grain: usize) -> Profile {
-        let loads = self.participant.tasks().filter_map(|task| match task {
-            Task::Block(block) => {
-                Some((block.ids.len() as u32, (std::mem::take(&mut block.load) as f64 * scale) as u32))
-            }
-            Task::Link(..) => None,
+        let Closing { control, mut tasks, .. } =
+            self.participant.closing().expect("it closed the last round");
+        let loads = control.balancer.parts.iter().filter_map(|part| {
+            let block = tasks.get(part.task?).block();
+            Some((block.ids.len() as u32, (std::mem::take(&mut block.load) as f64 * scale) as u32))
         });
         Profile::of_stretches(&Vec::from_iter(loads), grain)
     }

@@ -2,10 +2,10 @@
 
 use warpsim_model::{Model, Segment, Time};
 
+use super::balancer::Balancer;
 use super::coordinator::Coordinator;
 use super::link::Link;
 use crate::block::{Block, Quota};
-use crate::directory::Directory;
 use crate::gvt::Grid;
 use crate::lookahead::Lookaheads;
 use crate::partition::HostPlan;
@@ -21,66 +21,70 @@ use crate::round::setup::Setup;
 pub struct Pool<M: Model> {
     pub(super) scheduler: Scheduler<Coordinator, Task<M>, RoundOutput<M>>,
     pub(super) setup: Setup,
-    pub(super) tasks: usize,
+    pub(super) options: Options,
+    pub(super) workers: usize,
+    /// Each link's worker and task.
+    pub(super) links: Vec<(usize, usize)>,
+    /// The first LP of this host.
+    pub(super) first_lp: u32,
 }
 
-/// What one worker at a time does in a round. A task's number is its place among them: blocks first, then links.
+/// What one worker at a time does in a round. A task's number is its place among them: links first, then blocks.
 #[expect(clippy::large_enum_variant, reason = "most tasks are blocks")]
 pub(super) enum Task<M: Model> {
-    Block(Block<M>),
     Link(usize, Link),
+    Block(Block<M>),
+    /// The place of a block that was cut afresh. It is in no queue.
+    Vacant,
 }
 
 impl<M: Model> Pool<M> {
     /// The pool of an epoch that begins at `start`. Its workers build or load the LPs in their first round.
     pub fn new(layout: &[Segment], plan: &HostPlan, grid: Grid, options: &Options, start: Time) -> Self {
-        let (mut tasks, mut ranges, lps) = (Vec::new(), Vec::new(), plan.lps());
-        for (worker, blocks) in plan.blocks.iter().enumerate() {
-            let quota = Quota::new(options, blocks.len());
-            for ids in blocks {
-                ranges.push((ids.end, tasks.len() as u32));
-                tasks.push((worker, Task::Block(Block::new(tasks.len(), ids.clone(), start, quota))));
-            }
-        }
-        if tasks.is_empty() {
-            tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
-        }
-        let first_link = tasks.len();
-        let remote = grid.remote_ranges(plan.rank, &plan.owners);
-        ranges.extend(remote.into_iter().map(|(end, link)| (end, first_link as u32 + link)));
-        ranges.sort_unstable();
-        let span = lps.first().zip(lps.last()).map_or(0..0, |(first, last)| first.start..last.end);
-        let lp_count: usize = lps.iter().map(|ids| ids.len()).sum();
         // Links go to the workers with the fewest blocks first.
         let mut workers = Vec::from_iter(0..plan.workers());
         workers.sort_by_key(|&worker| plan.blocks[worker].len());
+        let (mut tasks, mut links) = (Vec::new(), Vec::new());
         for (&channel, &worker) in grid.channels(plan.rank).iter().zip(workers.iter().cycle()) {
+            links.push((worker, tasks.len()));
             tasks.push((worker, Task::Link(tasks.len(), Link::new(&grid, plan.rank, channel))));
         }
+        let balancer = Balancer::new(layout, plan, tasks.len(), options.tuning, start);
+        let mut routes = Routes::new(plan, &grid);
+        routes.set_blocks(balancer.parts.iter().map(|part| part.lps.end).zip(tasks.len()..));
+        for (worker, blocks) in plan.blocks.iter().enumerate() {
+            let quota = Quota::new(options, blocks.len());
+            for ids in blocks {
+                tasks.push((worker, Task::Block(Block::new(tasks.len(), ids.clone(), start, quota))));
+            }
+        }
+        let lps = plan.lps();
+        let span = lps.first().zip(lps.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        let lp_count: usize = lps.iter().map(|ids| ids.len()).sum();
+        if tasks.is_empty() {
+            tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
+        }
+        let coordinator = Coordinator::new(plan, &grid, options, start, balancer, routes, tasks.len());
         Self {
-            tasks: tasks.len(),
-            scheduler: Scheduler::new(Coordinator::new(plan, &grid, options, start), plan.workers(), tasks),
+            scheduler: Scheduler::new(coordinator, plan.workers(), tasks),
             setup: Setup {
-                routes: Routes {
-                    directory: Directory::new(ranges),
-                    first_link,
-                    first_lp: span.start,
-                    all_lps: plan.owners.all_lps(),
-                },
-                lookaheads: Lookaheads::new(layout, span),
+                all_lps: plan.owners.all_lps(),
+                lookaheads: Lookaheads::new(layout, span.clone()),
                 tuning: options.tuning,
                 outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > options.tuning.cache,
             },
+            options: options.clone(),
+            workers: plan.workers(),
+            links,
+            first_lp: span.start,
         }
     }
 }
 
 impl<M: Model> Task<M> {
-    /// What it is likely to cost in the next round. Links go first, so that the network works while the workers do.
-    pub fn cost(&self) -> u64 {
-        match self {
-            Self::Block(block) => block.last_cost(),
-            Self::Link(..) => u64::MAX,
-        }
+    /// The block that it is known to be.
+    pub fn block(&mut self) -> &mut Block<M> {
+        let Self::Block(block) = self else { unreachable!("the task is no block") };
+        block
     }
 }

@@ -34,6 +34,8 @@ pub enum Situation {
     RequestedCut,
     DividedByLoad,
     StolenTask,
+    /// Blocks were split or merged.
+    Recut,
     /// A worker stalled in the middle of another's task.
     StalledThief,
     /// A host closed many rounds while one of its workers was asleep or stalled, and then that one worked again.
@@ -70,6 +72,7 @@ impl Coverage {
         self.note(Situation::WokenByStraggler, activity.woken_by_straggler > 0);
         self.note(Situation::MemoryLimit, activity.memory_stalls > 0 && activity.speculated > 0);
         self.note(Situation::StolenTask, activity.stolen > 0);
+        self.note(Situation::Recut, activity.recuts > 0);
     }
 
     pub fn note_witness(&mut self, witness: &Witness) {

@@ -37,6 +37,8 @@ pub struct Buckets<E: Copy> {
 
 // SAFETY: it owns its ring and its pages, and shares them with nothing.
 unsafe impl<E: Copy + Send> Send for Buckets<E> {}
+// SAFETY: nothing is written through a shared reference to it.
+unsafe impl<E: Copy + Sync> Sync for Buckets<E> {}
 
 #[repr(C)]
 struct Ring<E> {

@@ -74,3 +74,16 @@ fn uneven_load_on_one_machine_is_evened_out_with_no_new_epoch() {
     assert_eq!((run.count("moves"), run.count("recoveries")), (0, 0));
     assert!(run.count("tasks_stolen") > 0);
 }
+
+#[test]
+fn a_hot_group_is_split_among_the_workers_and_the_result_is_the_same() {
+    let traffic = "[{kind='uniform',endpoints={first=0,count=16},messages=4000,size='256B',load=0.5}]";
+    let changes = format!("--set traffic={traffic} --set links.latency.local=400ns --set output.records=[]");
+    let uneven = Program::warpsim("../../faults/loads/uneven.toml".as_ref());
+    let expected = uneven.run(&format!("{changes} --sequential")).result();
+    for optimism in ["none", "auto"] {
+        let run = uneven.run(&format!("{changes} --workers 4 --optimism {optimism} --pause-limit 1h"));
+        assert_eq!(run.result(), expected);
+        assert!(run.count("blocks_recut") > 0, "{optimism}");
+    }
+}

@@ -88,6 +88,12 @@ impl<E: Event> Calendar<E> {
         }
     }
 
+    /// An empty calendar that is tuned as this one is, for events from `earliest` on.
+    pub fn empty_like(&self, earliest: Time) -> Self {
+        let now = Time(self.now).min(earliest);
+        Self { shift: self.shift, next_bucket: now.0 >> self.shift, ..Self::new(now) }
+    }
+
     #[inline]
     pub fn push(&mut self, envelope: Envelope<E>) {
         self.count_delay(envelope.key, 1);

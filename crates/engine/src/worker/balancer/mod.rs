@@ -1,0 +1,111 @@
+//! Makes a host's blocks follow its load: where they are cut, and whose queue each is in.
+//!
+//! Every so often the worker that closes a round *reviews* what each block has lately cost. The [planner] says which
+//! hot blocks to split and which cold ones to merge, and all are dealt to the workers' [queues], the dearest first.
+//! Times are in nanoseconds.
+
+mod planner;
+mod queues;
+
+pub(super) use planner::Part;
+use planner::Planner;
+use warpsim_model::{Segment, Time};
+
+use crate::partition::HostPlan;
+use crate::round::options::Tuning;
+
+/// About what an event takes. Timing the turns instead would mistake every stall of a core for a hot spot.
+pub(super) const EVENT_TIME: u64 = 100;
+/// Workers are taken to wait for one part in so many of an even round, so that reviews never cease.
+const LEAST_WAIT: u64 = 16;
+/// How much of a block's peak cost is remembered from one review to the next.
+const PEAK_DECAY: f64 = 0.9;
+
+pub(super) struct Balancer {
+    /// The host's blocks, ascending.
+    pub parts: Vec<Part>,
+    /// The least delay between two of them.
+    pub lookahead: Time,
+    planner: Planner,
+    workers: usize,
+    tuning: Tuning,
+    /// Since the last review: the rounds, about how long workers waited in them, and where they began.
+    rounds: u64,
+    waited: u64,
+    since: Time,
+    /// The time that better plans would have saved since blocks were last cut.
+    regret: f64,
+}
+
+impl Balancer {
+    /// The blocks of `plan` are to be the tasks from `first_task` on.
+    pub fn new(layout: &[Segment], plan: &HostPlan, first_task: usize, tuning: Tuning, start: Time) -> Self {
+        let planner = Planner::new(layout, plan, &tuning);
+        let mut parts = Vec::new();
+        for (worker, blocks) in plan.blocks.iter().enumerate() {
+            for lps in blocks {
+                parts.push(planner.part(lps.clone(), first_task + parts.len(), worker));
+            }
+        }
+        let (lookahead, workers) = (plan.near, plan.workers());
+        Self { parts, lookahead, planner, workers, tuning, rounds: 0, waited: 0, since: start, regret: 0.0 }
+    }
+
+    /// Takes note of how many events each worker had in a round, and says whether a review is due.
+    pub fn note_round(&mut self, events: impl Iterator<Item = u64>) -> bool {
+        let (all, most) = events.fold((0, 0), |(all, most), events| (all + events, events.max(most)));
+        let share = all / self.workers as u64;
+        self.rounds += 1;
+        self.waited +=
+            (most - share) * EVENT_TIME + (share * EVENT_TIME + self.tuning.round_time) / LEAST_WAIT;
+        let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64;
+        is_due && self.workers > 1 && !self.parts.is_empty()
+    }
+
+    /// Begins a review at the time `now`. `work_of` gives the events of a block's task since the last.
+    ///
+    /// Returns a plan for the blocks if it is time to cut them afresh: that is, once such plans would have saved
+    /// as much time as the cutting takes. So a hot spot that moves too fast to be followed is not followed.
+    pub fn review(&mut self, now: Time, mut work_of: impl FnMut(usize) -> u64) -> Option<Vec<Part>> {
+        // A host that waits for others goes through rounds in which it gets no further.
+        let advance = now.saturating_sub(std::mem::replace(&mut self.since, now));
+        let needed = advance.0.checked_div(self.lookahead.0).unwrap_or(u64::MAX);
+        let rounds = std::mem::take(&mut self.rounds).min(needed).max(1) as f64;
+        self.waited = 0;
+        for part in &mut self.parts {
+            let time = part.task.map_or(0, &mut work_of) * EVENT_TIME;
+            part.cost = part.cost.midpoint(time as f64 / rounds);
+            part.peak = part.cost.max(part.peak * PEAK_DECAY);
+        }
+        let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead) else {
+            self.regret /= 2.0;
+            return None;
+        };
+        self.regret += gain * rounds;
+        let moved: u64 =
+            plan.iter().filter(|part| part.task.is_none()).map(|part| self.planner.weight(part)).sum();
+        (self.regret >= (moved * self.tuning.move_time) as f64).then_some(plan)
+    }
+
+    /// Takes a plan that has been carried out, so that each of its blocks has a task.
+    pub fn adopt(&mut self, mut plan: Vec<Part>) {
+        let lookahead = self.planner.lookahead_of(&plan);
+        let rounds = planner::rounds_in(self.lookahead, lookahead);
+        plan.iter_mut().for_each(|part| (part.cost, part.peak) = (part.cost / rounds, part.peak / rounds));
+        (self.parts, self.lookahead, self.regret) = (plan, lookahead, 0.0);
+    }
+
+    /// Ends a review. Returns each block's worker and task, in the order in which they are to be queued.
+    pub fn deal(&mut self) -> Vec<(usize, usize)> {
+        let mut blocks = Vec::from_iter(self.parts.iter().map(|part| (part.cost, part.worker)));
+        let (order, _) = queues::deal(&mut blocks, self.workers);
+        self.parts.iter_mut().zip(blocks).for_each(|(part, (_, worker))| part.worker = worker);
+        order
+            .into_iter()
+            .filter_map(|place| Some((self.parts[place].worker, self.parts[place].task?)))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

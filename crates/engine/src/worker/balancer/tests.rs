@@ -1,0 +1,103 @@
+//! The balancer under made-up loads, on 32 workers.
+
+use std::ops::Range;
+
+use super::*;
+use crate::partition::{Partition, Shape};
+
+const WORKERS: usize = 32;
+const LOCAL: Time = Time::from_ns(40);
+const GLOBAL: Time = Time::from_ns(400);
+
+struct Host {
+    balancer: Balancer,
+    now: Time,
+    recuts: usize,
+}
+
+impl Host {
+    /// So many groups of 32 LPs, with `inside` between the LPs of a group.
+    fn new(groups: u32, inside: Time) -> Self {
+        let segment =
+            |lp| Segment { lps: 1, weight: 250, lookahead: if lp % 32 == 31 { GLOBAL } else { inside } };
+        let (layout, tuning) = (Vec::from_iter((0..32 * groups).map(segment)), Tuning::default());
+        let plan = Partition::new(&layout, &Shape::even(1, WORKERS)).plan(0, tuning.block_weight);
+        Self { balancer: Balancer::new(&layout, &plan, 0, tuning, Time::ZERO), now: Time::ZERO, recuts: 0 }
+    }
+
+    /// Runs for so many microseconds, in each of which an LP has `load` events. Returns the share of the
+    /// last round's events that the busiest worker had, as a multiple of the fair one.
+    fn run(&mut self, microseconds: u64, load: impl Fn(u32) -> u64) -> f64 {
+        let (end, balancer) = (self.now + Time::from_ns(1000 * microseconds), &mut self.balancer);
+        let (mut reviewed, of) = (self.now, |part: &Part| part.lps.clone().map(&load).sum::<u64>());
+        let all: u64 = balancer.parts.iter().map(of).sum();
+        let by_worker = |parts: &[Part]| {
+            let mut events = [0; WORKERS];
+            parts.iter().for_each(|part| events[part.worker] += of(part));
+            events
+        };
+        while self.now < end {
+            self.now += balancer.lookahead;
+            if balancer.note_round(
+                by_worker(&balancer.parts)
+                    .map(|events| events * balancer.lookahead.0 / 1_000_000)
+                    .into_iter(),
+            ) {
+                let span = self.now - std::mem::replace(&mut reviewed, self.now);
+                let events = Vec::from_iter(balancer.parts.iter().map(|part| of(part) * span.0 / 1_000_000));
+                if let Some(mut plan) = balancer.review(self.now, |task| events[task]) {
+                    plan.iter_mut().zip(0..).for_each(|(part, task)| part.task = Some(task));
+                    balancer.adopt(plan);
+                    self.recuts += 1;
+                }
+                assert_eq!(balancer.deal().len(), balancer.parts.len());
+            }
+        }
+        by_worker(&balancer.parts).into_iter().max().unwrap() as f64 * WORKERS as f64 / all as f64
+    }
+}
+
+fn hot(lps: Range<u32>) -> impl Fn(u32) -> u64 {
+    move |lp| if lps.contains(&lp) { 10_000 } else { 300 }
+}
+
+#[test]
+fn an_even_load_is_left_alone() {
+    for (groups, inside, load) in [(460, LOCAL, 700), (32, GLOBAL, 5)] {
+        let mut host = Host::new(groups, inside);
+        assert!(host.run(200, |_| load) < 1.1);
+        assert_eq!((host.recuts, host.balancer.lookahead), (0, GLOBAL));
+    }
+}
+
+#[test]
+fn busy_neighbours_are_dealt_to_all_workers_without_being_cut() {
+    let mut host = Host::new(640, LOCAL);
+    assert!(host.run(20, hot(0..128 * 32)) < 1.1);
+    assert_eq!(host.balancer.lookahead, GLOBAL);
+}
+
+#[test]
+fn a_hot_spot_is_followed_as_it_moves_and_the_blocks_that_it_leaves_are_merged() {
+    let mut host = Host::new(96, GLOBAL);
+    for first in (0..30).map(|phase| phase * 1100 % 3000) {
+        assert!(host.run(400, hot(first..first + 40)) < 1.2);
+        assert!(host.balancer.parts.len() < 250, "{} blocks", host.balancer.parts.len());
+    }
+}
+
+#[test]
+fn a_hot_group_is_cut_for_as_long_as_shorter_rounds_pay() {
+    let mut host = Host::new(192, LOCAL);
+    assert!(host.run(100, hot(64..128)) < 1.2);
+    assert_eq!(host.balancer.lookahead, LOCAL);
+    host.run(400, |_| 300);
+    assert_eq!(host.balancer.lookahead, GLOBAL);
+}
+
+#[test]
+fn a_hot_group_stays_whole_if_its_rounds_would_be_empty() {
+    let mut host = Host::new(192, Time(10));
+    host.run(100, hot(64..128));
+    assert_eq!(host.balancer.lookahead, GLOBAL);
+}
