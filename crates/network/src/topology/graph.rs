@@ -2,6 +2,7 @@
 //! followed by those for its endpoints. Routers and endpoints keep the file's numbers.
 
 use std::sync::OnceLock;
+use std::thread;
 
 use foldhash::HashMap;
 use schemars::JsonSchema;
@@ -17,6 +18,9 @@ use crate::ids::{EndpointId, PortId, RouterId};
 use crate::link::{LinkKind, Tier};
 use crate::port_set::PortSet;
 use crate::text_file;
+
+/// All tables are worked out before the run if routers times links is no more than this: a few core-seconds' work.
+const MOST_SEARCHED_AHEAD: u64 = 1 << 28;
 
 pub const ABOUT: &str = "Any wiring, from a file.";
 
@@ -46,7 +50,7 @@ struct Vertex {
     endpoints: u32,
     /// Whether each of the wires leads to a router with a higher number.
     ascends: Vec<bool>,
-    /// It is worked out when the router first routes, so that a worker holds only its own routers' tables.
+    /// In a large graph it is worked out when the router first routes, so that no host needs all the tables.
     table: OnceLock<PathTable>,
 }
 
@@ -91,7 +95,25 @@ impl Graph {
         graph.shape.classes =
             whole.iter().map(|found| found.depth + 1).max().unwrap_or(1).min(u8::MAX.into());
         graph.cluster(&whole, blueprint);
+        let is_to_be_run = blueprint.inputs.was_validated();
+        if is_to_be_run && u64::from(graph.shape.routers) * graph.shape.links <= MOST_SEARCHED_AHEAD {
+            graph.fill_tables();
+        }
         Ok(graph)
+    }
+
+    /// Works out every router's table, on all cores, so that the workers inherit them all. Otherwise a worker that
+    /// takes over a block would search the graph for each of its routers, while all others wait.
+    fn fill_tables(&self) {
+        let threads = thread::available_parallelism().map_or(1, usize::from);
+        thread::scope(|scope| {
+            for first in 0..threads {
+                let routers = (0..self.shape.routers).skip(first).step_by(threads).map(RouterId);
+                // If no thread can be had, these tables are left until they are needed.
+                _ = thread::Builder::new()
+                    .spawn_scoped(scope, || routers.for_each(|router| _ = self.table(router)));
+            }
+        });
     }
 
     /// Its routers, endpoints and links, as yet without classes or clusters.
