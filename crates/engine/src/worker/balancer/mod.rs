@@ -18,6 +18,10 @@ use crate::round::options::Tuning;
 pub(super) const EVENT_TIME: u64 = 100;
 /// Workers are taken to wait for one part in so many of an even round, so that reviews never cease.
 const LEAST_WAIT: u64 = 16;
+/// Reviews that change nothing are made up to so many times less often.
+const MOST_BACKOFF: u64 = 16;
+/// To make a block takes as long as to move so much weight into it.
+const EMPTY_BLOCK: u64 = 1024;
 /// How much of a block's peak cost is remembered from one review to the next.
 const PEAK_DECAY: f64 = 0.9;
 
@@ -35,6 +39,8 @@ pub(super) struct Balancer {
     since: Time,
     /// The time that better plans would have saved since blocks were last cut.
     regret: f64,
+    /// By how many times the next review is put off.
+    backoff: u64,
 }
 
 impl Balancer {
@@ -48,7 +54,18 @@ impl Balancer {
             }
         }
         let (lookahead, workers) = (plan.near, plan.workers());
-        Self { parts, lookahead, planner, workers, tuning, rounds: 0, waited: 0, since: start, regret: 0.0 }
+        Self {
+            parts,
+            lookahead,
+            planner,
+            workers,
+            tuning,
+            rounds: 0,
+            waited: 0,
+            since: start,
+            regret: 0.0,
+            backoff: 1,
+        }
     }
 
     /// Takes note of how many events each worker had in a round, and says whether a review is due.
@@ -58,7 +75,7 @@ impl Balancer {
         self.rounds += 1;
         self.waited +=
             (most - share) * EVENT_TIME + (share * EVENT_TIME + self.tuning.round_time) / LEAST_WAIT;
-        let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64;
+        let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64 * self.backoff;
         is_due && self.workers > 1 && !self.parts.is_empty()
     }
 
@@ -78,12 +95,15 @@ impl Balancer {
             part.peak = part.cost.max(part.peak * PEAK_DECAY);
         }
         let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead) else {
-            self.regret /= 2.0;
+            (self.regret, self.backoff) = (self.regret / 2.0, MOST_BACKOFF.min(2 * self.backoff));
             return None;
         };
-        self.regret += gain * rounds;
-        let moved: u64 =
-            plan.iter().filter(|part| part.task.is_none()).map(|part| self.planner.weight(part)).sum();
+        (self.regret, self.backoff) = (self.regret + gain * rounds, 1);
+        let moved: u64 = plan
+            .iter()
+            .filter(|part| part.task.is_none())
+            .map(|part| EMPTY_BLOCK + self.planner.weight(part))
+            .sum();
         (self.regret >= (moved * self.tuning.move_time) as f64).then_some(plan)
     }
 
@@ -99,7 +119,11 @@ impl Balancer {
     pub fn deal(&mut self) -> Vec<(usize, usize)> {
         let mut blocks = Vec::from_iter(self.parts.iter().map(|part| (part.cost, part.worker)));
         let (order, _) = queues::deal(&mut blocks, self.workers);
-        self.parts.iter_mut().zip(blocks).for_each(|(part, (_, worker))| part.worker = worker);
+        for (part, (_, worker)) in self.parts.iter_mut().zip(blocks) {
+            if std::mem::replace(&mut part.worker, worker) != worker {
+                self.backoff = 1;
+            }
+        }
         order
             .into_iter()
             .filter_map(|place| Some((self.parts[place].worker, self.parts[place].task?)))

@@ -13,7 +13,7 @@ use crate::partition::HostPlan;
 use crate::round::options::Tuning;
 
 /// So many blocks for each worker let stealing even out a round.
-const BLOCKS_A_WORKER: f64 = 4.0;
+const BLOCKS_A_WORKER: f64 = 6.0;
 /// The time of an empty turn, as a share of that of an empty round.
 const TURN: f64 = 0.4;
 /// A worker's share is split only into parts whose work takes at least as long as so many empty rounds.
