@@ -33,7 +33,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     pub(super) fn dispatch_quantum(&mut self, takes_census: bool) {
         let Workspace { effects, quantum_room, last_real, .. } = self.worker;
-        let (routes, mail, own) = (&self.setup.routes, &mut self.output.mail[..], self.block.task);
+        let (routes, mail, own) = (&self.plan.routes, &mut self.output.mail[..], self.block.task);
         let (quantum, staying) = (&mut effects.quantum, &mut quantum_room.staying);
         let mut extremes = Extremes { sent: Time::MAX, exported: Time::MAX, last_real: *last_real };
         quantum.events.take_unfiled(|page| {
@@ -76,7 +76,7 @@ impl<M: Model> Turn<'_, M> {
     /// Puts what an event has sent outside a quantum on its way.
     #[inline(always)]
     pub(super) fn dispatch(&mut self) {
-        let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.setup.routes);
+        let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.plan.routes);
         for sent in &self.worker.effects.sends {
             if block.holds(sent.to) {
                 self.block.calendar.push(sent);
@@ -91,9 +91,9 @@ impl<M: Model> Turn<'_, M> {
 
     /// Cancels an event that was sent to another block.
     pub(super) fn send_anti_message(&mut self, to: LpId, key: Key) {
-        let task = self.setup.routes.task_of(to);
+        let task = self.plan.routes.task_of(to);
         self.output.mail[task].push_anti_message(AntiMessage { to, key });
-        note_mail(self.output, key, self.setup.routes.is_link(task));
+        note_mail(self.output, key, self.plan.routes.is_link(task));
     }
 }
 
