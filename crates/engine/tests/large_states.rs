@@ -1,4 +1,4 @@
-//! The cost of saving states must stay in proportion to the events that are run, however large states grow.
+//! Saving states must not slow a run down by much, however large they grow.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

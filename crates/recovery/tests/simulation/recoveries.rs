@@ -45,7 +45,7 @@ fn a_host_that_returns_with_an_empty_disk_takes_a_share_and_not_the_lead() {
 
 /// The run's own etcd takes commits only from most of the hosts, and the site's from any three.
 #[test]
-fn any_rack_of_three_may_be_lost_with_its_disks_even_one_with_most_of_the_hosts() {
+fn a_run_publishes_whichever_rack_of_three_is_lost_with_its_disks() {
     for racks in [vec![0, 0, 0, 1, 1, 1, 2, 2, 2], vec![0, 1, 2, 0, 1, 2], vec![0, 0, 0, 0, 0, 0, 1, 1, 2]] {
         for (lost, has_site_etcd) in (0..3).flat_map(|rack| [(rack, false), (rack, true)]) {
             let setup = Setup { racks: racks.clone(), has_site_etcd, end: Time(1000), ..Setup::of(0) };
