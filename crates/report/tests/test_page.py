@@ -80,6 +80,25 @@ def test_faults_and_repairs_are_marked_on_the_throughput(folder, report):
     assert marks == ["2 links down, 12 µs", "repaired, 30 µs"]
 
 
+def test_an_ethernet_fabric_shows_its_queues_marks_and_pauses(run, folder, report):
+    roce = run("roce", "transport.kind=roce", "router.pfc=true", scenario=ROOT / "examples/ethernet.toml")
+    page, figures = report(roce), network(roce)
+    [queue] = traces(page, "Queue depth over time")
+    assert max(queue["y"]) * 1024 == table(roce, "links")["peak_queue_bytes"].max()
+    assert sum(traces(page, "Marks and trims over time")[0]["y"][:-1]) == figures["packets"]["marked"]
+    assert sum(traces(page, "Pauses over time")[0]["y"][:-1]) == figures["pauses"]
+    assert report(folder).locator("#congestion, #message-sizes").count() == 0
+
+
+def test_recorded_messages_have_their_completion_time_and_slowdown_by_size(run, report):
+    folder = run("out", "output.records=['messages']")
+    page, messages = report(folder), table(folder, "messages")
+    median, _ = traces(page, "Completion time by size")
+    assert median["x"] == [1024, 2048]
+    assert median["y"] == pytest.approx(list(messages.groupby("bytes")["latency_ps"].median()), rel=0.02)
+    assert all(1 <= factor < 100 for line in traces(page, "Slowdown by size") for factor in line["y"])
+
+
 def test_the_heat_map_has_each_routers_busiest_link_and_rings_those_that_failed(folder, report):
     links = table(folder, "links")
     heat, rings, _ = traces(report(folder), "Heat map")

@@ -7,6 +7,7 @@ mod heat_map;
 mod latency;
 mod links;
 mod series;
+mod sizes;
 mod timetable;
 
 use std::path::Path;
@@ -33,6 +34,7 @@ pub struct Charts {
     routing: String,
     latency: Vec<latency::Distribution>,
     series: series::Series,
+    sizes: Vec<sizes::SizeClass>,
     timetable: timetable::Timetable,
     links: links::Charts,
     endpoints: endpoints::Slowest,
@@ -56,6 +58,7 @@ impl Charts {
             routing: given_or_default(scenario, "routing", "kind"),
             latency: latency::read(&table("latency")?)?,
             series: series::read(&table("time_series")?, sample_every, share(POINTS))?,
+            sizes: sizes::read(&table("messages")?)?,
             timetable: timetable::Timetable::new(scenario, result),
             links: links::Charts::new(&links, &plan, share(CELLS)),
             endpoints: endpoints::read(&table("endpoints")?)?,

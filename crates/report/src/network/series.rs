@@ -16,9 +16,14 @@ pub struct Series {
     retransmitted: Vec<f64>,
     mean_latency_ps: Vec<f64>,
     max_latency_ps: Vec<f64>,
+    /// These are empty unless it is an Ethernet fabric.
+    marked: Vec<f64>,
+    trimmed: Vec<f64>,
+    pauses: Vec<f64>,
+    max_queue_bytes: Vec<f64>,
 }
 
-const COLUMNS: [&str; 8] = [
+const COLUMNS: [&str; 12] = [
     "time_ps",
     "accepted_load",
     "bytes_delivered",
@@ -27,6 +32,10 @@ const COLUMNS: [&str; 8] = [
     "packets_delivered",
     "mean_packet_latency_ps",
     "max_packet_latency_ps",
+    "packets_marked",
+    "packets_trimmed",
+    "pauses",
+    "max_queue_bytes",
 ];
 type Row = [f64; COLUMNS.len()];
 
@@ -40,14 +49,24 @@ struct Interval {
     delivered: f64,
     latency: f64,
     worst: Option<f64>,
+    marked: f64,
+    trimmed: f64,
+    pauses: f64,
+    longest_queue: f64,
 }
 
 impl Interval {
-    fn add(&mut self, &[_, load, bytes, dropped, retransmitted, delivered, mean, max]: &Row) {
+    fn add(&mut self, row: &Row) {
+        let &[_, load, bytes, dropped, retransmitted, delivered, mean, max, marked, trimmed, pauses, queue] =
+            row;
         self.load += load;
         self.bytes += bytes;
         self.dropped += dropped;
         self.retransmitted += retransmitted;
+        self.marked += marked;
+        self.trimmed += trimmed;
+        self.pauses += pauses;
+        self.longest_queue = self.longest_queue.max(queue);
         if delivered > 0.0 {
             self.delivered += delivered;
             self.latency += mean * delivered;
@@ -70,6 +89,8 @@ fn merge(rows: &[Row], every: f64, points: usize) -> Series {
         intervals[(sample(row) / merged) as usize].add(row);
     }
     let each = |value: &dyn Fn(&Interval) -> f64| intervals.iter().map(value).collect();
+    let is_ethernet = rows.iter().any(|[.., queue]| !queue.is_nan());
+    let on_ethernet = |value: fn(&Interval) -> f64| if is_ethernet { each(&value) } else { Vec::new() };
     Series {
         interval_ps: every * merged as f64,
         accepted_load: each(&|sum| rounded(sum.load / merged as f64)),
@@ -78,6 +99,10 @@ fn merge(rows: &[Row], every: f64, points: usize) -> Series {
         retransmitted: each(&|sum| sum.retransmitted),
         mean_latency_ps: each(&|sum| rounded(sum.latency / sum.delivered)),
         max_latency_ps: each(&|sum| sum.worst.unwrap_or(f64::NAN)),
+        marked: on_ethernet(|sum| sum.marked),
+        trimmed: on_ethernet(|sum| sum.trimmed),
+        pauses: on_ethernet(|sum| sum.pauses),
+        max_queue_bytes: on_ethernet(|sum| sum.longest_queue),
     }
 }
 
@@ -87,12 +112,15 @@ mod tests {
 
     #[test]
     fn merged_intervals_weigh_latency_by_packets_and_count_a_gap_as_idle() {
-        let row = |time, delivered, latency| [time, 0.5, 100.0, 1.0, 0.0, delivered, latency, latency];
+        let row = |time, delivered, latency| {
+            [time, 0.5, 100.0, 1.0, 0.0, delivered, latency, latency, 2.0, 0.0, 0.0, latency]
+        };
         let series = merge(&[row(0.0, 1.0, 10.0), row(10.0, 3.0, 50.0), row(50.0, 1.0, 7.0)], 10.0, 3);
         assert_eq!(series.interval_ps, 20.0);
         assert_eq!(series.accepted_load, [0.5, 0.0, 0.25]);
         assert_eq!(series.bytes_delivered, [200.0, 0.0, 100.0]);
         assert_eq!((series.mean_latency_ps[0], series.max_latency_ps[0]), (40.0, 50.0));
+        assert_eq!((series.marked[0], series.max_queue_bytes[0]), (4.0, 50.0));
         assert!(series.mean_latency_ps[1].is_nan());
     }
 }

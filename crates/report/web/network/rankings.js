@@ -23,7 +23,7 @@ function congestedLinksCard({ by_queue, by_stalls, by_utilisation }) {
   return rankingCard(
     {
       title: "Most congested links",
-      caption: "A stall is a packet that found no credit for the next buffer.",
+      caption: "A stall is a packet that found no credit for the next buffer, or on Ethernet a pause.",
     },
     [
       ["Peak queue", by_queue],

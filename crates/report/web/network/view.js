@@ -69,7 +69,9 @@ const networkView = {
     return [
       overviewSection(run),
       latencySection(run),
+      sizesSection(run),
       throughputSection(run),
+      congestionSection(run),
       section("Link use", hasLinks && [heatMapCard(links.maps), spreadCard(run)]),
       section("Hot spots", congestedLinksCard(links), slowestEndpointsCard(endpoints)),
     ];
