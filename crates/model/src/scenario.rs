@@ -69,6 +69,11 @@ pub trait Inputs {
         self.read(path).map(Cow::Owned)
     }
 
+    /// Reads a file that need not be text. It becomes part of the scenario's identity too.
+    fn read_bytes(&mut self, path: &str) -> std::io::Result<Vec<u8>> {
+        self.read(path).map(String::into_bytes)
+    }
+
     /// Takes what the model has compiled from the large file at `path`, which `key` names, and gives it back.
     /// The host's workers then get it from [`Self::compiled`], and can't [read](Self::read) the file. All share
     /// one copy, and each holds only the pages that it touches.

@@ -1,7 +1,7 @@
 //! From a scenario to a [`Network`], and how large that is.
 
 use serde_json::{Value, json};
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, Warning, schema_of};
+use warpsim_model::{Bandwidth, Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, Warning, schema_of};
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;
@@ -10,19 +10,20 @@ use crate::footprint::Footprint;
 use crate::inventory::Inventory;
 use crate::keys::Keys;
 use crate::kinds::Kinds;
-use crate::link::Links;
+use crate::link::{BANDWIDTHS, Links};
 use crate::placement::Placement;
-use crate::registry::KindTable;
 use crate::report::Recording;
 use crate::router::design::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
 use crate::scenario::FaultKind;
-use crate::traffic::{AnyPattern, EntryKeys, Fabric, Volume};
+use crate::servers::Servers;
+use crate::topology::{PlaneKeys, Planes};
+use crate::traffic::{EntryKeys, Fabric, Volume};
 use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic};
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 16;
+    const VERSION: u32 = 17;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -40,23 +41,32 @@ impl FromScenario for Network {
             &keys,
             &routing::Blueprint { largest_packet, buffer: Bytes(router.buffer.into()) },
         )?;
-        let (topology, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
+        let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
+        let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
+        if let Some(Bandwidth(all)) = host.bandwidth {
+            links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
+        }
         let blueprint = &mut topology::Blueprint { paths: rule.traits().paths, links: &mut links, inputs };
-        let topology = (topology.build)(&keys, blueprint)?;
+        let topology = Planes::of((kind.build)(&keys, blueprint)?, planes)?;
         let topology = topology::slow::apply(topology, &mut links)?;
+        let servers = Servers::new(given.servers, kind.name, &*topology)?;
         links.report_unused_latencies(inputs);
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
         let overhead = hello.map_or(overhead, |hello| hello.lead);
-        let placement = Placement::new(&*topology, &links, overhead);
+        let placement = Placement::new(&*topology, planes, &servers, &links, overhead);
+        let least_delay = router.least_delay(&links, transport.wire_bytes(0), overhead);
         let mut network = Self {
             seed: given.seed,
             routing: Routing::new(&given, routing.name, rule, &*topology, inputs)?,
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
-            least_delay: router.least_delay(&links, transport.wire_bytes(0), overhead),
+            least_delay: servers.scale_up.map_or(least_delay, |switch| switch.latency.min(least_delay)),
+            servers,
+            host,
             traffic: Vec::new(),
+            traffic_names: Vec::new(),
             traffic_awaits_acks: false,
             classes: Vec::new(),
             ethernet: None,
@@ -69,17 +79,14 @@ impl FromScenario for Network {
         if let Some(hello) = network.hello {
             network.routing.detours = Detours::new(hello.foresee(&network));
         }
-        let entries = given.traffic.iter().enumerate();
-        network.traffic = entries
-            .map(|(number, entry)| network.build_pattern(number, entry, inputs))
-            .collect::<Result<_, _>>()?;
+        network.add_traffic(&given, inputs)?;
         network.classes = priority_classes(&given, is_ethernet, inputs)?;
         if is_ethernet {
             let fabric = ethernet::design::Fabric::new(&given, network.parts(), inputs)?;
             network.transport.retransmit_after = fabric.nic.timeout;
             network.ethernet = Some(Box::new(fabric));
         }
-        network.recording.fit_to(&network.traffic);
+        network.recording.fit_to(&network.traffic, &network.traffic_names);
         network.traffic_awaits_acks = network.traffic.iter().any(|pattern| pattern.awaits_acknowledgements());
         if network.transport.reliable && !inputs.was_validated() {
             round_trip::check(&network, inputs);
@@ -156,27 +163,32 @@ fn priority_classes(
 }
 
 impl Network {
-    fn build_pattern(
-        &self,
-        number: usize,
-        entry: &KindTable,
-        inputs: &mut dyn Inputs,
-    ) -> Result<Box<dyn AnyPattern>, Invalid> {
-        let path = format!("traffic.{number}");
-        let (kind, given) = Kinds::installed().patterns.select(entry, Keys(&path))?;
+    fn add_traffic(&mut self, given: &Scenario, inputs: &mut dyn Inputs) -> Result<(), Invalid> {
+        let paths = Vec::from_iter((0..given.traffic.len()).map(|number| format!("traffic.{number}")));
+        let kinds = given.traffic.iter().zip(&paths);
+        let kinds = kinds.map(|(entry, path)| Kinds::installed().patterns.select(entry, Keys(path)));
+        let kinds = kinds.collect::<Result<Vec<_>, _>>()?;
+        let common = kinds.iter().map(|(_, keys)| keys.parse()).collect::<Result<Vec<_>, _>>()?;
+        let numbering = &self.placement.numbering;
+        let (entries, pool) = traffic::settle(&common, self.seed, (numbering, self.servers.size), inputs)?;
         let fabric = Fabric {
-            seed: self.seed,
             topology: &*self.topology,
-            numbering: &self.placement.numbering,
+            placement: &self.placement,
+            pool: &pool,
             links: &self.links,
+            bandwidth: self.injection_bandwidth(),
+            servers: &self.servers,
+            host: &self.host,
             mtu: self.transport.mtu,
             header: self.transport.header,
             acknowledges: self.transport.reliable,
         };
-        (kind.build)(
-            &given,
-            &mut traffic::Blueprint::new(number, Keys(&path), given.parse()?, fabric, inputs)?,
-        )
+        for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
+            self.traffic_names.push(entry.name.clone());
+            self.traffic
+                .push((kind.build)(&keys, &mut traffic::Blueprint::new(Keys(path), entry, fabric, inputs))?);
+        }
+        Ok(())
     }
 
     fn total(&self, part: impl Fn(Volume) -> f64) -> f64 {

@@ -47,6 +47,12 @@ pub enum Event {
     /// In an Ethernet fabric: a frame has come through a switch's delay, or its last bit has reached an endpoint.
     Frame(Frame),
     Signal(Signal),
+    /// An endpoint's host has a message ready for the NIC.
+    Handover,
+    /// A message's first bit has come through a server's scale-up switch.
+    ScaleUpHead(Announcement),
+    /// All of it has.
+    ScaleUpTail(Announcement),
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -72,6 +78,9 @@ impl Event {
         "pause",
         "resume",
         "close",
+        "handover",
+        "scale-up-head",
+        "scale-up-tail",
     ];
 
     #[cold]
@@ -104,6 +113,9 @@ impl Event {
             Self::Signal(Signal::Pause { .. }) => 15,
             Self::Signal(Signal::Resume { .. }) => 16,
             Self::Signal(Signal::Close { .. }) => 17,
+            Self::Handover => 18,
+            Self::ScaleUpHead(_) => 19,
+            Self::ScaleUpTail(_) => 20,
         }
     }
 }
@@ -120,9 +132,9 @@ impl Hash for Event {
         match self {
             Self::Credit { port, channel, bytes } => (port, channel, bytes).hash(hasher),
             Self::Wake(port) => port.hash(hasher),
-            Self::Manifest(announcement) => announcement.hash(hasher),
+            Self::Manifest(it) | Self::ScaleUpHead(it) | Self::ScaleUpTail(it) => it.hash(hasher),
             Self::Traffic { entry, tag } => (entry, tag).hash(hasher),
-            Self::Arrival(_) | Self::Timeout | Self::HelloTimer => {}
+            Self::Arrival(_) | Self::Timeout | Self::HelloTimer | Self::Handover => {}
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
             Self::Loss { source, sequence } => (source, sequence).hash(hasher),

@@ -106,9 +106,10 @@ impl Planner<'_> {
             FaultKind::RouterDown => {
                 let (router, outage) = (router()?, outage(fault, keys)?);
                 wires(self.topology, router).for_each(|(port, _)| self.cut(router, port, &outage));
+                let plane = self.placement.plane_of(router);
                 for endpoint in self.placement.endpoints_at(router) {
-                    let (_, port) = self.placement.attachment(endpoint, self.topology);
-                    self.take_down(self.placement.endpoint_lp(endpoint), PortId(0), &outage);
+                    let (_, port, _) = self.placement.attachment(endpoint, plane, self.topology);
+                    self.take_down(self.placement.endpoint_lp(endpoint), PortId(plane.into()), &outage);
                     self.cut(router, port, &outage);
                 }
                 return Ok(());

@@ -104,8 +104,9 @@ impl<'a> Footprint<'a> {
 
     /// How many packets of the mean size all buffers have room for.
     fn buffer_slots(&self) -> f64 {
-        let Network { links, router, routing, .. } = self.network;
-        let wire_bytes = self.sum(|volume| volume.wire_time) * links.given.bandwidth.0 as f64 / 8e12;
+        let Network { router, routing, .. } = self.network;
+        let wire_bytes =
+            self.sum(|volume| volume.wire_time) * self.network.injection_bandwidth().0 as f64 / 8e12;
         let mean_size = (wire_bytes / self.sum(|volume| volume.packets)).max(1.0);
         self.ports() * f64::from(routing.channels.count) * f64::from(router.buffer) / mean_size
     }
@@ -129,7 +130,8 @@ impl<'a> Footprint<'a> {
 
     fn ports(&self) -> f64 {
         let shape = self.network.topology.shape();
-        2.0 * shape.links as f64 + f64::from(shape.endpoints)
+        2.0 * shape.links as f64
+            + f64::from(shape.endpoints) * f64::from(2 * self.network.placement.planes - 1)
     }
 
     fn sum(&self, part: impl Fn(&Volume) -> f64) -> f64 {

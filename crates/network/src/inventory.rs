@@ -39,7 +39,11 @@ impl Inventory {
         Self {
             routers: shape.routers,
             max_radix,
-            links: LinkCounts { endpoint: shape.endpoints.into(), local: shape.links - global, global },
+            links: LinkCounts {
+                endpoint: u64::from(shape.endpoints) * u64::from(network.placement.planes),
+                local: shape.links - global,
+                global,
+            },
             buffer_bytes_per_router: match &network.ethernet {
                 Some(fabric) => fabric.switch.buffer_bytes(max_radix),
                 None => u64::from(max_radix) * u64::from(routing.channels.count) * u64::from(router.buffer),

@@ -12,9 +12,12 @@ use crate::routing::rules::{adaptive, minimal, spray, two_choices, ugal, valiant
 use crate::routing::{self, AnyRule, Rule};
 use crate::scenario::Scenario;
 use crate::state::{self, StateType};
-use crate::topology::{self, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx};
+use crate::topology::{
+    self, PlaneKeys, Topology, clos, dragonfly, dragonfly_plus, fat_tree, graph, grid, hyperx,
+};
 use crate::traffic::destinations::{incast, permutation, shift, uniform, zipf};
-use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, collective, rpc, trace};
+use crate::traffic::job::{repeated, training};
+use crate::traffic::{self, AnyPattern, EntryKeys, Pattern, Stream, imported, rpc};
 
 type BuildControl =
     dyn Fn(&Given, &congestion::Blueprint) -> Result<Box<dyn AnyControl>, Invalid> + Send + Sync;
@@ -69,16 +72,26 @@ impl Kinds {
         .traffic("zipf", zipf::ABOUT, Stream::<zipf::HotSpots>::new)
         .traffic("incast", incast::ABOUT, Stream::<incast::Incast>::new)
         .traffic("rpc", rpc::ABOUT, rpc::Rpc::new)
-        .traffic("allreduce", collective::ABOUT_ALLREDUCE, collective::Collective::allreduce)
-        .traffic("alltoall", collective::ABOUT_ALLTOALL, collective::Collective::alltoall)
-        .traffic("trace", trace::ABOUT, trace::Trace::new)
+        .traffic("allreduce", repeated::ABOUT_ALLREDUCE, repeated::allreduce)
+        .traffic("alltoall", repeated::ABOUT_ALLTOALL, repeated::alltoall)
+        .traffic("collective", repeated::ABOUT, repeated::collective)
+        .traffic("training", training::ABOUT, training::Training::job)
+        .traces()
         .congestion_control("nscc", nscc::ABOUT, nscc::Nscc::new)
         .congestion_control("rccc", rccc::ABOUT, rccc::Rccc::new)
         .congestion_control("dcqcn", dcqcn::ABOUT, dcqcn::Dcqcn::new)
         .congestion_control("none", fixed::ABOUT, fixed::FixedWindow::new)
     }
 
-    /// Adds a value of `topology.kind`.
+    /// Adds the kind `trace`, whose file decides which pattern it is.
+    fn traces(mut self) -> Self {
+        let build: Box<BuildPattern> = Box::new(|given, blueprint| imported::new(given.parse()?, blueprint));
+        self.patterns.add::<Both<EntryKeys, imported::Keys>>("trace", imported::ABOUT, build);
+        self.states.extend(imported::state_types());
+        self
+    }
+
+    /// Adds a value of `topology.kind`. It has the key `planes` besides its own.
     pub fn topology<K: KeySet + 'static, T: Topology + 'static>(
         mut self,
         name: &'static str,
@@ -87,7 +100,7 @@ impl Kinds {
     ) -> Self {
         let build: Box<BuildTopology> =
             Box::new(move |given, blueprint| Ok(Box::new(new(given.parse()?, blueprint)?)));
-        self.topologies.add::<K>(name, about, build);
+        self.topologies.add::<Both<K, PlaneKeys>>(name, about, build);
         self
     }
 
@@ -105,7 +118,7 @@ impl Kinds {
         self
     }
 
-    /// Adds a value of `traffic.N.kind`. It has the keys `start` and `endpoints` besides its own.
+    /// Adds a value of `traffic.N.kind`. It has the keys `name`, `start` and `endpoints` besides its own.
     pub fn traffic<K: KeySet + 'static, P: Pattern + 'static>(
         mut self,
         name: &'static str,

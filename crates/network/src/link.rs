@@ -112,6 +112,8 @@ pub struct Links {
     /// What a router adds to the round trip of a credit.
     router_delay: Time,
     largest_packet: u32,
+    /// No link of an endpoint is faster than this, which is all that its host can keep up with.
+    pub endpoint_limit: Bandwidth,
     /// Whether bandwidths differ, so that a packet may leave a router faster than it came.
     pub mixed: bool,
 }
@@ -128,6 +130,7 @@ impl Links {
             uses_latency: [false; 3],
             router_delay,
             largest_packet,
+            endpoint_limit: *BANDWIDTHS.end(),
             mixed: false,
         })
     }
@@ -167,6 +170,7 @@ impl Links {
     }
 
     pub fn custom(&mut self, tier: Tier, latency: Time, bandwidth: Bandwidth) -> Result<LinkKind, Invalid> {
+        let bandwidth = if tier == Tier::Endpoint { bandwidth.min(self.endpoint_limit) } else { bandwidth };
         self.add(tier, latency, bandwidth, 1.0)
     }
 

@@ -22,7 +22,7 @@ pub fn drop_packet(packet: Packet, time: Time, network: &Network, cx: &mut Conte
     if network.transport.has_few_retries() {
         let (placement, to) = (&network.placement, packet.destination);
         let here = match placement.node(cx.me()) {
-            Node::Router(router) => router,
+            Node::Router(router) => placement.twin(router),
             Node::Endpoint(endpoint) => placement.home(endpoint).0,
         };
         // That is just too long for it to come before the message's manifest.

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credits, Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
 
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Endpoint, MultiportNic};
 use crate::ethernet::device;
 use crate::event::Event;
 use crate::placement::Node;
@@ -21,6 +21,8 @@ pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
     Ethernet(device::Device),
+    /// An endpoint of a network with several planes.
+    Multiport(Box<Endpoint<MultiportNic>>),
 }
 
 // An Ethernet device must not make the others' LPs larger.
@@ -32,6 +34,7 @@ impl fmt::Debug for Device {
             Self::Router(router) => router.fmt(f),
             Self::Endpoint(endpoint) => endpoint.fmt(f),
             Self::Ethernet(device) => device.fmt(f),
+            Self::Multiport(endpoint) => endpoint.fmt(f),
         }
     }
 }
@@ -71,7 +74,7 @@ impl Model for Network {
     }
 
     fn layout(&self) -> Vec<Segment> {
-        self.placement.layout(&*self.topology)
+        self.placement.layout(&*self.topology, &self.servers)
     }
 
     fn start(&self, cx: &mut Context) -> Device {
@@ -79,6 +82,9 @@ impl Model for Network {
         match self.placement.node(cx.me()) {
             node if self.ethernet.is_some() => Device::Ethernet(device::Device::start(node, self, cx)),
             Node::Router(id) => Device::Router(Router::start(id, self, cx)),
+            Node::Endpoint(id) if self.placement.planes > 1 => {
+                Device::Multiport(Box::new(Endpoint::start(id, self, cx)))
+            }
             Node::Endpoint(id) => Device::Endpoint(Endpoint::start(id, self, cx)),
         }
     }
@@ -92,6 +98,7 @@ impl Model for Network {
             Device::Router(router) => router.handle(event, self, cx),
             Device::Endpoint(endpoint) => endpoint.handle(event, self, cx),
             Device::Ethernet(device) => device.handle(event, self, cx),
+            Device::Multiport(endpoint) => endpoint.handle(event, self, cx),
         }
     }
 
@@ -101,6 +108,9 @@ impl Model for Network {
             Device::Router(router) => &mut router.ports.all[..],
             Device::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
             Device::Ethernet(_) => return None,
+            Device::Multiport(endpoint) => {
+                return endpoint.nic.credits(port).filter(|_| !self.recording.events);
+            }
         };
         // A credit is recorded by its handler.
         ports.get_mut(usize::from(port)).filter(|_| !self.recording.events).map(|port| &mut port.credits)
@@ -111,7 +121,7 @@ impl Model for Network {
     }
 
     fn lane(&self, device: &Device) -> u8 {
-        matches!(device, Device::Endpoint(_) | Device::Ethernet(device::Device::Endpoint(_))).into()
+        (!matches!(device, Device::Router(_) | Device::Ethernet(device::Device::Switch(_)))).into()
     }
 
     #[inline(always)]
@@ -120,6 +130,7 @@ impl Model for Network {
             Device::Router(router) => router.anticipate(event, self),
             Device::Endpoint(endpoint) => endpoint.anticipate(event),
             Device::Ethernet(device) => device.anticipate(event, self),
+            Device::Multiport(_) => {}
         }
     }
 
@@ -129,6 +140,7 @@ impl Model for Network {
             Device::Router(router) => router.warm_up(),
             Device::Endpoint(endpoint) => endpoint.anticipate(&Event::Timeout),
             Device::Ethernet(device) => device.warm_up(),
+            Device::Multiport(_) => {}
         }
     }
 
@@ -142,6 +154,7 @@ impl Model for Network {
             Device::Router(router) => tables::finish_router(router, self, output),
             Device::Endpoint(endpoint) => tables::finish_endpoint(endpoint, self, output),
             Device::Ethernet(device) => ethernet::finish(device, end, self, output),
+            Device::Multiport(endpoint) => tables::finish_endpoint(endpoint, self, output),
         }
     }
 

@@ -1,17 +1,19 @@
 //! The parts of a network that every handler may read. `model.rs` gives each event to its handler.
 
-use warpsim_model::Time;
+use warpsim_model::{Bandwidth, Time};
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::design::Fabric;
 use crate::ethernet::parts::Parts;
 use crate::faults::Faults;
-use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::{LinkKind, Links};
+use crate::host_costs::HostCosts;
+use crate::ids::EntryId;
+use crate::link::Links;
 use crate::placement::Placement;
 use crate::report::Recording;
 use crate::router::design::{Hello, RouterDesign};
 use crate::routing::Routing;
+use crate::servers::Servers;
 use crate::topology::Topology;
 use crate::traffic::AnyPattern;
 
@@ -25,8 +27,12 @@ pub struct Network {
     pub(crate) routing: Routing,
     pub(crate) transport: Transport,
     pub(crate) hello: Option<Hello>,
+    pub(crate) servers: Servers,
+    pub(crate) host: HostCosts,
     pub(crate) faults: Faults,
     pub(crate) traffic: Vec<Box<dyn AnyPattern>>,
+    /// What the scenario calls each of those, if anything.
+    pub(crate) traffic_names: Vec<Option<String>>,
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,
@@ -60,12 +66,16 @@ impl Network {
     }
 
     pub(crate) fn planes(&self) -> u16 {
-        1
+        self.placement.planes as u16
     }
 
-    /// The router that an endpoint hangs on in a plane, that router's port, and the link to it.
-    pub(crate) fn uplink(&self, endpoint: EndpointId, _plane: u16) -> (RouterId, PortId, LinkKind) {
-        let (router, port) = self.placement.attachment(endpoint, &*self.topology);
-        (router, port, self.topology.endpoint_link(endpoint))
+    /// How fast an endpoint with the scenario's own links can send, into all planes together.
+    pub(crate) fn injection_bandwidth(&self) -> Bandwidth {
+        self.links.given.bandwidth.min(self.links.endpoint_limit) * self.placement.planes.into()
+    }
+
+    /// What sentences call a traffic entry: its name, or its number.
+    pub(crate) fn label(&self, entry: EntryId) -> String {
+        self.traffic_names[entry.index()].clone().unwrap_or_else(|| format!("{entry:?}"))
     }
 }

@@ -34,12 +34,13 @@ pub struct Listing {
 const SPREAD: usize = 4;
 
 impl Numbering {
-    pub fn new(topology: &dyn Topology) -> Self {
-        let routers = || (0..topology.shape().routers).map(RouterId);
+    /// A plane has so many `routers`. Their endpoints are `given` in their order, unless they are numbered in it.
+    pub fn new(topology: &dyn Topology, routers: u32, given: Option<&[EndpointId]>) -> Self {
+        let routers = || (0..routers).map(RouterId);
         let each = topology.endpoints_at(RouterId(0));
         let counts = routers().map(|router| topology.endpoints_at(router));
         let is_even = each > 0 && counts.skip_while(|&count| count == each).all(|count| count == 0);
-        let (given, count) = (topology.endpoint_numbers(), topology.shape().endpoints);
+        let count = topology.shape().endpoints;
         if is_even && given.is_none_or(|given| given.iter().copied().eq((0..count).map(EndpointId))) {
             return Self::Regular { per_router: Divisor::new(each), count };
         }

@@ -1,13 +1,15 @@
 //! Which LP each router and endpoint is. A router is followed by its endpoints, and routers come in
-//! the order that their topology finds best for cutting.
+//! the order that their topology finds best for cutting. With several planes, an endpoint's *home* is its router in
+//! plane 0, which the twins of that router come just before.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{LpId, Segment, Time};
+use warpsim_model::{Bandwidth, LpId, Segment, Time};
 
 use crate::divisor::Divisor;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::Links;
+use crate::link::{LinkKind, Links};
 use crate::numbering::Numbering;
+use crate::servers::Servers;
 use crate::topology::Topology;
 
 /// Cache lines of busy state, beyond one for each port.
@@ -59,7 +61,9 @@ pub struct Placement {
     regular: Option<Regular>,
     order: Vec<RouterId>,
     pub numbering: Numbering,
-    /// A copy of [`Topology::endpoint_numbers`].
+    pub planes: u32,
+    routers_per_plane: u32,
+    /// See [`Servers::cabling`].
     given_numbers: Option<Vec<EndpointId>>,
     /// The least latency between two routers, and between two of different clusters.
     near: Time,
@@ -69,11 +73,20 @@ pub struct Placement {
 }
 
 impl Placement {
-    pub fn new(topology: &dyn Topology, links: &Links, overhead: Time) -> Self {
+    pub fn new(
+        topology: &dyn Topology,
+        planes: u32,
+        servers: &Servers,
+        links: &Links,
+        overhead: Time,
+    ) -> Self {
+        let (routers_per_plane, given_numbers) =
+            (topology.shape().routers / planes, servers.cabling(topology));
         let mut sites = Vec::new();
         let mut first_endpoint = 0;
         for router in 0..topology.shape().routers {
-            let endpoints = topology.endpoints_at(RouterId(router));
+            let endpoints =
+                if router < routers_per_plane { topology.endpoints_at(RouterId(router)) } else { 0 };
             sites.push(Site { first_endpoint, endpoints, ..Site::default() });
             first_endpoint += endpoints;
         }
@@ -89,8 +102,10 @@ impl Placement {
             regular: Regular::of(&sites),
             sites,
             order,
-            numbering: Numbering::new(topology),
-            given_numbers: topology.endpoint_numbers().map(Vec::from),
+            numbering: Numbering::new(topology, routers_per_plane, given_numbers.as_deref()),
+            planes,
+            routers_per_plane,
+            given_numbers,
             near,
             far: topology.shape().between_clusters.unwrap_or(near),
             overhead,
@@ -103,8 +118,25 @@ impl Placement {
         self.numbering.home(endpoint)
     }
 
+    /// The same in any plane.
+    #[inline]
+    pub fn home_in(&self, plane: u8, endpoint: EndpointId) -> (RouterId, u32) {
+        let (RouterId(router), place) = self.home(endpoint);
+        (RouterId(u32::from(plane) * self.routers_per_plane + router), place)
+    }
+
+    /// A router's plane, which is also the port by which its endpoints reach it.
+    pub fn plane_of(&self, router: RouterId) -> u8 {
+        (router.0 / self.routers_per_plane) as u8
+    }
+
+    /// The router that has the same place in plane 0.
+    pub fn twin(&self, router: RouterId) -> RouterId {
+        RouterId(router.0 % self.routers_per_plane)
+    }
+
     pub fn endpoints_at(&self, router: RouterId) -> impl Iterator<Item = EndpointId> {
-        let Site { first_endpoint, endpoints, .. } = self.sites[router.index()];
+        let Site { first_endpoint, endpoints, .. } = self.sites[self.twin(router).index()];
         (first_endpoint..first_endpoint + endpoints).map(|position| self.endpoint(position))
     }
 
@@ -113,10 +145,21 @@ impl Placement {
         self.given_numbers.as_ref().map_or(EndpointId(position), |numbers| numbers[position as usize])
     }
 
-    /// The router that an endpoint hangs on, and the port.
-    pub fn attachment(&self, endpoint: EndpointId, topology: &dyn Topology) -> (RouterId, PortId) {
-        let (router, place) = self.home(endpoint);
-        (router, PortId(topology.ports(router) + place as u16))
+    /// The router that an endpoint hangs on in a plane, that router's port, and the link to it.
+    pub fn attachment(
+        &self,
+        endpoint: EndpointId,
+        plane: u8,
+        topology: &dyn Topology,
+    ) -> (RouterId, PortId, LinkKind) {
+        let (router, place) = self.home_in(plane, endpoint);
+        (router, PortId(topology.ports(router) + place as u16), topology.endpoint_link_at(router, endpoint))
+    }
+
+    /// Of an endpoint's links together.
+    pub fn bandwidth_of(&self, endpoint: EndpointId, topology: &dyn Topology, links: &Links) -> Bandwidth {
+        let link = |plane| topology.endpoint_link_at(self.home_in(plane as u8, endpoint).0, endpoint);
+        Bandwidth((0..self.planes).map(|plane| links[link(plane)].bandwidth.0).sum())
     }
 
     #[inline]
@@ -160,14 +203,42 @@ impl Placement {
         }
     }
 
-    pub fn layout(&self, topology: &dyn Topology) -> Vec<Segment> {
-        let segment = |(place, &router): (usize, &RouterId)| {
-            let endpoints = self.sites[router.index()].endpoints;
-            let weight =
-                ROUTER_WEIGHT + u32::from(topology.ports(router)) + endpoints * (1 + ENDPOINT_WEIGHT);
-            let latency = self.order.get(place + 1).map_or(self.far, |&next| self.separation(router, next));
-            Segment { lps: 1 + endpoints, weight, lookahead: latency.saturating_add(self.overhead) }
-        };
-        self.order.iter().enumerate().map(segment).collect()
+    /// Each router is a segment with its endpoints, and with its twins if it has any endpoints.
+    pub fn layout(&self, topology: &dyn Topology, servers: &Servers) -> Vec<Segment> {
+        let (mut segments, mut segment_of) = (Vec::new(), vec![0; self.sites.len()]);
+        let (mut lps, mut weight) = (0, 0);
+        for (place, &router) in self.order.iter().enumerate() {
+            let (own, served) = (self.sites[router.index()].endpoints, topology.endpoints_at(router));
+            lps += 1 + own;
+            weight += ROUTER_WEIGHT + u32::from(topology.ports(router)) + served;
+            weight += own * (ENDPOINT_WEIGHT + 2 * (self.planes - 1));
+            segment_of[router.index()] = segments.len();
+            if own == served {
+                let latency =
+                    self.order.get(place + 1).map_or(self.far, |&next| self.separation(router, next));
+                segments.push(Segment { lps, weight, lookahead: latency.saturating_add(self.overhead) });
+                (lps, weight) = (0, 0);
+            }
+        }
+        if let Some(switch) = servers.scale_up {
+            // A seam that parts a server is no longer than the way through its switch.
+            let endpoints =
+                Vec::from_iter((0..self.numbering.count()).map(|position| self.numbering.nth(position)));
+            let mut crossings = vec![0i64; segments.len()];
+            for pair in endpoints.windows(2).filter(|pair| servers.switch_between(pair[0], pair[1]).is_some())
+            {
+                let [a, b] = [0, 1].map(|end| segment_of[self.home(pair[end]).0.index()]);
+                crossings[a.min(b)] += 1;
+                crossings[a.max(b)] -= 1;
+            }
+            let mut crossing = 0;
+            for (segment, change) in segments.iter_mut().zip(crossings) {
+                crossing += change;
+                if crossing > 0 {
+                    segment.lookahead = segment.lookahead.min(switch.latency);
+                }
+            }
+        }
+        segments
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::registry::{KindChoice, KindTable};
+use crate::server_keys::{HostCosts, ServerKeys};
 use crate::text_or_table::text_or_table;
 
 /// An interconnect and its workload, simulated packet by packet.
@@ -34,6 +35,12 @@ pub struct Scenario {
     /// Routers greet their neighbours for ever, and route round a link that falls silent. Without this table
     /// nobody finds out that a link is down.
     pub(crate) hello: Option<Hello>,
+    /// Groups endpoints into servers. Without this table each is by itself.
+    #[serde(default)]
+    pub(crate) servers: ServerKeys,
+    /// What communication and computing cost at an endpoint, outside the network. By default, nothing.
+    #[serde(default)]
+    pub(crate) host: HostCosts,
     /// What the endpoints send. Any number of entries run together.
     #[serde(default)]
     pub(crate) traffic: Vec<KindTable>,

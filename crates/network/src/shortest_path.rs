@@ -14,7 +14,7 @@ pub fn links(
     topology: &dyn Topology,
     placement: &Placement,
 ) -> Option<Vec<LinkKind>> {
-    let mut path = vec![topology.endpoint_link(from), topology.endpoint_link(to)];
+    let mut path = Vec::from([from, to].map(|end| placement.attachment(end, 0, topology).2));
     let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
     while trip.at != trip.to && path.len() < MOST_HOPS {
         let wire = topology.wire(trip.at, topology.next_hops(trip).iter().last()?)?;

@@ -210,7 +210,7 @@ impl Cursor {
     /// Draws the message that an open-loop entry creates now, and sets that entry's timer.
     fn generate(&mut self, entry: EntryId, source: EndpointId, network: &Network) -> Option<Outgoing> {
         let random = self.random;
-        let link = network.links[network.topology.endpoint_link(source)].bandwidth;
+        let link = network.placement.bandwidth_of(source, &*network.topology, &network.links);
         let drawn = network.traffic[entry.index()].regenerate(source, link, &mut self.random)?;
         self.timers.retain(|&(_, other)| other != entry);
         self.timers.push((self.now.saturating_add(drawn.gap), entry));

@@ -4,23 +4,27 @@ use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 
-use super::nic::{Nic, Submission};
+use super::any_nic::AnyNic;
+use super::chassis::Chassis;
+use super::nic::send_word;
+use super::submission::Submission;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
-use crate::traffic::Host;
+use crate::traffic::{Activity, Host};
 use crate::{Context, Network};
 
-pub struct HostView<'a, 'cx> {
+pub struct HostView<'a, 'cx, N> {
     pub entry: EntryId,
-    pub nic: &'a mut Nic,
+    pub nic: &'a mut N,
+    pub chassis: &'a mut Option<Box<Chassis>>,
     pub network: &'a Network,
     pub cx: &'a mut Context<'cx>,
 }
 
-impl Host for HostView<'_, '_> {
+impl<N: AnyNic> Host for HostView<'_, '_, N> {
     fn me(&self) -> EndpointId {
-        self.nic.id
+        self.nic.id()
     }
 
     fn now(&self) -> Time {
@@ -32,7 +36,7 @@ impl Host for HostView<'_, '_> {
     }
 
     fn bandwidth(&self) -> Bandwidth {
-        self.network.links[self.nic.port.link].bandwidth
+        self.nic.bandwidth(self.network)
     }
 
     fn send_drawn(
@@ -42,10 +46,17 @@ impl Host for HostView<'_, '_> {
         tag: u32,
         before: Random,
     ) -> Result<Range<u32>, Impossible> {
-        let first = self.nic.next_sequence;
-        let message = Submission { destination: to, size, entry: self.entry, tag, random: before };
-        self.nic.submit(message, self.network, self.cx)?;
-        Ok(first..self.nic.next_sequence)
+        let Self { entry, network, .. } = *self;
+        let message = Submission { destination: to, size, created: self.now(), entry, tag, random: before };
+        self.cx.observe(Observation::Created(entry));
+        let first = self.nic.next_sequence();
+        if let Some(chassis) = self.chassis
+            && let Some(packets) = chassis.take(self.nic.id(), message, network, self.cx)?
+        {
+            return Ok(packets);
+        }
+        self.nic.submit(message, network, self.cx)?;
+        Ok(first..self.nic.next_sequence())
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
@@ -53,7 +64,21 @@ impl Host for HostView<'_, '_> {
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {
-        self.nic.send_word(to, Event::Traffic { entry: self.entry, tag }, self.network, self.cx);
+        let word = Event::Traffic { entry: self.entry, tag };
+        match self.network.servers.switch_between(self.me(), to) {
+            Some(switch) => self.cx.send(self.network.placement.endpoint_lp(to), switch.latency, word),
+            None => send_word(self.me(), to, word, self.network, self.cx),
+        }
+    }
+
+    fn record_activity(&mut self, rank: u32, activity: Activity, since: Time) {
+        self.cx.observe(Observation::Activity {
+            entry: self.entry,
+            rank,
+            activity,
+            since,
+            until: self.cx.now(),
+        });
     }
 
     fn record_response(&mut self, asked: Time) {

@@ -1,12 +1,16 @@
 //! An endpoint: a NIC, and the traffic patterns that use it.
 
+mod any_nic;
 mod backlog;
+pub mod chassis;
 mod host;
 mod in_flight;
 mod inbox;
+mod multiport;
 mod nic;
 mod outbox;
 mod outgoing;
+pub mod submission;
 pub mod transport;
 mod unanswered;
 mod windows;
@@ -16,8 +20,11 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, impossible, prefetch};
 
+pub use self::any_nic::AnyNic;
+use self::chassis::Chassis;
 use self::host::HostView;
 use self::inbox::{Closed, Inbox};
+pub use self::multiport::MultiportNic;
 use self::nic::Nic;
 use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
@@ -30,38 +37,40 @@ use crate::{Context, Network};
 /// Its port comes first, beside what the engine keeps for it, since a credit touches nothing else.
 #[derive(Debug, Serialize, Deserialize, Portable)]
 #[repr(C)]
-pub struct Endpoint {
-    pub nic: Nic,
+pub struct Endpoint<N = Nic> {
+    pub nic: N,
     inbox: Inbox,
     /// Its part in each of the traffic entries that it has one in, in their order.
     roles: Box<[(EntryId, AnyState)]>,
+    pub chassis: Option<Box<Chassis>>,
     pub messages_received: u64,
     /// Payload.
     pub bytes_received: u64,
     /// Of the messages received.
     pub total_latency: Time,
     pub worst_latency: Time,
-    /// A planted bug.
-    duplicates_next_ack: bool,
 }
 
-impl Endpoint {
+impl<N: AnyNic> Endpoint<N> {
     pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
-        let mut nic = Nic::new(id, network, cx);
+        let (mut nic, mut chassis) = (N::new(id, network, cx), Chassis::if_needed(network));
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
-            Some((entry, pattern.start(&mut HostView { entry, nic: &mut nic, network, cx })?))
+            Some((
+                entry,
+                pattern.start(&mut HostView { entry, nic: &mut nic, chassis: &mut chassis, network, cx })?,
+            ))
         });
         let roles = roles.collect();
         Self {
             nic,
             inbox: Inbox::default(),
             roles,
+            chassis,
             messages_received: 0,
             bytes_received: 0,
             total_latency: Time::ZERO,
             worst_latency: Time::ZERO,
-            duplicates_next_ack: false,
         }
     }
 
@@ -76,14 +85,15 @@ impl Endpoint {
                 }
             }
             Event::Arrival(packet) => self.on_data(&packet, network, cx)?,
-            Event::Credit { bytes, .. } => self.nic.on_credit(bytes, network, cx)?,
-            Event::Wake(_) => self.nic.on_wake(network, cx),
+            Event::Credit { port, bytes, .. } => self.nic.on_credit(port, bytes, network, cx)?,
+            Event::Wake(port) => self.nic.on_wake(port, network, cx),
             Event::Manifest(Announcement { source, manifest }) => {
                 self.inbox.expect(source, manifest, &network.transport)
             }
             Event::Traffic { entry, tag } => {
                 let role = role(&mut self.roles, entry)?;
-                let host = &mut HostView { entry, nic: &mut self.nic, network, cx };
+                let host =
+                    &mut HostView { entry, nic: &mut self.nic, chassis: &mut self.chassis, network, cx };
                 network.traffic[entry.index()].on_timer(role, tag, host)?;
             }
             Event::Loss { source, sequence } => {
@@ -92,19 +102,35 @@ impl Endpoint {
                 }
             }
             Event::Timeout => self.nic.on_timeout(network, cx),
-            Event::Fault(Fault::DuplicateAck) => self.duplicates_next_ack = true,
-            _ => return Err(event.unexpected_at("an endpoint")),
+            Event::Fault(Fault::DuplicateAck) => self.nic.duplicate_next_ack(),
+            _ => self.handle_in_chassis(event, network, cx)?,
         }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn handle_in_chassis(
+        &mut self,
+        event: &Event,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        match (*event, &mut self.chassis) {
+            (Event::Handover, Some(chassis)) => self.nic.submit(chassis.on_handover(cx)?, network, cx),
+            (Event::ScaleUpHead(head), Some(chassis)) => chassis.on_scale_up_head(head, network, cx),
+            (Event::ScaleUpTail(Announcement { source, manifest }), _) => {
+                self.bytes_received += manifest.size.0;
+                cx.observe(Observation::ScaledUp { time: cx.now(), size: manifest.size });
+                self.on_message(source, Closed { manifest, failed: false }, network, cx)
+            }
+            _ => Err(event.unexpected_at("an endpoint")),
+        }
     }
 
     #[inline]
     fn on_data(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         if network.transport.reliable {
-            self.nic.send_ack(packet.acknowledgement(), network, cx);
-            if std::mem::take(&mut self.duplicates_next_ack) {
-                self.nic.send_ack(packet.acknowledgement(), network, cx);
-            }
+            self.nic.acknowledge(packet, network, cx);
         }
         let Some(progress) = self.inbox.accept(packet) else {
             ensure!(network.transport.reliable, "a packet came twice, though nothing is retransmitted");
@@ -132,20 +158,25 @@ impl Endpoint {
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
         if failed {
-            let message = Message::new(source, self.nic.id, manifest, Time::MAX);
+            let message = Message::new(source, self.nic.id(), manifest, Time::MAX);
             cx.observe(Observation::Failed(message));
             return Ok(());
         }
         self.messages_received += 1;
         self.total_latency = self.total_latency.saturating_add(cx.now() - created);
         self.worst_latency = self.worst_latency.max(cx.now() - created);
-        cx.observe(Observation::Completed(Message::new(source, self.nic.id, manifest, cx.now())));
+        cx.observe(Observation::Completed(Message::new(source, self.nic.id(), manifest, cx.now())));
         let pattern = &network.traffic[entry.index()];
         if !pattern.reacts() {
             return Ok(());
         }
         let role = role(&mut self.roles, entry)?;
-        pattern.on_message(role, source, tag, &mut HostView { entry, nic: &mut self.nic, network, cx })
+        pattern.on_message(
+            role,
+            source,
+            tag,
+            &mut HostView { entry, nic: &mut self.nic, chassis: &mut self.chassis, network, cx },
+        )
     }
 
     #[cold]
@@ -156,7 +187,8 @@ impl Endpoint {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         self.roles.iter_mut().try_for_each(|(entry, role)| {
-            let host = &mut HostView { entry: *entry, nic: &mut self.nic, network, cx };
+            let host =
+                &mut HostView { entry: *entry, nic: &mut self.nic, chassis: &mut self.chassis, network, cx };
             network.traffic[entry.index()].on_acknowledged(role, sequence, host)
         })
     }
@@ -190,7 +222,7 @@ impl Endpoint {
     }
 
     fn incomplete(&self, network: &Network) -> impl Iterator<Item = (EndpointId, EndpointId, Manifest)> {
-        let me = self.nic.id;
+        let me = self.nic.id();
         let unsent =
             self.nic.unstarted(network).map(move |message| (me, message.destination, message.manifest));
         let partial = self.inbox.unfinished().map(move |(source, manifest)| (source, me, manifest));

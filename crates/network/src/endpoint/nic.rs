@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Portable, Random, Time, impossible};
+use warpsim_model::{Impossible, Portable, Time};
 
 use super::in_flight::InFlight;
 use super::outbox::Outbox;
 use super::outgoing::{Outgoing, Piece};
-use crate::event::{Announcement, Event, Manifest};
-use crate::ids::{Channel, EndpointId, EntryId, PortId};
+use super::submission::Submission;
+use crate::event::{Announcement, Event};
+use crate::ids::{Channel, EndpointId, PortId};
 use crate::packet::Packet;
 use crate::port::{Far, Hop, Port, PortCounters, excess_credit};
 use crate::report::{Observation, SenderStalls, WindowStall};
@@ -25,6 +26,8 @@ pub struct Nic {
     pub port: Port,
     pub id: EndpointId,
     status: Status,
+    /// A planted bug.
+    pub duplicates_next_ack: bool,
     pub counters: PortCounters,
     /// When the last data packet will have left. The next is not booked before then, so that
     /// acknowledgements can get in ahead of it.
@@ -44,15 +47,12 @@ pub struct Nic {
     pub window_stalls: Option<Box<SenderStalls>>,
 }
 
-/// A new message, as a traffic pattern hands it over.
-pub struct Submission {
-    pub destination: EndpointId,
-    /// At least a byte.
-    pub size: Bytes,
-    pub entry: EntryId,
-    pub tag: u32,
-    /// See [`Outgoing::random`].
-    pub random: Random,
+/// Word takes no bandwidth, less time than any packet could, and no less than the layout promises.
+#[inline(always)]
+pub fn send_word(from: EndpointId, to: EndpointId, word: Event, network: &Network, cx: &mut Context) {
+    let placement = &network.placement;
+    let delay = network.router.delay + placement.separation(placement.home(from).0, placement.home(to).0);
+    cx.send(placement.endpoint_lp(to), delay, word);
 }
 
 /// Why no data is being booked.
@@ -68,14 +68,15 @@ enum Status {
 
 impl Nic {
     pub fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
-        let (router, port) = network.placement.attachment(id, &*network.topology);
-        let (lp, link) = (network.placement.router_lp(router), network.topology.endpoint_link(id));
+        let (router, port, link) = network.placement.attachment(id, 0, &*network.topology);
+        let lp = network.placement.router_lp(router);
         Self {
             id,
             port: Port::new(network, Far::Router, cx.link_to(lp), port, link),
             counters: PortCounters::default(),
             data_gone_at: Time::ZERO,
             status: Status::Idle,
+            duplicates_next_ack: false,
             acks: None,
             outbox: Outbox::default(),
             in_flight: InFlight::default(),
@@ -90,17 +91,13 @@ impl Nic {
     /// Queues a new message.
     pub fn submit(
         &mut self,
-        Submission { destination, size, entry, tag, random }: Submission,
+        message: Submission,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let first = self.next_sequence;
-        self.next_sequence = u32::try_from(u64::from(first) + network.transport.packets(size))
-            .map_err(|_| impossible!("it has used up its {} sequence numbers", u32::MAX))?;
+        let message = message.numbered(&mut self.next_sequence, &network.transport)?;
         self.messages_sent += 1;
-        cx.observe(Observation::Created(entry));
-        let manifest = Manifest { first, size, created: cx.now(), entry, tag };
-        self.outbox.push(Outgoing { manifest, destination, packets_sent: 0, random }, self.id, network);
+        self.outbox.push(message, self.id, network);
         self.send_data(network, cx);
         Ok(())
     }
@@ -212,7 +209,7 @@ impl Nic {
         } else {
             if let Some(manifest) = self.outbox.take(piece, &self.in_flight, network) {
                 let word = Event::Manifest(Announcement { source: self.id, manifest });
-                self.send_word(piece.destination, word, network, cx);
+                send_word(self.id, piece.destination, word, network, cx);
             }
             transport.reliable.then(|| {
                 self.in_flight.push(start, piece);
@@ -225,15 +222,6 @@ impl Nic {
         cx.observe(Observation::Sent { time: start, retry });
         let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload);
         self.data_gone_at = self.transmit(packet, network, cx);
-    }
-
-    /// Word takes no bandwidth, less time than any packet could, and no less than the layout promises.
-    #[inline(always)]
-    pub fn send_word(&self, to: EndpointId, word: Event, network: &Network, cx: &mut Context) {
-        let placement = &network.placement;
-        let delay =
-            network.router.delay + placement.separation(placement.home(self.id).0, placement.home(to).0);
-        cx.send(placement.endpoint_lp(to), delay, word);
     }
 
     /// Whether the router has room for a packet. If not, the next credit is awaited.

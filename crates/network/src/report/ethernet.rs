@@ -89,7 +89,7 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
     let row = [
         id.0.into(),
         network.placement.home(id).0.0.into(),
-        sender.messages_sent.into(),
+        (sender.messages_sent + endpoint.chassis.as_ref().map_or(0, |chassis| chassis.messages_sent)).into(),
         endpoint.messages_received.into(),
         endpoint.bytes_received.into(),
         sender.retransmitted.into(),

@@ -29,7 +29,7 @@ use crate::ids::{EndpointId, EntryId};
 use crate::keys::Keys;
 use crate::packet::Leg;
 use crate::scenario::{self, Measure, NamedWindow, Record};
-use crate::traffic::AnyPattern;
+use crate::traffic::{Activity, AnyPattern};
 
 const DEFAULT_SAMPLE: Time = Time::from_ns(10_000);
 
@@ -40,6 +40,8 @@ pub struct Recording {
     seeks_steady_state: bool,
     /// For each traffic entry.
     quarters: Vec<Quarters>,
+    /// The words of the tables' `name` column, if any entry has a name.
+    names: Option<&'static [&'static str]>,
     pub sample_every: Time,
     pub messages: bool,
     pub events: bool,
@@ -55,11 +57,23 @@ impl Recording {
         let sample_every = keys.period("sample_every", given.sample_every.or(Some(DEFAULT_SAMPLE)))?;
         let [messages, events] =
             [Record::Messages, Record::Events].map(|record| given.records.contains(&record));
-        Ok(Self { window, seeks_steady_state, quarters: Vec::new(), sample_every, messages, events })
+        Ok(Self {
+            window,
+            seeks_steady_state,
+            quarters: Vec::new(),
+            names: None,
+            sample_every,
+            messages,
+            events,
+        })
     }
 
     /// Works out what depends on the traffic, once that is built.
-    pub fn fit_to(&mut self, traffic: &[Box<dyn AnyPattern>]) {
+    pub fn fit_to(&mut self, traffic: &[Box<dyn AnyPattern>], names: &[Option<String>]) {
+        // A column's words must last as long as the program, which builds few models.
+        let word = |name: &Option<String>| &*name.clone().unwrap_or_default().leak();
+        self.names =
+            names.iter().any(Option::is_some).then(|| &*Vec::from_iter(names.iter().map(word)).leak());
         if self.seeks_steady_state {
             self.window = Window::steady(traffic);
         }
@@ -105,6 +119,19 @@ pub enum Observation {
         entry: EntryId,
         asked: Time,
         answered: Time,
+    },
+    /// All of a message has come through a scale-up switch.
+    ScaledUp {
+        time: Time,
+        size: Bytes,
+    },
+    /// What a job's rank has been doing.
+    Activity {
+        entry: EntryId,
+        rank: u32,
+        activity: Activity,
+        since: Time,
+        until: Time,
     },
     /// Only those that end in the measuring window.
     WindowStall(WindowStall),

@@ -4,6 +4,7 @@ use warpsim_model::{Cell, LpId, Output, Statistics, TableId, Time};
 
 use super::{Message, Observation};
 use crate::Network;
+use crate::ids::EntryId;
 use crate::placement::Node;
 
 /// It follows the tables that every run has.
@@ -29,7 +30,8 @@ pub fn record_message(
     if network.recording.messages {
         let &Message { source, destination, entry, tag, size, created, delivered } = message;
         let delivered = (delivered != Time::MAX).then_some(delivered.0);
-        output.record(
+        record_of(
+            Some(entry),
             MESSAGES,
             &[
                 created.0.into(),
@@ -42,6 +44,8 @@ pub fn record_message(
                 network.traffic[entry.index()].message_id(tag).into(),
                 (acknowledged != Time::MAX).then_some(acknowledged.0).into(),
             ],
+            network,
+            output,
         );
     }
 }
@@ -63,4 +67,27 @@ pub fn record_event(observation: Observation, network: &Network, output: &mut Ou
         destination,
     ];
     output.record(TableId(MESSAGES.0 + usize::from(network.recording.messages)), &row);
+}
+
+/// Records a row that is about a traffic entry. If any entry has a name, that is the last column of all such rows.
+#[inline]
+pub fn record_of<S>(
+    entry: Option<EntryId>,
+    table: TableId,
+    row: &[Cell],
+    network: &Network,
+    output: &mut Output<S>,
+) {
+    match network.recording.names {
+        None => output.record(table, row),
+        Some(_) => output.record(table, &[row, &[entry.map(|entry| u64::from(entry.0)).into()]].concat()),
+    }
+}
+
+#[cold]
+pub fn record_activity<S>(observation: Observation, network: &Network, output: &mut Output<S>) {
+    let Observation::Activity { entry, rank, activity, since, until } = observation else { return };
+    let row = [Cell(entry.0.into()), rank.into(), since.0.into(), until.0.into(), Cell(activity as u64)];
+    let table = MESSAGES.0 + usize::from(network.recording.messages) + usize::from(network.recording.events);
+    record_of(Some(entry), TableId(table), &row, network, output);
 }

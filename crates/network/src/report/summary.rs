@@ -18,7 +18,7 @@ use crate::traffic::Conclusion;
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
     publish_as_shares(&tables::tables(network), network, output);
     tables::record_series(network, output);
-    tables::record_latency(output);
+    tables::record_latency(network, output);
     tables::record_outages(end, network, output);
     let stopped_at = output.stopped_at();
     let findings = Findings::new(&mut output.statistics, end, stopped_at, network);
@@ -110,6 +110,9 @@ impl<'a> Findings<'a> {
                 "completion_time_ps": entry.last_delivery.0,
                 "message_latency_ps": distribution(&entry.latency),
             });
+            if let Some(name) = &network.traffic_names[id.index()] {
+                json["name"] = json!(name);
+            }
             if network.traffic[id.index()].has_responses() {
                 json["response_time_ps"] = distribution(&entry.response_time);
             }
@@ -119,7 +122,7 @@ impl<'a> Findings<'a> {
             json
         };
         let shape = network.topology.shape();
-        json!({
+        let mut json = json!({
             "outcome": self.outcome(),
             "warnings": warnings::all(totals, packets, window.length(totals.last_delivery), *ending, network),
             "inventory": network.inventory(),
@@ -140,7 +143,7 @@ impl<'a> Findings<'a> {
                 "detoured": totals.detoured,
             },
             "pauses": packets.pauses,
-            "bytes_delivered": packets.payload,
+            "bytes_delivered": packets.payload + totals.scale_up_bytes,
             "deadlocked": !cycle.is_empty(),
             "deadlock_cycle": cycle,
             "credits_owed_bytes": totals.credits_owed,
@@ -150,7 +153,12 @@ impl<'a> Findings<'a> {
             "packet_latency_ps": distribution(&totals.packet_latency),
             "message_latency_ps": distribution(&messages.latency),
             "traffic": totals.entries.iter().zip(patterns).map(entry).collect::<Vec<_>>(),
-        })
+        });
+        if network.servers.scale_up.is_some() {
+            json["scale_up"] =
+                json!({ "messages": totals.scale_up_messages, "bytes": totals.scale_up_bytes });
+        }
+        json
     }
 
     fn lines(&self, network: &Network) -> Vec<String> {
@@ -181,7 +189,8 @@ impl<'a> Findings<'a> {
             lines.push(format!("message latency  {}", spread(&messages.latency)));
         }
         for (id, entry) in rpcs {
-            let whose = if totals.entries.len() > 1 { format!(" ({id:?})") } else { String::new() };
+            let whose =
+                if totals.entries.len() > 1 { format!(" ({})", network.label(*id)) } else { String::new() };
             lines.push(format!("response time    {}{whose}", spread(&entry.response_time)));
         }
         if network.recording.seeks_steady_state {

@@ -3,17 +3,18 @@
 use warpsim_model::{Cell, Column, Output, Table, TableId, Time};
 
 use super::bottleneck::LinkName;
-use super::records::{NODES, node, record_message};
+use super::records::{NODES, node, record_message, record_of};
 use super::series::Sample;
 use super::totals::{Tally, Totals};
 use crate::Network;
-use crate::endpoint::Endpoint;
+use crate::endpoint::{AnyNic, Endpoint};
 use crate::event::Event;
 use crate::ids::PortId;
 use crate::link::{Tier, utilisation};
 use crate::placement::Node;
 use crate::port::{Far, Port, PortCounters};
 use crate::router::Router;
+use crate::traffic::Activity;
 
 pub(super) const LINKS: TableId = TableId(0);
 pub(super) const ENDPOINTS: TableId = TableId(1);
@@ -87,21 +88,31 @@ pub fn tables(network: &Network) -> Vec<Table> {
             ],
         ));
     }
+    if network.traffic.iter().any(|pattern| pattern.has_timeline()) {
+        let columns =
+            [integers(&["traffic", "rank", "from_ps", "to_ps"]), label("activity", Activity::NAMES)];
+        tables.push(table("timeline", &columns));
+    }
+    if let Some(names) = network.recording.names {
+        for table in tables.iter_mut().filter(|table| table.columns.iter().any(|it| it.name == "traffic")) {
+            table.columns.push(Column::label("name", names));
+        }
+    }
     tables
 }
 
-/// Notes how busy a sender's port was, and returns its cell for the column of utilisations.
+/// Notes how busy a sender's port was, and returns the bytes that it sent in the measuring window.
 fn measure(
     (from, number): (Node, PortId),
     (port, counters): (&Port, &PortCounters),
     network: &Network,
     output: &mut Output<Tally>,
-) -> Cell {
+) -> u64 {
     let window = network.recording.window.so_far(output.stopped_at());
     let bytes = counters.meter.measured_bytes(port.booked(), window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
     output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
-    super::utilisation::cell(network.links[port.link].bandwidth, bytes, network, output)
+    bytes
 }
 
 pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
@@ -110,13 +121,15 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
     {
         let [_, to] = node(port.peer.lp(), network);
         output.statistics.credits_owed += u64::from(port.credits.final_total(output));
+        let measured =
+            measure((Node::Router(router.id), PortId(number as u16)), (port, counters), network, output);
         let row = [
             router.id.0.into(),
             Cell(number),
             Cell(port.tier(network) as u64),
             to,
             port.bytes_sent.into(),
-            measure((Node::Router(router.id), PortId(number as u16)), (port, counters), network, output),
+            super::utilisation::cell(network.links[port.link].bandwidth, measured, network, output),
             counters.stalls.into(),
             counters.peak_queue.into(),
         ];
@@ -130,26 +143,34 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
     output.statistics.waits.add(router, network);
 }
 
-pub fn finish_endpoint(endpoint: &Endpoint, network: &Network, output: &mut Output<Tally>) {
-    let (nic, port) = (&endpoint.nic, &endpoint.nic.port);
+/// An endpoint with several planes has one row, with their sums and their mean utilisation.
+pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, output: &mut Output<Tally>) {
+    let (id, counts) = (endpoint.nic.id(), endpoint.nic.counts());
     let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
-    output.statistics.credits_owed += u64::from(port.credits.final_total(output));
-    output.statistics.capacity += u128::from(network.links[port.link].bandwidth.0);
+    let (mut wire_bytes, mut measured, mut stalls) = (0, 0, 0);
+    for (number, (port, counters)) in (0..).map(PortId).zip(endpoint.nic.ports()) {
+        output.statistics.credits_owed += u64::from(port.credits.final_total(output));
+        wire_bytes += port.bytes_sent;
+        measured += measure((Node::Endpoint(id), number), (port, counters), network, output);
+        stalls += u64::from(counters.stalls);
+    }
+    let bandwidth = endpoint.nic.bandwidth(network);
+    output.statistics.capacity += u128::from(bandwidth.0);
     let row = [
-        nic.id.0.into(),
-        network.placement.home(nic.id).0.0.into(),
-        nic.messages_sent.into(),
+        id.0.into(),
+        network.placement.home(id).0.0.into(),
+        (counts.messages_sent + endpoint.chassis.as_ref().map_or(0, |chassis| chassis.messages_sent)).into(),
         endpoint.messages_received.into(),
         endpoint.bytes_received.into(),
-        nic.retransmitted.into(),
-        port.bytes_sent.into(),
-        measure((Node::Endpoint(nic.id), PortId(0)), (port, &nic.counters), network, output),
-        nic.counters.stalls.into(),
+        counts.retransmitted.into(),
+        wire_bytes.into(),
+        super::utilisation::cell(bandwidth, measured, network, output),
+        stalls.into(),
         mean_latency.into(),
         mean_latency.map(|_| endpoint.worst_latency.0).into(),
     ];
     output.record(ENDPOINTS, &row);
-    if let Some(stalls) = &nic.window_stalls {
+    if let Some(stalls) = counts.window_stalls {
         output.statistics.window_stalls.add_sender(stalls, network);
     }
     // While a run goes on, nobody can tell which messages will fail.
@@ -198,14 +219,16 @@ fn record_sample(start: Time, sample: Sample, network: &Network, output: &mut Ou
 }
 
 /// The bins of the histograms that `result.json` takes its percentiles from.
-pub(super) fn record_latency(output: &mut Output<Totals>) {
+pub(super) fn record_latency(network: &Network, output: &mut Output<Totals>) {
     let totals = &output.statistics;
-    let messages = totals.entries.iter().map(|(entry, sent)| (Cell(1), Cell(entry.0.into()), &sent.latency));
-    let histograms = [(Cell(0), Cell::NULL, &totals.packet_latency)].into_iter().chain(messages);
+    let messages = totals.entries.iter().map(|(entry, sent)| (Cell(1), Some(*entry), &sent.latency));
+    let histograms = [(Cell(0), None, &totals.packet_latency)].into_iter().chain(messages);
     let rows = histograms.flat_map(|(of, entry, histogram)| {
-        histogram.bins().map(move |(latency, count)| [of, entry, latency.into(), count.into()])
+        histogram.bins().map(move |(latency, count)| {
+            (entry, [of, entry.map(|entry| u64::from(entry.0)).into(), latency.into(), count.into()])
+        })
     });
-    rows.collect::<Vec<_>>().iter().for_each(|row| output.record(LATENCY, row));
+    rows.collect::<Vec<_>>().iter().for_each(|(entry, row)| record_of(*entry, LATENCY, row, network, output));
 }
 
 /// The routers' ports that went down before the run's `end`.

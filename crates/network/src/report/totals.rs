@@ -22,6 +22,9 @@ statistics! {
         pub(super) hops: Sum,
         /// The wire bytes delivered in the measuring window.
         pub(super) accepted: Sum,
+        /// What has come through scale-up switches.
+        pub(super) scale_up_messages: Sum,
+        pub(super) scale_up_bytes: Sum,
         pub(super) duplicates: Sum,
         /// Delivered by way of a waypoint, and round dead links.
         pub(super) indirect: Sum,
@@ -149,6 +152,12 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
                 totals.entries.at(entry).response_time.record((answered - asked).0);
             }
         }
+        Observation::ScaledUp { time, size } => {
+            totals.scale_up_messages += 1;
+            totals.scale_up_bytes += size.0;
+            totals.last_delivery.record(time);
+        }
+        Observation::Activity { .. } => records::record_activity(observation, network, output),
         Observation::WindowStall(stall) => totals.window_stalls.add(stall),
         Observation::Event { .. } => records::record_event(observation, network, output),
     }

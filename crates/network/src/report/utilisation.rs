@@ -9,7 +9,7 @@ use super::totals::{Tally, Totals};
 use crate::Network;
 use crate::link::utilisation;
 
-/// What is recorded for a link that sent so many bytes in the window.
+/// What is recorded for links of this bandwidth that sent so many bytes in the window.
 pub fn cell(bandwidth: Bandwidth, bytes: u64, network: &Network, output: &Output<Tally>) -> Cell {
     let window = network.recording.window.so_far(output.stopped_at());
     let share_of = |time| utilisation(bytes, bandwidth.0.into(), time);

@@ -93,10 +93,10 @@ impl Stalls {
         let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
         for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
             if class.is_uncongested(flow, network) {
-                let link = &network.links[network.topology.endpoint_link(flow[0])];
+                let link = &network.links[network.placement.attachment(flow[0], 0, &*network.topology).2];
                 lost += picoseconds as f64;
                 longest = longest.max(class.round_trip);
-                needed = needed.max(link.bytes_in(class.round_trip));
+                needed = needed.max(link.bytes_in(class.round_trip) * u64::from(network.placement.planes));
             }
         }
         let stalled: u128 = self.classes.values().map(|class| class.picoseconds).sum();

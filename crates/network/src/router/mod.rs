@@ -40,6 +40,7 @@ pub struct Router {
     first_endpoint_port: u16,
     /// Whether nothing but a lack of credit, its own or that of a packet ahead, can keep a packet from its output.
     cuts_through: bool,
+    plane: u8,
     pub ports: Ports,
     queues: Queues,
     hello: HelloState,
@@ -67,9 +68,10 @@ impl Router {
             ),
             None => Port::default(),
         });
+        let plane = placement.plane_of(id);
         let to_endpoints = placement.endpoints_at(id).map(|endpoint| {
-            let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link(endpoint));
-            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(0), link)
+            let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
+            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link)
         });
         let ports = Ports::new(to_routers.chain(to_endpoints).collect());
         let queues = match network.router.queueing {
@@ -80,6 +82,7 @@ impl Router {
             id,
             first_endpoint_port,
             cuts_through: network.router.queueing == Queueing::Voq && !network.links.mixed,
+            plane,
             ports,
             queues,
             hello: HelloState::start(first_endpoint_port, network, cx),
@@ -126,7 +129,7 @@ impl Router {
     fn on_arrival(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         // Its credit will need that port.
         prefetch_one(&self.ports[packet.input]);
-        let (goal, place) = network.placement.home(packet.destination);
+        let (goal, place) = network.placement.home_in(self.plane, packet.destination);
         let (output, class, channel) = if goal == self.id {
             (PortId(self.first_endpoint_port + place as u16), packet.class, Channel(0))
         } else {
@@ -234,7 +237,7 @@ impl Router {
             }
             Event::Arrival(packet) => {
                 fetch(packet.input.0);
-                match network.placement.home(packet.destination) {
+                match network.placement.home_in(self.plane, packet.destination) {
                     (goal, place) if goal == self.id => fetch(self.first_endpoint_port + place as u16),
                     (to, _) => {
                         let previous = Previous { input: packet.input, class: packet.class };

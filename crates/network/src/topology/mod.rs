@@ -15,6 +15,7 @@ pub(crate) mod grid;
 pub(crate) mod hyperx;
 mod lattice;
 mod path_table;
+mod planes;
 mod shape;
 pub(crate) mod slow;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod wiring;
 mod wiring_file;
 
 pub use self::blueprint::{Blueprint, KEYS, Paths};
+pub(crate) use self::planes::{PlaneKeys, Planes};
 pub use self::shape::{Shape, Size};
 pub use self::wiring::{Previous, Topology, Trip, Wire, class_after_valleys};
 pub(crate) use self::wiring::{far_end, wires};

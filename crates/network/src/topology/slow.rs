@@ -13,9 +13,10 @@ use crate::port_set::PortSet;
 
 pub struct Slowed {
     whole: Box<dyn Topology>,
-    /// The links that are slow, by the port that sends on them and by endpoint.
+    /// The links that are slow, by the port that sends on them; and those to endpoints, by the router and what the
+    /// link would otherwise be.
     ports: BTreeMap<(RouterId, PortId), LinkKind>,
-    endpoints: BTreeMap<EndpointId, LinkKind>,
+    endpoints: BTreeMap<(RouterId, usize), LinkKind>,
 }
 
 /// A link between two slow routers runs at the lower of their shares.
@@ -36,11 +37,14 @@ pub fn apply(whole: Box<dyn Topology>, links: &mut Links) -> Result<Box<dyn Topo
                 ports.insert((wire.router, wire.port), links.slowed(back.link, share)?);
             }
         }
-        let first: u32 = (0..router.0).map(|before| whole.endpoints_at(RouterId(before))).sum();
+        let first: u32 = (whole.first_of_plane(router).0..router.0)
+            .map(|before| whole.endpoints_at(RouterId(before)))
+            .sum();
         for position in first..first + whole.endpoints_at(router) {
             let endpoint =
                 whole.endpoint_numbers().map_or(EndpointId(position), |all| all[position as usize]);
-            endpoints.insert(endpoint, links.slowed(whole.endpoint_link(endpoint), share)?);
+            let link = whole.endpoint_link(endpoint);
+            endpoints.insert((router, link.index()), links.slowed(link, share)?);
         }
     }
     Ok(Box::new(Slowed { whole, ports, endpoints }))
@@ -54,7 +58,16 @@ impl Topology for Slowed {
     }
 
     fn endpoint_link(&self, endpoint: EndpointId) -> LinkKind {
-        self.endpoints.get(&endpoint).copied().unwrap_or_else(|| self.whole.endpoint_link(endpoint))
+        self.whole.endpoint_link(endpoint)
+    }
+
+    fn endpoint_link_at(&self, router: RouterId, endpoint: EndpointId) -> LinkKind {
+        let link = self.whole.endpoint_link(endpoint);
+        self.endpoints.get(&(router, link.index())).copied().unwrap_or(link)
+    }
+
+    fn first_of_plane(&self, router: RouterId) -> RouterId {
+        self.whole.first_of_plane(router)
     }
 
     fn shape(&self) -> &Shape {

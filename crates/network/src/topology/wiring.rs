@@ -35,6 +35,11 @@ pub trait Topology: Send + Sync {
         self.shape().endpoint_link
     }
 
+    /// The same at one of its routers, of which it has one in each plane. Only `links.slow` makes them differ.
+    fn endpoint_link_at(&self, _router: RouterId, endpoint: EndpointId) -> LinkKind {
+        self.endpoint_link(endpoint)
+    }
+
     /// Places every router, with the number of its cluster. A cluster's routers come together, and
     /// only links of [`Shape::between_clusters`] or longer join two clusters.
     fn arrange(&self, place: &mut dyn FnMut(RouterId, u32)) {
@@ -58,7 +63,12 @@ pub trait Topology: Send + Sync {
         None
     }
 
-    /// The routers that are numbered below this can be waypoints. All that have endpoints must be among them.
+    /// The first router of the plane that a router is in. A topology need not know of planes, which are made for it.
+    fn first_of_plane(&self, _router: RouterId) -> RouterId {
+        RouterId(0)
+    }
+
+    /// So many routers, from the first of each plane, can be waypoints. All that have endpoints must be among them.
     fn waypoints(&self) -> u32 {
         self.shape().routers
     }

@@ -1,41 +1,30 @@
 //! What a traffic pattern is built from, besides its own keys.
 
-use schemars::JsonSchema;
-use serde::Deserialize;
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Random, Time};
 
-use super::members::{Members, Selection};
+use super::entries::Entry;
+use super::members::Members;
+use super::selection::{Pool, Selection};
 use super::volume::{Cost, LONGEST};
+use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::link::{BIT_PICOSECONDS_PER_BYTE, Links};
-use crate::numbering::Numbering;
+use crate::placement::Placement;
+use crate::servers::Servers;
 use crate::topology::Topology;
-
-/// The first of the seed's streams from which rankings and partners are drawn.
-const STREAMS: u64 = 2 << 32;
-
-/// The keys that every kind of traffic has.
-#[derive(Deserialize, JsonSchema)]
-pub struct EntryKeys {
-    /// When it begins. Default: `"0ns"`.
-    #[serde(default)]
-    start: Time,
-    /// The endpoints that take part; all of them, if this is left out.
-    #[serde(default)]
-    endpoints: Selection,
-    /// Its priority class, from 0 to 7. A higher one goes first. Default: `0`.
-    #[serde(default)]
-    pub class: u64,
-}
 
 /// What traffic needs to know of the network that carries it.
 #[derive(Clone, Copy)]
 pub struct Fabric<'a> {
-    pub seed: u64,
     pub topology: &'a dyn Topology,
-    pub numbering: &'a Numbering,
+    pub placement: &'a Placement,
+    pub pool: &'a Pool<'a>,
     pub links: &'a Links,
+    /// Of an endpoint with the scenario's own links, over all planes.
+    pub bandwidth: Bandwidth,
+    pub servers: &'a Servers,
+    pub host: &'a HostCosts,
     pub mtu: u32,
     pub header: u32,
     pub acknowledges: bool,
@@ -53,38 +42,45 @@ pub struct Blueprint<'a> {
     pub random: Random,
     /// For reading files, and for warnings.
     pub inputs: &'a mut dyn Inputs,
+    name: Option<String>,
     fabric: Fabric<'a>,
 }
 
 impl<'a> Blueprint<'a> {
-    pub(crate) fn new(
-        number: usize,
-        keys: Keys<'a>,
-        given: EntryKeys,
-        fabric: Fabric<'a>,
-        inputs: &'a mut dyn Inputs,
-    ) -> Result<Self, Invalid> {
-        if number >= u16::MAX.into() {
-            return Err(keys.invalid(
-                "kind",
-                "there are too many entries",
-                format!("use {} at most", u16::MAX),
-            ));
-        }
-        let members = Members::new(given.endpoints, keys, "endpoints", fabric.numbering)?;
-        let (start, random) =
-            (keys.delay("start", given.start)?, Random::new(fabric.seed, STREAMS + number as u64));
-        Ok(Self { keys, members, start, random, inputs, fabric })
+    pub(crate) fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
+        let Entry { name, start, members, random } = entry;
+        Self { keys, members, start, random, inputs, name, fabric }
+    }
+
+    /// What sentences call the entry: its `name`, or its number.
+    pub fn label(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.keys.0.replace('.', " "))
     }
 
     /// The endpoints that one of the pattern's own keys selects.
-    pub fn selection(&self, key: &str, given: Selection) -> Result<Members, Invalid> {
-        Members::new(given, self.keys, key, self.fabric.numbering)
+    pub fn selection(&mut self, key: &str, given: &Selection) -> Result<Members, Invalid> {
+        self.fabric.pool.select(given, Keys(&format!("{}.{key}", self.keys.0)), &mut self.random, self.inputs)
+    }
+
+    pub(super) fn servers(&self) -> &'a Servers {
+        self.fabric.servers
+    }
+
+    pub(super) fn host_costs(&self) -> &'a HostCosts {
+        self.fabric.host
+    }
+
+    /// For an entry that gives its computations as counts of operations.
+    pub(super) fn warn_without_flops(&mut self) {
+        if self.fabric.host.flops.is_none() {
+            let problem = "its computations take no time, since the scenario has no `host.flops`";
+            self.inputs.warn(self.keys.invalid("kind", problem, "give that, as in `host.flops = 4e14`"));
+        }
     }
 
     /// The endpoint that one of its keys names.
     pub fn endpoint(&self, key: &str, number: u64) -> Result<EndpointId, Invalid> {
-        self.fabric.numbering.named(self.keys, key, Some(number))
+        self.fabric.placement.numbering.named(self.keys, key, Some(number))
     }
 
     /// Tells the designer that one of its keys has no effect. `reason` is a clause that can follow "because".
@@ -107,14 +103,14 @@ impl<'a> Blueprint<'a> {
         self.fabric.acknowledges
     }
 
-    /// `links.bandwidth`, at which every [`Cost`] is reckoned.
+    /// `links.bandwidth` over all planes, or `host.bandwidth` if that is less. Every [`Cost`] is reckoned at it.
     pub fn given_bandwidth(&self) -> Bandwidth {
-        self.fabric.links.given.bandwidth
+        self.fabric.bandwidth
     }
 
-    /// Of an endpoint's own link.
+    /// Of an endpoint's own links together.
     pub fn bandwidth_of(&self, endpoint: EndpointId) -> Bandwidth {
-        self.fabric.links[self.fabric.topology.endpoint_link(endpoint)].bandwidth
+        self.fabric.placement.bandwidth_of(endpoint, self.fabric.topology, self.fabric.links)
     }
 
     /// No message may be larger.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
+use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time};
 
 use crate::ids::EndpointId;
 
@@ -17,11 +17,11 @@ pub trait Host {
     /// The endpoint's own random numbers.
     fn random(&mut self) -> &mut Random;
 
-    /// Of the endpoint's link.
+    /// Of the endpoint's links together.
     fn bandwidth(&self) -> Bandwidth;
 
-    /// Sends a message of at least a byte, and returns the sequence numbers of its packets. The `tag` is for the
-    /// pattern at the other end.
+    /// Sends a message of at least a byte, and returns the sequence numbers of its packets: none, if it goes through
+    /// a scale-up switch. The `tag` is for the pattern at the other end.
     fn send(&mut self, to: EndpointId, size: Bytes, tag: u32) -> Result<Range<u32>, Impossible> {
         let random = *self.random();
         self.send_drawn(to, size, tag, random)
@@ -43,6 +43,24 @@ pub trait Host {
     /// Sets off the pattern's timer at another endpoint, as soon as word can get there. It takes no bandwidth.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
+    /// Records, for the [timeline](super::Workload::has_timeline), what a rank has been doing until now.
+    fn record_activity(&mut self, rank: u32, activity: Activity, since: Time);
+
     /// Records that the request which was created at `asked` has just had its response.
     fn record_response(&mut self, asked: Time);
+}
+
+/// What a job's rank spends its time on. It may do several things at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Portable)]
+pub enum Activity {
+    /// It computes.
+    Compute,
+    /// It takes part in a collective.
+    Collective,
+    /// It waits for another rank's message.
+    Receive,
+}
+
+impl Activity {
+    pub(crate) const NAMES: &[&str] = &["compute", "collective", "receive"];
 }

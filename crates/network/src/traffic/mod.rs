@@ -5,27 +5,32 @@
 //! just [`Destinations`], and is listed as a [`Stream`] of those.
 
 mod blueprint;
-pub(crate) mod collective;
 pub(crate) mod destinations;
+mod entries;
 mod host;
+pub(crate) mod imported;
+pub(crate) mod job;
 mod members;
 mod pattern;
 pub(crate) mod rpc;
+mod selection;
 mod shuffle;
 mod sizes;
 mod stream;
 mod tally;
-pub(crate) mod trace;
+mod trace;
 mod volume;
 mod workload;
 mod zipf;
 
 pub use self::blueprint::Blueprint;
-pub(crate) use self::blueprint::{EntryKeys, Fabric};
-pub use self::host::Host;
-pub use self::members::{Members, Selection};
+pub(crate) use self::blueprint::Fabric;
+pub(crate) use self::entries::{EntryKeys, settle};
+pub use self::host::{Activity, Host};
+pub use self::members::Members;
 pub(crate) use self::pattern::AnyPattern;
 pub use self::pattern::Pattern;
+pub use self::selection::Selection;
 pub use self::sizes::{Size, Sizes};
 pub use self::stream::{Destinations, Stream};
 pub use self::tally::{Tally, Totals};

@@ -6,8 +6,9 @@ use warpsim_model::{Impossible, Invalid, Portable, Random, Time, Warning, ensure
 
 use super::blueprint::Blueprint;
 use super::host::Host;
-use super::members::{Members, Selection};
+use super::members::Members;
 use super::pattern::Pattern;
+use super::selection::Selection;
 use super::sizes::{Size, Sizes};
 use super::volume::Volume;
 use super::workload::Workload;
@@ -69,7 +70,7 @@ impl Rpc {
     pub fn new(given: RpcKeys, entry: &mut Blueprint) -> Result<Self, Invalid> {
         let (keys, start) = (entry.keys, entry.start);
         let clients = entry.members.clone();
-        let servers = entry.selection("servers", given.servers)?;
+        let servers = entry.selection("servers", &given.servers)?;
         let requests = keys.repeats("requests", given.requests)?;
         let request_size = Sizes::new("request_size", &given.request_size, entry)?;
         let response_size = Sizes::new("response_size", &given.response_size, entry)?;

@@ -98,6 +98,20 @@ impl Sizes {
         }
     }
 
+    /// The mean of a size.
+    pub fn mean(&self) -> f64 {
+        let (bands, mut below) = match self {
+            Self::Fixed(size) => return size.0 as f64,
+            Self::Measured(distribution) => (&distribution.bands, 0.0),
+        };
+        let part = |band: &Band| {
+            (band.cumulative - std::mem::replace(&mut below, band.cumulative))
+                * (band.least + band.most) as f64
+                / 2.0
+        };
+        bands.iter().map(part).sum()
+    }
+
     /// The mean square of a size, over the square of the mean.
     pub fn burstiness(&self) -> f64 {
         let Self::Measured(Distribution { bands, .. }) = self else { return 1.0 };

@@ -46,6 +46,11 @@ pub trait Workload: Send + Sync {
         false
     }
 
+    /// Whether it [records what its ranks do](super::Host::record_activity).
+    fn has_timeline(&self) -> bool {
+        false
+    }
+
     /// For open-loop patterns, whose messages follow from random numbers alone: makes the draws that `source`, whose
     /// link has this bandwidth, makes when it creates a message. A long backlog is then generated again, and not stored.
     fn regenerate(&self, _source: EndpointId, _link: Bandwidth, _random: &mut Random) -> Option<Drawn> {

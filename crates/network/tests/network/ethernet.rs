@@ -277,3 +277,24 @@ fn a_transport_that_needs_what_the_switch_lacks_is_warned_of_by_key() {
         );
     }
 }
+
+#[test]
+fn a_flow_uses_all_planes_unless_its_load_balancing_pins_it() {
+    for (balancing, planes) in [("reps", 4), ("oblivious", 4), ("ecmp", 1)] {
+        let study = tree().with(&format!("topology.planes = 4\ntransport.load_balancing = '{balancing}'"));
+        let run = one_flow(&study, 4000).run();
+        assert_near(end(&run), (4000 / planes * PACKET_PS) as f64, 0.03);
+    }
+}
+
+#[test]
+fn a_job_has_its_host_costs_and_its_scale_up_switch() {
+    let servers =
+        "servers = { endpoints = 4, rails = true, scale_up = { bandwidth = '960Gbps', latency = '20ns' } }";
+    let entry = "kind = 'allreduce', algorithm = 'hierarchical', size = '9600B', endpoints.count = 8";
+    let run = tree().with(servers).with("host.message_overhead = '1us'").traffic(entry).check();
+    // Six steps are within the two servers, and two are across a leaf.
+    let (within, across) = (20_000 + 20_000, 2 * 100_000 + 30_000 + 2 * PACKET_PS);
+    assert_eq!(run.count("traffic/0/iteration_time_ps"), 8 * 1_000_000 + 6 * within + 2 * across);
+    assert_eq!((run.count("packets/sent"), run.rows("messages", ["source"]).len()), (16, 64));
+}

@@ -2,6 +2,9 @@
 
 mod booksim;
 mod bugs;
+mod chakra;
+mod chakra_writer;
+mod collectives;
 mod deadlock;
 mod ethernet;
 mod failures;
@@ -12,10 +15,12 @@ mod outcomes;
 mod physics;
 mod refusals;
 mod routing;
+mod servers;
 mod sizes;
 mod study;
 mod traces;
 mod traffic;
+mod training;
 mod transport;
 mod trees;
 mod utilisation;

@@ -1,5 +1,8 @@
 //! Writing scenarios a few keys at a time, and reading their results.
 
+use std::collections::BTreeMap;
+use std::io;
+
 use serde_json::Value;
 use toml::Table;
 use warpsim_engine::{Diagnostic, Ledger, Totals, check, sequential};
@@ -79,6 +82,7 @@ pub fn every_design() -> Vec<Study> {
 pub struct Study {
     scenario: Table,
     file: String,
+    named_files: BTreeMap<String, Vec<u8>>,
     pub warnings: Vec<Invalid>,
 }
 
@@ -88,7 +92,12 @@ impl Study {
     }
 
     pub fn whole(scenario: &str) -> Self {
-        Self { scenario: scenario.parse().unwrap(), file: String::new(), warnings: Vec::new() }
+        Self {
+            scenario: scenario.parse().unwrap(),
+            file: String::new(),
+            named_files: BTreeMap::new(),
+            warnings: Vec::new(),
+        }
     }
 
     /// With some more keys, or other values for them.
@@ -122,6 +131,12 @@ impl Study {
     /// With this in whatever file it names.
     pub fn file(&self, text: &str) -> Self {
         Self { file: text.to_owned(), ..self.clone() }
+    }
+
+    /// With a file of this name. Once it has one, it has no files but those that are named.
+    pub fn named_file(mut self, name: &str, contents: impl Into<Vec<u8>>) -> Self {
+        self.named_files.insert(name.to_owned(), contents.into());
+        self
     }
 
     pub fn build(&mut self) -> Result<Network, Invalid> {
@@ -184,8 +199,15 @@ impl std::fmt::Display for Study {
 }
 
 impl Inputs for Study {
-    fn read(&mut self, _: &str) -> std::io::Result<String> {
-        Ok(self.file.clone())
+    fn read(&mut self, path: &str) -> io::Result<String> {
+        Ok(String::from_utf8(self.read_bytes(path)?).unwrap())
+    }
+
+    fn read_bytes(&mut self, path: &str) -> io::Result<Vec<u8>> {
+        match self.named_files.is_empty() {
+            true => Ok(self.file.clone().into()),
+            false => self.named_files.get(path).cloned().ok_or(io::ErrorKind::NotFound.into()),
+        }
     }
 
     fn warn(&mut self, warning: Invalid) {

@@ -233,12 +233,18 @@ fn choose(name: Option<toml::Value>, models: &[ModelKind]) -> Result<&ModelKind,
 }
 
 /// Reads a file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
-pub(crate) fn read_text(path: &Path) -> io::Result<String> {
+fn read_file(path: &Path) -> io::Result<Vec<u8>> {
     let kind = std::fs::metadata(path)?.file_type();
     if kind.is_char_device() || kind.is_block_device() {
         return Err(io::Error::other("it is a device"));
     }
-    std::fs::read_to_string(path)
+    std::fs::read(path)
+}
+
+/// The same, for one that must be text.
+pub(crate) fn read_text(path: &Path) -> io::Result<String> {
+    let not_text = |_| io::Error::new(io::ErrorKind::InvalidData, "stream did not contain valid UTF-8");
+    String::from_utf8(read_file(path)?).map_err(not_text)
 }
 
 /// The files that a scenario names: those already read, and those in its folder, if it has one.
@@ -262,6 +268,16 @@ impl Inputs for Files {
             Arc::make_mut(&mut self.read).insert(path.to_owned(), read_text(&folder.join(path))?);
         }
         Ok(Cow::Borrowed(&self.read[path]))
+    }
+
+    /// A job holds its files as text, so each byte is kept as the character with that number.
+    fn read_bytes(&mut self, path: &str) -> io::Result<Vec<u8>> {
+        if !self.read.contains_key(path) {
+            let bytes = read_file(&self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?.join(path))?;
+            Arc::make_mut(&mut self.read)
+                .insert(path.to_owned(), bytes.into_iter().map(char::from).collect());
+        }
+        Ok(self.read[path].chars().map(|byte| byte as u8).collect())
     }
 
     fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {

@@ -135,7 +135,6 @@ fn totals_of_tables(run: &Run, network: &Value) {
         (&series, "packets_retransmitted", "packets/retransmitted"),
         (&series, "packets_dropped", "packets/dropped"),
         (&series, "packets_delivered", "packets/delivered"),
-        (&series, "bytes_delivered", "bytes_delivered"),
     ] {
         assert_eq!(
             table.sum(column),
@@ -143,7 +142,10 @@ fn totals_of_tables(run: &Run, network: &Value) {
             "the column {column} does not add up to {total}"
         );
     }
-    law!(endpoints.sum("wire_bytes"), >=, count(network, "bytes_delivered"));
+    let through_fabric =
+        count(network, "bytes_delivered") - network["scale_up"]["bytes"].as_u64().unwrap_or(0);
+    law!(series.sum("bytes_delivered"), ==, through_fabric);
+    law!(endpoints.sum("wire_bytes"), >=, through_fabric);
 }
 
 fn utilisations(run: &Run, network: &Value) {

@@ -10,6 +10,7 @@ use super::host::HostView;
 use super::incoming::{Incoming, Reception};
 use super::pacer::{FlowKey, Pacer};
 use super::sender::Sender;
+use crate::endpoint::chassis::Chassis;
 use crate::ethernet::frame::{Flag, Frame, Kind, Signal};
 use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{EndpointId, EntryId};
@@ -26,6 +27,7 @@ pub struct Endpoint {
     pacer: Option<Box<Pacer>>,
     /// Its part in each of the traffic entries that it has one in, in their order.
     pub roles: Vec<(EntryId, AnyState)>,
+    pub chassis: Option<Box<Chassis>>,
     pub messages_received: u64,
     /// Payload.
     pub bytes_received: u64,
@@ -36,14 +38,24 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
-        let mut sender = Sender::new(id, network, cx);
+        let (mut sender, mut chassis) = (Sender::new(id, network, cx), Chassis::if_needed(network));
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
-            Some((entry, pattern.start(&mut HostView { entry, sender: &mut sender, network, cx })?))
+            Some((
+                entry,
+                pattern.start(&mut HostView {
+                    entry,
+                    sender: &mut sender,
+                    chassis: &mut chassis,
+                    network,
+                    cx,
+                })?,
+            ))
         });
         Self {
             roles: roles.collect(),
             sender,
+            chassis,
             incoming: FlowTable::default(),
             pacer: None,
             messages_received: 0,
@@ -63,7 +75,7 @@ impl Endpoint {
                 self.incoming.entry((source, manifest.first), || Incoming::new(manifest, &network.transport));
             }
             Event::Traffic { entry, tag } => {
-                let host = &mut HostView { entry, sender, network, cx };
+                let host = &mut HostView { entry, sender, chassis: &mut self.chassis, network, cx };
                 network.traffic[entry.index()].on_timer(role(&mut self.roles, entry)?, tag, host)?;
             }
             Event::Signal(Signal::Pause { port, class }) => sender.on_pause(port, class, cx)?,
@@ -78,9 +90,30 @@ impl Endpoint {
                 self.close((source, flow), is_acknowledged, network, cx)?;
             }
             Event::Fault(_) => {}
-            _ => return Err(event.unexpected_at("an Ethernet NIC")),
+            _ => self.handle_in_chassis(event, network, cx)?,
         }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn handle_in_chassis(
+        &mut self,
+        event: &Event,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        match (*event, &mut self.chassis) {
+            (Event::Handover, Some(chassis)) => self.sender.submit(chassis.on_handover(cx)?, network, cx),
+            (Event::ScaleUpHead(head), Some(chassis)) => chassis.on_scale_up_head(head, network, cx),
+            (Event::ScaleUpTail(Announcement { source, manifest }), _) => {
+                self.bytes_received += manifest.size.0;
+                cx.observe(Observation::ScaledUp { time: cx.now(), size: manifest.size });
+                let message = Message::new(source, self.sender.id, manifest, cx.now());
+                cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
+                self.on_message(source, manifest, network, cx)
+            }
+            _ => Err(event.unexpected_at("an Ethernet NIC")),
+        }
     }
 
     #[inline]
@@ -177,7 +210,7 @@ impl Endpoint {
         if !pattern.reacts() {
             return Ok(());
         }
-        let host = &mut HostView { entry, sender: &mut self.sender, network, cx };
+        let host = &mut HostView { entry, sender: &mut self.sender, chassis: &mut self.chassis, network, cx };
         pattern.on_message(role(&mut self.roles, entry)?, source, tag, host)
     }
 
@@ -189,7 +222,13 @@ impl Endpoint {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         for (entry, role) in &mut self.roles {
-            let host = &mut HostView { entry: *entry, sender: &mut self.sender, network, cx };
+            let host = &mut HostView {
+                entry: *entry,
+                sender: &mut self.sender,
+                chassis: &mut self.chassis,
+                network,
+                cx,
+            };
             let pattern = &network.traffic[entry.index()];
             packets.clone().try_for_each(|sequence| pattern.on_acknowledged(role, sequence, host))?;
         }

@@ -5,15 +5,18 @@ use std::ops::Range;
 use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 
 use super::sender::Sender;
+use crate::endpoint::chassis::Chassis;
+use crate::endpoint::submission::Submission;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
-use crate::traffic::Host;
+use crate::traffic::{Activity, Host};
 use crate::{Context, Network};
 
 pub struct HostView<'a, 'cx> {
     pub entry: EntryId,
     pub sender: &'a mut Sender,
+    pub chassis: &'a mut Option<Box<Chassis>>,
     pub network: &'a Network,
     pub cx: &'a mut Context<'cx>,
 }
@@ -40,9 +43,19 @@ impl Host for HostView<'_, '_> {
         to: EndpointId,
         size: Bytes,
         tag: u32,
-        _: Random,
+        random: Random,
     ) -> Result<Range<u32>, Impossible> {
-        self.sender.submit((to, size), (self.entry, tag), self.network, self.cx)
+        let Self { entry, network, .. } = *self;
+        let message = Submission { destination: to, size, created: self.now(), entry, tag, random };
+        self.cx.observe(Observation::Created(entry));
+        let first = self.sender.next_sequence;
+        if let Some(chassis) = self.chassis
+            && let Some(packets) = chassis.take(self.sender.id, message, network, self.cx)?
+        {
+            return Ok(packets);
+        }
+        self.sender.submit(message, network, self.cx)?;
+        Ok(first..self.sender.next_sequence)
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
@@ -50,7 +63,21 @@ impl Host for HostView<'_, '_> {
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {
-        self.sender.send_word(to, Event::Traffic { entry: self.entry, tag }, self.network, self.cx);
+        let word = Event::Traffic { entry: self.entry, tag };
+        match self.network.servers.switch_between(self.me(), to) {
+            Some(switch) => self.cx.send(self.network.placement.endpoint_lp(to), switch.latency, word),
+            None => self.sender.send_word(to, word, self.network, self.cx),
+        }
+    }
+
+    fn record_activity(&mut self, rank: u32, activity: Activity, since: Time) {
+        self.cx.observe(Observation::Activity {
+            entry: self.entry,
+            rank,
+            activity,
+            since,
+            until: self.cx.now(),
+        });
     }
 
     fn record_response(&mut self, asked: Time) {

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Bytes, Impossible, Portable, Random, Time, impossible};
+use warpsim_model::{Bandwidth, Impossible, Portable, Random, Time, impossible};
 
 use super::flow::{Expiry, Flow, Setting, Turn};
 use super::flow_table::FlowTable;
 use crate::capacity::ReleaseSpare;
+use crate::endpoint::submission::Submission;
 use crate::ethernet::frame::{Flag, Frame, Signal};
 use crate::ethernet::port::{Port, PortCounters};
-use crate::event::{Announcement, Event, Manifest};
-use crate::ids::{EndpointId, EntryId, PortId};
+use crate::event::{Announcement, Event};
+use crate::ids::{EndpointId, PortId};
 use crate::port::Far;
 use crate::report::Observation;
 use crate::{Context, Network};
@@ -50,7 +51,7 @@ impl Sender {
     pub fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
         let (fabric, planes) = (network.ethernet(), network.planes());
         let ports = (0..planes).map(|plane| {
-            let (router, port, link) = network.uplink(id, plane);
+            let (router, port, link) = network.placement.attachment(id, plane as u8, &*network.topology);
             Port::new(network, Far::Router, cx.link_to(network.placement.router_lp(router)), port, link)
         });
         let lanes = if fabric.nic.is_sprayed() { 1 } else { planes.into() };
@@ -75,26 +76,22 @@ impl Sender {
         Bandwidth(self.ports.iter().map(|port| network.links[port.link].bandwidth.0).sum())
     }
 
-    /// Begins a flow, and returns the sequence numbers of its packets.
+    /// Begins a flow.
     pub fn submit(
         &mut self,
-        (to, size): (EndpointId, Bytes),
-        (entry, tag): (EntryId, u32),
+        message: Submission,
         network: &Network,
         cx: &mut Context,
-    ) -> Result<Range<u32>, Impossible> {
-        let first = self.next_sequence;
-        self.next_sequence = u32::try_from(u64::from(first) + network.transport.packets(size))
-            .map_err(|_| impossible!("it has used up its {} sequence numbers", u32::MAX))?;
+    ) -> Result<(), Impossible> {
+        let manifest = message.numbered(&mut self.next_sequence, &network.transport)?.manifest;
+        let (to, first) = (message.destination, manifest.first);
         self.messages_sent += 1;
-        cx.observe(Observation::Created(entry));
-        let manifest = Manifest { first, size, created: cx.now(), entry, tag };
         self.send_word(to, Event::Manifest(Announcement { source: self.id, manifest }), network, cx);
         let flow = Flow::new([self.id, to], manifest, self.random.bits() as u16, network);
         self.flows.entry(first, || flow);
         self.offer(first, network, cx);
         self.serve(network, cx);
-        Ok(first..self.next_sequence)
+        Ok(())
     }
 
     pub fn send_word(&self, to: EndpointId, word: Event, network: &Network, cx: &mut Context) {

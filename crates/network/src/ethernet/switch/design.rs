@@ -230,7 +230,7 @@ impl SwitchDesign {
     fn set_aside(&self, router: RouterId, parts: Parts) -> u64 {
         let (Buffer::Lossless(pfc), topology) = (&self.buffer, parts.topology) else { return 0 };
         let to_endpoints =
-            parts.placement.endpoints_at(router).map(|endpoint| topology.endpoint_link(endpoint));
+            parts.placement.endpoints_at(router).map(|endpoint| topology.endpoint_link_at(router, endpoint));
         let links = wires(topology, router).map(|(_, wire)| wire.link).chain(to_endpoints);
         let each = links.map(|link| u64::from(pfc.headroom[link.index()].given) + pfc.reserved);
         let in_use = parts.classes.iter().fold(0u8, |bits, class| bits | 1 << class);

@@ -35,6 +35,7 @@ use crate::{Context, Network};
 pub struct Switch {
     pub id: RouterId,
     first_endpoint_port: u16,
+    plane: u8,
     #[serde(with = "warpsim_model::in_bulk")]
     ports: Vec<Port>,
     queues: Queues,
@@ -64,15 +65,17 @@ impl Switch {
             }
             None => Port::default(),
         });
+        let plane = placement.plane_of(id);
         let to_endpoints = placement.endpoints_at(id).map(|endpoint| {
-            let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link(endpoint));
-            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(0), link)
+            let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
+            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link)
         });
         let ports = Vec::from_iter(to_routers.chain(to_endpoints));
         let inputs = if design.is_lossless() { ports.len() * usize::from(design.classes) } else { 0 };
         Self {
             id,
             first_endpoint_port,
+            plane,
             queues: Queues::new(ports.len(), design.classes),
             ports,
             pool: design.pool(id, network.parts()),
@@ -245,7 +248,7 @@ impl Switch {
     pub fn anticipate(&self, event: &Event, network: &Network) {
         let output = match event {
             Event::Wake(output) => Some(*output),
-            Event::Frame(frame) => match network.placement.home(frame.destination()) {
+            Event::Frame(frame) => match network.placement.home_in(self.plane, frame.destination()) {
                 (goal, place) if goal == self.id => Some(PortId(self.first_endpoint_port + place as u16)),
                 (goal, _) => self.hashed_output(frame, goal, network),
             },

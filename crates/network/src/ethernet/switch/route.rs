@@ -14,7 +14,7 @@ impl Switch {
     /// The port by which a frame goes on, if there is any path.
     #[inline(always)]
     pub(super) fn route(&mut self, frame: &mut Frame, network: &Network, cx: &mut Context) -> Option<PortId> {
-        let (goal, place) = network.placement.home(frame.destination());
+        let (goal, place) = network.placement.home_in(self.plane, frame.destination());
         if goal == self.id {
             return Some(PortId(self.first_endpoint_port + place as u16));
         }

@@ -34,6 +34,7 @@ impl Rule for Valiant {
 #[inline]
 pub fn random_waypoint(trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
     let routers = cx.topology().waypoints();
-    let waypoint = RouterId(cx.random().below(routers.into()) as u32);
+    let first = cx.topology().first_of_plane(trip.at);
+    let waypoint = RouterId(first.0 + cx.random().below(routers.into()) as u32);
     (waypoint != trip.at && waypoint != trip.to).then_some(waypoint)
 }

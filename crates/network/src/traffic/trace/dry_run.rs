@@ -64,7 +64,7 @@ impl<F: Fn(Bytes) -> Time> Surroundings for Ideal<F> {
         (self.wire_time)(size)
     }
 
-    fn acknowledges(&self) -> bool {
+    fn acknowledges(&self, _: u32) -> bool {
         false
     }
 

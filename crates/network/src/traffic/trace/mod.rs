@@ -47,23 +47,22 @@ use super::tally::{Tally, Totals};
 use super::volume::{LONGEST, Volume};
 use super::workload::{Conclusion, Workload};
 use crate::ids::EndpointId;
+use crate::servers::Servers;
 use crate::text_file;
-
-pub const ABOUT: &str = "The messages of a `file`, with their dependencies.";
 
 const DEFAULT_EAGER_LIMIT: Bytes = Bytes(65_535);
 
 #[derive(Deserialize, JsonSchema)]
 pub struct TraceKeys {
-    /// A GOAL schedule (`.goal`), an htsim connection matrix (`.cm`), or CSV with the columns
-    /// `time_ps,source,destination,bytes`. Rank i is the i-th of `endpoints`.
-    file: String,
+    /// A GOAL schedule (`.goal`), an htsim connection matrix (`.cm`), rank 0's file of a Chakra trace (`.0.et`), or
+    /// CSV with the columns `time_ps,source,destination,bytes`. Rank i is the i-th of `endpoints`.
+    pub file: String,
     /// The unit of the file's times, such as `"us"` or `"2.5ns"`. CSV is always in picoseconds. Default: `"ns"` for
     /// GOAL, and `"ps"` for a connection matrix.
-    time_unit: Option<String>,
+    pub time_unit: Option<String>,
     /// A GOAL send of up to this size finishes at once, and a larger one only when a receive has taken its message.
     /// Default: `"65535B"`.
-    eager_limit: Option<Bytes>,
+    pub eager_limit: Option<Bytes>,
 }
 
 pub struct Trace {
@@ -75,6 +74,7 @@ pub struct Trace {
     mtu: Bytes,
     header: Bytes,
     acknowledges: bool,
+    servers: Servers,
 }
 
 impl Trace {
@@ -87,6 +87,7 @@ impl Trace {
             mtu: entry.mtu(),
             header: entry.header(),
             acknowledges: entry.acknowledges(),
+            servers: *entry.servers(),
         };
         if !entry.inputs.was_validated() {
             trace.warn_of_what_cannot_finish(entry)?;
@@ -309,8 +310,9 @@ impl Surroundings for Simulated<'_> {
         self.host.bandwidth().time_for(Bytes(bytes)).min(LONGEST)
     }
 
-    fn acknowledges(&self) -> bool {
-        self.trace.acknowledges
+    fn acknowledges(&self, peer: u32) -> bool {
+        let Trace { acknowledges, servers, members, .. } = self.trace;
+        *acknowledges && servers.switch_between(self.host.me(), members.at(peer)).is_none()
     }
 
     fn send(&mut self, op: OpId, to: u32, size: Bytes) -> Result<Range<u32>, Impossible> {

@@ -27,8 +27,8 @@ pub trait Surroundings {
     /// How long a message takes to leave.
     fn wire_time(&self, size: Bytes) -> Time;
 
-    /// Whether packets are acknowledged.
-    fn acknowledges(&self) -> bool;
+    /// Whether what it and another rank send each other is acknowledged.
+    fn acknowledges(&self, peer: u32) -> bool;
 
     /// Sends an operation's message, and returns the sequence numbers of its packets.
     fn send(&mut self, op: OpId, to: u32, size: Bytes) -> Result<Range<u32>, Impossible>;
@@ -173,7 +173,7 @@ impl<W: Surroundings> Turn<'_, W> {
             for (send, receive) in self.rank.matching.arrive(op, self.schedule) {
                 self.pair(send, receive);
             }
-        } else if !self.world.acknowledges() && self.schedule.is_awaited(op) {
+        } else if self.schedule.is_awaited(op) && !self.world.acknowledges(self.schedule.rank(op)) {
             self.world.tell(self.schedule.rank(op), Signal::Finish(op));
         }
     }
@@ -244,7 +244,7 @@ impl<W: Surroundings> Turn<'_, W> {
         match self.schedule.action(op) {
             Action::Flow { to, size, .. } => {
                 let Range { start: first, end } = self.world.send(op, to, size)?;
-                if self.world.acknowledges() && self.schedule.is_awaited(op) {
+                if self.world.acknowledges(to) && self.schedule.is_awaited(op) {
                     self.rank.unacknowledged.insert(end, Awaited { flow: op, first, missing: end - first });
                 }
             }

@@ -8,6 +8,7 @@ mod ethernet;
 mod fabric;
 mod faults;
 mod graph;
+mod jobs;
 mod topology;
 mod traces;
 mod traffic;
@@ -28,7 +29,7 @@ pub struct Scenario {
     /// The contents of the TOML file.
     pub keys: Value,
     /// The files that it names.
-    pub files: BTreeMap<String, String>,
+    pub files: BTreeMap<String, Vec<u8>>,
     pub routers: u64,
     pub endpoints: u64,
     /// For each traffic entry, the messages that it sends if it runs to its end, unless that is left to chance.
@@ -52,7 +53,7 @@ impl Scenario {
     /// Adds a file, and returns its name.
     fn add_file(&mut self, extension: &str, lines: Vec<String>) -> String {
         let name = format!("input-{}.{extension}", self.files.len());
-        self.files.insert(name.clone(), lines.join("\n") + "\n");
+        self.files.insert(name.clone(), (lines.join("\n") + "\n").into());
         name
     }
 }
@@ -73,6 +74,7 @@ pub fn generate(seed: u64) -> Scenario {
         ethernet::convert(&mut dice("ethernet"), &mut keys, &mut scenario);
     }
     keys["topology"] = topology.keys;
+    jobs::add(&mut dice("jobs"), &mut keys, &mut scenario);
     remove_nulls(&mut keys);
     Scenario { keys, ..scenario }
 }

@@ -1,0 +1,156 @@
+//! What an endpoint asks of its NIC, whether that has one port or one for each plane.
+
+use warpsim_model::{Bandwidth, Impossible};
+
+use super::nic::Nic;
+use super::outgoing::Outgoing;
+use super::submission::Submission;
+use crate::ids::{EndpointId, PortId};
+use crate::packet::Packet;
+use crate::port::{Port, PortCounters};
+use crate::report::SenderStalls;
+use crate::{Context, Network};
+
+pub trait AnyNic {
+    fn new(id: EndpointId, network: &Network, cx: &Context) -> Self;
+
+    fn id(&self) -> EndpointId;
+
+    /// Of all its links together.
+    fn bandwidth(&self, network: &Network) -> Bandwidth;
+
+    /// The sequence number that its next message will begin with.
+    fn next_sequence(&self) -> u32;
+
+    fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible>;
+
+    /// Answers a data packet, by the port that it came to.
+    fn acknowledge(&mut self, packet: &Packet, network: &Network, cx: &mut Context);
+
+    /// Plants a bug: it will send its next acknowledgement twice.
+    fn duplicate_next_ack(&mut self);
+
+    /// Returns the sequence number of the packet that it settles, if any.
+    fn on_ack(
+        &mut self,
+        ack: &Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<Option<u32>, Impossible>;
+
+    fn on_credit(
+        &mut self,
+        port: PortId,
+        bytes: u32,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible>;
+
+    fn on_wake(&mut self, port: PortId, network: &Network, cx: &mut Context);
+
+    fn on_timeout(&mut self, network: &Network, cx: &mut Context);
+
+    /// Prefetches the lists that sending uses.
+    fn prefetch(&self) {}
+
+    /// The messages of which nothing has been sent.
+    fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing>;
+
+    fn ports(&self) -> impl Iterator<Item = (&Port, &PortCounters)>;
+
+    fn counts(&self) -> NicCounts<'_>;
+}
+
+/// What a NIC has done, for the `endpoints` table and the warnings.
+pub struct NicCounts<'a> {
+    pub messages_sent: u64,
+    pub retransmitted: u32,
+    pub window_stalls: Option<&'a SenderStalls>,
+}
+
+impl AnyNic for Nic {
+    fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
+        Self::new(id, network, cx)
+    }
+
+    #[inline(always)]
+    fn id(&self) -> EndpointId {
+        self.id
+    }
+
+    #[inline(always)]
+    fn bandwidth(&self, network: &Network) -> Bandwidth {
+        network.links[self.port.link].bandwidth
+    }
+
+    #[inline(always)]
+    fn next_sequence(&self) -> u32 {
+        self.next_sequence
+    }
+
+    #[inline(always)]
+    fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        self.submit(message, network, cx)
+    }
+
+    #[inline(always)]
+    fn acknowledge(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
+        self.send_ack(packet.acknowledgement(), network, cx);
+        if std::mem::take(&mut self.duplicates_next_ack) {
+            self.send_ack(packet.acknowledgement(), network, cx);
+        }
+    }
+
+    fn duplicate_next_ack(&mut self) {
+        self.duplicates_next_ack = true;
+    }
+
+    #[inline(always)]
+    fn on_ack(
+        &mut self,
+        ack: &Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<Option<u32>, Impossible> {
+        self.on_ack(ack, network, cx)
+    }
+
+    #[inline(always)]
+    fn on_credit(
+        &mut self,
+        _: PortId,
+        bytes: u32,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.on_credit(bytes, network, cx)
+    }
+
+    #[inline(always)]
+    fn on_wake(&mut self, _: PortId, network: &Network, cx: &mut Context) {
+        self.on_wake(network, cx);
+    }
+
+    #[inline(always)]
+    fn on_timeout(&mut self, network: &Network, cx: &mut Context) {
+        self.on_timeout(network, cx);
+    }
+
+    #[inline(always)]
+    fn prefetch(&self) {
+        self.prefetch();
+    }
+
+    fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
+        self.unstarted(network)
+    }
+
+    fn ports(&self) -> impl Iterator<Item = (&Port, &PortCounters)> {
+        std::iter::once((&self.port, &self.counters))
+    }
+
+    fn counts(&self) -> NicCounts<'_> {
+        let (messages_sent, retransmitted) = (self.messages_sent, self.retransmitted);
+        NicCounts { messages_sent, retransmitted, window_stalls: self.window_stalls.as_deref() }
+    }
+}

@@ -1,0 +1,37 @@
+//! A new message, as a traffic pattern hands it over.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bytes, Impossible, Portable, Random, Time, impossible};
+
+use super::outgoing::Outgoing;
+use super::transport::Transport;
+use crate::event::Manifest;
+use crate::ids::{EndpointId, EntryId};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub struct Submission {
+    pub destination: EndpointId,
+    /// At least a byte.
+    pub size: Bytes,
+    pub created: Time,
+    pub entry: EntryId,
+    pub tag: u32,
+    /// See [`Outgoing::random`].
+    pub random: Random,
+}
+
+impl Submission {
+    /// Gives its packets the next sequence numbers.
+    #[inline(always)]
+    pub fn numbered(self, next_sequence: &mut u32, transport: &Transport) -> Result<Outgoing, Impossible> {
+        let (Self { destination, size, created, entry, tag, random }, first) = (self, *next_sequence);
+        *next_sequence = u32::try_from(u64::from(first) + transport.packets(size))
+            .map_err(|_| impossible!("it has used up its {} sequence numbers", u32::MAX))?;
+        Ok(Outgoing {
+            manifest: Manifest { first, size, created, entry, tag },
+            destination,
+            packets_sent: 0,
+            random,
+        })
+    }
+}

@@ -1,0 +1,69 @@
+//! The tables `[servers]` and `[host]` of a [scenario](crate::Scenario), as they are written.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::{Bandwidth, Bytes, Time};
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServerKeys {
+    /// So many consecutive endpoints, such as GPUs, make a server. `rails` and `scale_up` need it. Default: `1`.
+    pub endpoints: Option<u64>,
+    /// Whether a leaf serves the i-th endpoint of many servers, in place of all endpoints of a few. It is for a
+    /// fat tree, a Clos or a Dragonfly+. Default: `false`.
+    pub rails: bool,
+    /// A switch inside each server, which carries what its endpoints send each other.
+    pub scale_up: Option<ScaleUp>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ScaleUp {
+    /// Of each endpoint's port, in each direction.
+    pub bandwidth: Bandwidth,
+    /// How long a bit takes from one endpoint to another.
+    pub latency: Time,
+}
+
+/// Each cost that is left out is nothing.
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct HostCosts {
+    /// How long an endpoint works on each message before it can leave. It works on one at a time. Default: none.
+    pub message_overhead: Time,
+    /// The handshake that a large message waits for.
+    pub rendezvous: Option<Rendezvous>,
+    /// How fast an endpoint copies a message that needs no handshake into its library's buffers. That adds to
+    /// `message_overhead`. Default: no limit.
+    pub eager_rate: Option<Bandwidth>,
+    /// The most that an endpoint can put into the fabric, or take from it. Its links run no faster than this, all
+    /// planes together. Default: no limit.
+    pub bandwidth: Option<Bandwidth>,
+    /// How fast a collective adds the data that it receives to its own. Default: no limit.
+    pub reduce_rate: Option<Bandwidth>,
+    /// How fast a collective copies and packs data in memory. Default: no limit.
+    pub copy_rate: Option<Bandwidth>,
+    /// The cost of touching fresh temporary memory, which a collective on a large vector needs.
+    pub allocation: Option<Allocation>,
+    /// The operations that an endpoint computes each second, as a bare number such as `4e14`. It is for training
+    /// jobs and Chakra traces. Default: no limit.
+    pub flops: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rendezvous {
+    /// The smallest message that needs one.
+    pub from: Bytes,
+    /// How much later that message leaves.
+    pub delay: Time,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Allocation {
+    /// The smallest temporary buffer that is fresh. Smaller ones are used again, and cost nothing.
+    pub from: Bytes,
+    /// How fast fresh memory is touched.
+    pub rate: Bandwidth,
+}

@@ -1,0 +1,79 @@
+//! What all `[[traffic]]` entries have, whatever their kind: a name, a start and endpoints.
+//!
+//! These are settled for all entries before any is built, since a random selection avoids the others.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::{Inputs, Invalid, Random, Time};
+
+use super::members::Members;
+use super::selection::{Pool, Selection};
+use crate::keys::Keys;
+use crate::numbering::Numbering;
+
+/// The first of the seed's streams from which endpoints, rankings and partners are drawn.
+const STREAMS: u64 = 2 << 32;
+
+/// The keys that every kind of traffic has.
+#[derive(Deserialize, JsonSchema)]
+pub struct EntryKeys {
+    /// What results, tables and charts call it. Default: none.
+    name: Option<String>,
+    /// When it begins. Default: `"0ns"`.
+    #[serde(default)]
+    start: Time,
+    /// The endpoints that take part; all of them, if this is left out.
+    #[serde(default)]
+    endpoints: Selection,
+    /// Its priority class, from 0 to 7. A higher one goes first. Default: `0`.
+    #[serde(default)]
+    pub class: u64,
+}
+
+pub struct Entry {
+    pub name: Option<String>,
+    pub(super) start: Time,
+    pub(super) members: Members,
+    pub(super) random: Random,
+}
+
+/// Checks the entries' common keys. The pool that it returns knows which endpoints they have taken.
+pub fn settle<'a>(
+    given: &[EntryKeys],
+    seed: u64,
+    (numbering, per_server): (&'a Numbering, u32),
+    inputs: &mut dyn Inputs,
+) -> Result<(Vec<Entry>, Pool<'a>), Invalid> {
+    if given.len() > u16::MAX.into() {
+        let key = format!("traffic.{}.kind", u16::MAX);
+        return Err(Invalid::new(key, "there are too many entries", format!("use {} at most", u16::MAX)));
+    }
+    let mut order = Vec::from_iter(0..given.len());
+    order.sort_by_key(|&number| given[number].endpoints.is_random());
+    let (mut pool, mut entries) = (Pool::new(numbering, per_server), Vec::new());
+    for number in order {
+        let (EntryKeys { name, start, endpoints, .. }, path) = (&given[number], format!("traffic.{number}"));
+        if let Some(name) = name {
+            check_name(name, &given[..number], Keys(&path))?;
+        }
+        let mut random = Random::new(seed, STREAMS + number as u64);
+        let members = pool.select(endpoints, Keys(&format!("{path}.endpoints")), &mut random, inputs)?;
+        pool.take(&members);
+        let start = Keys(&path).delay("start", *start)?;
+        entries.push((number, Entry { name: name.clone(), start, members, random }));
+    }
+    entries.sort_by_key(|&(number, _)| number);
+    Ok((entries.into_iter().map(|(_, entry)| entry).collect(), pool))
+}
+
+fn check_name(name: &str, earlier: &[EntryKeys], keys: Keys) -> Result<(), Invalid> {
+    if name.trim().is_empty() || name.contains(char::is_control) {
+        return Err(keys.invalid("name", "a name is some text on one line", "write one such as \"llama\""));
+    }
+    match earlier.iter().position(|other| other.name.as_deref() == Some(name)) {
+        Some(other) => {
+            Err(keys.invalid("name", format!("traffic.{other} is called \"{name}\" too"), "use another name"))
+        }
+        None => Ok(()),
+    }
+}

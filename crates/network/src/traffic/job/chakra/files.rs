@@ -1,0 +1,120 @@
+//! Finding and reading the files of a trace: `x.0.et`, `x.1.et` and so on, and the groups in `x.json`.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+use warpsim_model::{Bytes, Invalid};
+
+use super::format::{self, Node};
+use crate::traffic::blueprint::Blueprint;
+use crate::traffic::job::collective::Algorithm;
+
+/// So many ranks past the last file are looked for, in case one in the middle is missing.
+const LOOK_AHEAD: u32 = 64;
+
+#[derive(Deserialize, JsonSchema)]
+pub struct ChakraKeys {
+    /// The unit of a Chakra trace's `comm_size`. Default: `"1B"`.
+    pub element: Option<Bytes>,
+    /// The algorithm of each collective that has it and whose group suits it. Default: each operation's own.
+    pub algorithm: Option<Algorithm>,
+}
+
+pub fn is_trace(path: &str) -> bool {
+    path.ends_with(".et")
+}
+
+pub struct Files {
+    stem: String,
+    /// How many ranks have one.
+    pub ranks: u32,
+    /// The ranks of each process group, by its name.
+    pub groups: BTreeMap<String, Vec<u32>>,
+}
+
+impl Files {
+    /// `path` is that of rank 0's file.
+    pub fn find(path: &str, entry: &mut Blueprint) -> Result<Self, Invalid> {
+        let keys = entry.keys;
+        let stem = path.strip_suffix(".0.et").ok_or_else(|| {
+            keys.invalid(
+                "file",
+                format!("{path} is not the file of rank 0"),
+                "name the one that ends in `.0.et`",
+            )
+        })?;
+        let mut files = Self { stem: stem.to_owned(), ranks: 1, groups: BTreeMap::new() };
+        let mut exists = |files: &Self, rank| {
+            !entry
+                .inputs
+                .read_bytes(&files.path(rank))
+                .is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        };
+        while files.ranks <= entry.members.count && exists(&files, files.ranks) {
+            files.ranks += 1;
+        }
+        if files.ranks > entry.members.count {
+            let problem =
+                format!("{path} has more ranks than the {} endpoints that take part", entry.members.count);
+            return Err(keys.invalid("file", problem, "give it an endpoint for each rank"));
+        }
+        if let Some(later) = (files.ranks + 1..files.ranks + LOOK_AHEAD).find(|&rank| exists(&files, rank)) {
+            let problem =
+                format!("{} is missing, though {} is there", files.path(files.ranks), files.path(later));
+            return Err(keys.invalid("file", problem, "put every rank's file in one folder"));
+        }
+        files.read_groups(entry)?;
+        Ok(files)
+    }
+
+    pub fn path(&self, rank: u32) -> String {
+        format!("{}.{rank}.et", self.stem)
+    }
+
+    pub fn path_of_groups(&self) -> String {
+        format!("{}.json", self.stem)
+    }
+
+    pub fn nodes(&self, rank: u32, entry: &mut Blueprint) -> Result<Vec<Node>, Invalid> {
+        let (path, keys) = (self.path(rank), entry.keys);
+        let bytes = entry.inputs.read_bytes(&path).map_err(|error| {
+            keys.invalid(
+                "file",
+                format!("can't read {path}: {error}"),
+                "give its path relative to the scenario",
+            )
+        })?;
+        format::decode(&bytes).map_err(|problem| {
+            keys.invalid("file", format!("{path}: {problem}"), "copy or export the trace again")
+        })
+    }
+
+    fn read_groups(&mut self, entry: &mut Blueprint) -> Result<(), Invalid> {
+        let (path, keys) = (self.path_of_groups(), entry.keys);
+        let refuse = |problem: String| {
+            let fix = "list each group's ranks once, as in {\"1\": [0, 1]}, and have a file for each of them";
+            keys.invalid("file", format!("{path}: {problem}"), fix)
+        };
+        let text = match entry.inputs.read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            read => read.map_err(|error| refuse(error.to_string()))?,
+        };
+        self.groups = serde_json::from_str(&text).map_err(|error| refuse(error.to_string()))?;
+        for (name, ranks) in &self.groups {
+            let mut sorted = ranks.clone();
+            sorted.sort_unstable();
+            if let Some(&rank) = sorted.last().filter(|&&rank| rank >= self.ranks) {
+                return Err(refuse(format!(
+                    "group {name} has rank {rank}, but there is no {}",
+                    self.path(rank)
+                )));
+            }
+            if let Some(pair) = sorted.windows(2).find(|pair| pair[0] == pair[1]) {
+                return Err(refuse(format!("group {name} has rank {} twice", pair[0])));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! Fitting a scenario's `algorithm` to an operation and to the groups that take part.
+
+use serde::Serialize;
+use warpsim_model::{Bytes, Invalid};
+
+use super::collective::{Algorithm, Collective, Operation};
+use crate::traffic::blueprint::Blueprint;
+
+/// The collective by the `wanted` algorithm if that can do it in such a group, and otherwise by the default.
+pub fn preferring(
+    wanted: Option<Algorithm>,
+    operation: Operation,
+    vector: Bytes,
+    (ranks, per_server): (u32, u32),
+) -> Collective {
+    let algorithm = wanted.filter(|wanted| operation.algorithms().contains(wanted) && wanted.suits(ranks));
+    Collective {
+        operation,
+        algorithm: algorithm.unwrap_or(operation.algorithms()[0]),
+        vector,
+        ranks,
+        per_server,
+    }
+}
+
+/// Refuses an algorithm that the operation lacks, or that does not suit groups of so many ranks.
+pub fn check(
+    algorithm: Algorithm,
+    operation: Operation,
+    ranks: u32,
+    entry: &Blueprint,
+) -> Result<(), Invalid> {
+    let known = operation.algorithms();
+    if !known.contains(&algorithm) {
+        let problem = format!("{} is not an algorithm for {}", quoted(algorithm), quoted(operation));
+        let fix = format!("use one of {}", Vec::from_iter(known.iter().map(quoted)).join(", "));
+        return Err(entry.keys.invalid("algorithm", problem, fix));
+    }
+    if !algorithm.suits(ranks) {
+        let problem = format!("a group of {ranks} can't be halved down to one");
+        let fix = format!("use a power of two, or the {} algorithm", quoted(known[0]));
+        return Err(entry.keys.invalid("group_size", problem, fix));
+    }
+    check_servers(Some(algorithm), entry)
+}
+
+pub fn check_servers(algorithm: Option<Algorithm>, entry: &Blueprint) -> Result<(), Invalid> {
+    if algorithm == Some(Algorithm::Hierarchical) && entry.servers().size == 1 {
+        let problem = "a hierarchical algorithm needs servers of several endpoints";
+        return Err(entry.keys.invalid("algorithm", problem, "set `servers.endpoints`, or use another"));
+    }
+    Ok(())
+}
+
+/// The greatest number such that each run of so many of a group's ranks is in one server, in all these groups.
+pub fn per_server<G: IntoIterator<Item = u32>>(
+    groups: impl IntoIterator<Item = G>,
+    entry: &Blueprint,
+) -> u32 {
+    let mut common = 0;
+    for group in groups {
+        let server = |rank| entry.servers().server_of(entry.members.at(rank));
+        for run in Vec::from_iter(group.into_iter().map(server)).chunk_by(|a, b| a == b) {
+            common = greatest_common_divisor(common, run.len() as u32);
+        }
+    }
+    common.max(1)
+}
+
+fn greatest_common_divisor(a: u32, b: u32) -> u32 {
+    if b == 0 { a } else { greatest_common_divisor(b, a % b) }
+}
+
+/// As a scenario spells it.
+pub fn quoted(word: impl Serialize) -> String {
+    serde_json::json!(word).to_string()
+}

@@ -1,0 +1,335 @@
+//! A collective operation, as the [phases](super::phase) that its algorithm takes.
+//!
+//! It is never expanded whole: a rank asks for its own next step, which costs the same in a group of any size.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+use warpsim_model::{Bytes, Portable, Time};
+
+use super::phase::Direction::{FromRoot, ToRoot};
+use super::phase::Order::{FurthestFirst, NearestFirst};
+use super::phase::Share::{MostToFurthest, MostToNearest, Whole};
+use super::phase::{Exchange, Part, Phase};
+use crate::host_costs::HostCosts;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Portable)]
+#[serde(rename_all = "kebab-case")]
+pub enum Operation {
+    /// Every rank gets the sum of all ranks' vectors.
+    Allreduce,
+    /// Every rank gets all ranks' blocks.
+    Allgather,
+    /// Every rank gets one block of the sum.
+    ReduceScatter,
+    /// Every rank sends each other a block of its vector.
+    Alltoall,
+    /// Every rank gets the first rank's vector.
+    Broadcast,
+    /// The first rank gets the sum.
+    Reduce,
+    /// The first rank gets all ranks' blocks.
+    Gather,
+    /// Every rank gets one block of the first rank's vector.
+    Scatter,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Portable)]
+#[serde(rename_all = "kebab-case")]
+pub enum Algorithm {
+    /// A block at a time to the next rank.
+    Ring,
+    /// Swaps with partners ever further away, in a group that is a power of two.
+    RecursiveDoubling,
+    /// Swaps of ever less with partners ever nearer, in a group that is a power of two.
+    RecursiveHalving,
+    /// Recursive halving and then doubling: the furthest partner gets the most.
+    HalvingDoubling,
+    /// The same, but the nearest partner gets the most.
+    Rabenseifner,
+    /// Steps of 1, 2, 4… ranks, in a group of any size.
+    Bruck,
+    /// A block to each other rank in turn.
+    Pairwise,
+    /// All blocks at once.
+    Direct,
+    /// The whole vector along a binomial tree.
+    Binomial,
+    /// The whole vector along a binary tree.
+    Tree,
+    /// Within each server, and between the endpoints that have the same place in their servers.
+    Hierarchical,
+}
+
+impl Operation {
+    /// The algorithms that it has. The first suits a group of any size, and is the default.
+    pub fn algorithms(self) -> &'static [Algorithm] {
+        use Algorithm::*;
+        match self {
+            Self::Allreduce => {
+                &[Ring, RecursiveDoubling, HalvingDoubling, Rabenseifner, Binomial, Tree, Hierarchical]
+            }
+            Self::Allgather => &[Ring, RecursiveDoubling, Bruck, Pairwise, Direct, Hierarchical],
+            Self::ReduceScatter => &[Ring, RecursiveHalving, Pairwise, Direct, Hierarchical],
+            Self::Alltoall => &[Direct, Pairwise, Bruck, Hierarchical],
+            Self::Broadcast | Self::Reduce => &[Binomial, Tree, Hierarchical],
+            Self::Gather | Self::Scatter => &[Direct],
+        }
+    }
+}
+
+impl Algorithm {
+    pub fn suits(self, ranks: u32) -> bool {
+        use Algorithm::*;
+        !matches!(self, RecursiveDoubling | RecursiveHalving | HalvingDoubling | Rabenseifner)
+            || ranks.is_power_of_two()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+pub struct Collective {
+    pub operation: Operation,
+    /// One of the operation's, which suits the group.
+    pub algorithm: Algorithm,
+    /// All that is reduced, gathered or scattered, or that one rank sends in an all-to-all.
+    pub vector: Bytes,
+    pub ranks: u32,
+    /// Each run of so many of its ranks is in one server.
+    pub per_server: u32,
+}
+
+/// Which of a group's ranks go through a phase together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Among {
+    All,
+    /// Those of each server.
+    Server,
+    /// Those that have the same place in their servers.
+    Rail,
+    /// The first of each server. The rest have no part.
+    Leaders,
+}
+
+/// One rank's part in one step: it sends all its messages, and waits for those that are sent to it.
+pub struct Step {
+    part: Part,
+    /// The phase's ranks are so many, so far apart in the group, from this place on.
+    ranks: u32,
+    stride: u32,
+    base: u32,
+    /// Of each message, sent or received.
+    pub size: Bytes,
+    reduces: bool,
+    packs: bool,
+}
+
+impl Step {
+    /// The places in the group that it sends to.
+    pub fn peers(&self) -> impl Iterator<Item = u32> {
+        (0..self.part.sends).map(|nth| self.base + (self.part.first_peer + nth) % self.ranks * self.stride)
+    }
+
+    pub fn receives(&self) -> u32 {
+        self.part.receives
+    }
+
+    /// How long the rank works once the step's messages have come.
+    pub fn work(&self, costs: &HostCosts) -> Time {
+        let received = Bytes(self.size.0.saturating_mul(self.part.receives.into()));
+        match (self.reduces, self.packs) {
+            (true, _) => costs.reducing(received),
+            (_, true) => costs.copying(received),
+            _ => Time::ZERO,
+        }
+    }
+}
+
+impl Collective {
+    fn phases(&self) -> SmallVec<[(Among, Phase); 4]> {
+        use Algorithm::*;
+        use Among::*;
+        use Exchange::{Binary, BruckAllgather, BruckAlltoall, Butterfly, Star};
+        use Operation::*;
+        let phase = |among, exchange, reduces| {
+            let ranks = match among {
+                All => self.ranks,
+                Server => self.per_server,
+                Rail | Leaders => self.ranks / self.per_server,
+            };
+            // Each rail has only its own share of a vector that the servers reduce or gather.
+            let rails = if among == Rail && self.operation != Alltoall { self.per_server } else { 1 };
+            (among, Phase { exchange, ranks, vector: Bytes(self.vector.0.div_ceil(rails.into())), reduces })
+        };
+        let (reduce, copy) = (|among, how| phase(among, how, true), |among, how| phase(among, how, false));
+        let there_and_back = |there, back| smallvec![reduce(All, there), copy(All, back)];
+        let (ring, direct) = (Exchange::Ring, Exchange::Direct);
+        let (up, down) = (Exchange::Binomial(ToRoot), Exchange::Binomial(FromRoot));
+        let only = match (self.operation, self.algorithm) {
+            (Allreduce, Hierarchical) => {
+                return [reduce(Server, ring), reduce(Rail, ring), copy(Rail, ring), copy(Server, ring)]
+                    .into();
+            }
+            (Allgather, Hierarchical) => return smallvec![copy(Rail, ring), copy(Server, ring)],
+            (ReduceScatter, Hierarchical) => return smallvec![reduce(Server, ring), reduce(Rail, ring)],
+            (Alltoall, Hierarchical) => return smallvec![copy(Server, direct), copy(Rail, direct)],
+            (Broadcast, Hierarchical) => return smallvec![copy(Leaders, down), copy(Server, down)],
+            (_, Hierarchical) => return smallvec![reduce(Server, up), reduce(Leaders, up)],
+            (Allreduce, Ring) => return there_and_back(ring, ring),
+            (Allreduce, Binomial) => return there_and_back(up, down),
+            (Allreduce, Tree) => return there_and_back(Binary(ToRoot), Binary(FromRoot)),
+            (_, HalvingDoubling) => {
+                return there_and_back(
+                    Butterfly(FurthestFirst, MostToFurthest),
+                    Butterfly(NearestFirst, MostToFurthest),
+                );
+            }
+            (_, Rabenseifner) => {
+                return there_and_back(
+                    Butterfly(NearestFirst, MostToNearest),
+                    Butterfly(FurthestFirst, MostToNearest),
+                );
+            }
+            (Allreduce, RecursiveDoubling) => Butterfly(NearestFirst, Whole),
+            (_, RecursiveDoubling) => Butterfly(NearestFirst, MostToFurthest),
+            (_, RecursiveHalving) => Butterfly(FurthestFirst, MostToFurthest),
+            (Allgather, Bruck) => BruckAllgather,
+            (_, Bruck) => BruckAlltoall,
+            (Broadcast, Binomial) => down,
+            (_, Binomial) => up,
+            (Broadcast, Tree) => Binary(FromRoot),
+            (_, Tree) => Binary(ToRoot),
+            (Gather, Direct) => Star(ToRoot),
+            (Scatter, Direct) => Star(FromRoot),
+            (_, Direct) => direct,
+            (_, Pairwise) => Exchange::Pairwise,
+            (_, Ring) => ring,
+        };
+        smallvec![phase(All, only, matches!(self.operation, Allreduce | ReduceScatter | Reduce))]
+    }
+
+    pub fn steps(&self) -> u32 {
+        self.phases().iter().map(|(_, phase)| phase.steps()).sum()
+    }
+
+    /// What the rank at a `place` in the group does in a step, unless the collective has ended before that.
+    pub fn step(&self, place: u32, mut step: u32) -> Option<Step> {
+        for (among, phase) in self.phases() {
+            if step >= phase.steps() {
+                step -= phase.steps();
+                continue;
+            }
+            let stride = if matches!(among, Among::Rail | Among::Leaders) { self.per_server } else { 1 };
+            let rank = place / stride % phase.ranks;
+            let base = place - rank * stride;
+            return Some(Step {
+                part: if among == Among::Leaders && base > 0 {
+                    Part::default()
+                } else {
+                    phase.part(rank, step)
+                },
+                ranks: phase.ranks,
+                stride,
+                base,
+                size: phase.size(step),
+                reduces: phase.reduces,
+                packs: phase.exchange == Exchange::BruckAlltoall,
+            });
+        }
+        None
+    }
+
+    /// How many messages of which size the group sends, and whether they stay within servers.
+    pub fn messages(&self) -> impl Iterator<Item = (f64, Bytes, bool)> {
+        self.phases().into_iter().flat_map(|(among, phase)| {
+            let teams = f64::from(if among == Among::Leaders { 1 } else { self.ranks / phase.ranks });
+            let is_local = among == Among::Server || self.per_server == self.ranks;
+            phase.messages().map(move |(count, size)| (teams * count, size, is_local))
+        })
+    }
+
+    /// What each rank puts in.
+    pub fn input(&self) -> Bytes {
+        if matches!(self.operation, Operation::Allgather | Operation::Gather) {
+            self.block()
+        } else {
+            self.vector
+        }
+    }
+
+    fn block(&self) -> Bytes {
+        Bytes(self.vector.0.div_ceil(self.ranks.into()))
+    }
+
+    /// How long a rank takes to get its temporary buffer and to copy its data into place, as the usual MPI
+    /// libraries do. Copies that they make at the end are counted here too.
+    pub fn preparation(&self, costs: &HostCosts) -> Time {
+        use Algorithm::*;
+        use Operation::*;
+        let (none, block, whole) = (Bytes::ZERO, self.block(), self.vector);
+        let (temporary, copied) = match (self.operation, self.algorithm) {
+            _ if self.ranks == 1 => (none, none),
+            (Allreduce, Ring | Hierarchical) => (block, whole),
+            (Allreduce | Reduce | ReduceScatter, _) => (whole, whole),
+            (Allgather | Alltoall, Bruck) => (whole, whole * 2),
+            (Allgather | Alltoall | Gather | Scatter, _) => (none, block),
+            (Broadcast, _) => (none, none),
+        };
+        // Halving receives no more than half of the vector, and its later steps use the same pages.
+        let halves = matches!(self.algorithm, Rabenseifner | HalvingDoubling);
+        costs.allocating(temporary, Bytes(temporary.0 >> u32::from(halves))) + costs.copying(copied)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::Operation::*;
+    use super::*;
+
+    fn every_collective() -> impl Iterator<Item = Collective> {
+        let operations = [Allreduce, Allgather, ReduceScatter, Alltoall, Broadcast, Reduce, Gather, Scatter];
+        let groups = [(1, 1), (2, 1), (3, 3), (6, 2), (7, 1), (8, 4), (15, 3), (16, 16), (32, 4)];
+        let of = move |(operation, algorithm)| {
+            groups.map(|(ranks, per_server)| Collective {
+                operation,
+                algorithm,
+                vector: Bytes(999),
+                ranks,
+                per_server,
+            })
+        };
+        let pairs = operations.into_iter().flat_map(|it| it.algorithms().iter().map(move |&how| (it, how)));
+        pairs.flat_map(of).filter(|collective| collective.algorithm.suits(collective.ranks))
+    }
+
+    #[test]
+    fn each_step_receives_what_is_sent_in_it_and_every_rank_hears_from_all_that_it_must() {
+        for collective in every_collective() {
+            let ranks = collective.ranks as usize;
+            let (mut heard, mut sent) = (Vec::from_iter((0..ranks).map(|rank| BTreeSet::from([rank]))), 0);
+            for number in 0..collective.steps() {
+                let steps =
+                    Vec::from_iter((0..collective.ranks).map(|at| collective.step(at, number).unwrap()));
+                let (before, mut received) = (heard.clone(), vec![0; ranks]);
+                for (step, known) in steps.iter().zip(before) {
+                    for peer in step.peers() {
+                        received[peer as usize] += 1;
+                        heard[peer as usize].extend(&known);
+                        sent += step.size.0;
+                    }
+                }
+                assert!(steps.iter().map(Step::receives).eq(received), "step {number} of {collective:?}");
+            }
+            assert!(collective.step(0, collective.steps()).is_none());
+            let is_whole = match collective.operation {
+                Broadcast | Scatter => heard.iter().all(|known| known.contains(&0)),
+                Reduce | Gather => heard[0].len() == ranks,
+                _ => heard.iter().all(|known| known.len() == ranks),
+            };
+            assert!(is_whole, "{collective:?}");
+            let forecast: f64 = collective.messages().map(|(count, size, _)| count * size.0 as f64).sum();
+            assert_eq!(forecast, sent as f64, "{collective:?}");
+        }
+    }
+}

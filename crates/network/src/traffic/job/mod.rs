@@ -1,0 +1,22 @@
+//! Jobs: ranks that compute, and communicate through collectives and messages. `docs/jobs.md` describes them.
+//!
+//! ```text
+//!  repeated ─┐            ┌─▶ collective ─▶ phase
+//!  training ─┼─▶ program ─▶ rank ─▶ the endpoint
+//!  chakra ───┘            └─▶ account
+//! ```
+
+mod account;
+pub mod chakra;
+mod choice;
+mod collective;
+mod estimate;
+mod pattern;
+mod phase;
+mod program;
+mod rank;
+pub mod repeated;
+pub mod training;
+mod transformer;
+
+pub use self::pattern::Job;

@@ -1,0 +1,153 @@
+//! The exchanges that collectives are made of. Each is a few steps, which any rank can work out by formula.
+
+use warpsim_model::Bytes;
+
+/// Who sends what to whom, among p ranks with a vector of n bytes. A *block* is n/p, rounded up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exchange {
+    /// p − 1 times a block to the next rank.
+    Ring,
+    /// For k = 1 to p − 1: a block to rank r + k.
+    Pairwise,
+    /// A block to every other rank, all in one step.
+    Direct,
+    /// For each power of two d below p: a swap with rank r xor d.
+    Butterfly(Order, Share),
+    /// For d = 1, 2, 4… below p: min(d, p − d) blocks to rank r − d.
+    BruckAllgather,
+    /// For d = 1, 2, 4… below p: the blocks whose numbers have that bit, packed together, to rank r + d.
+    BruckAlltoall,
+    /// The vector, along a binomial tree: for d = 1, 2, 4… ranks r below d are joined to r + d.
+    Binomial(Direction),
+    /// The vector, along a binary tree, a level at a time: rank r is joined to 2r + 1 and 2r + 2.
+    Binary(Direction),
+    /// A block between rank 0 and every other, all in one step.
+    Star(Direction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    NearestFirst,
+    FurthestFirst,
+}
+
+/// What is swapped with a partner at distance d.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Share {
+    /// n.
+    Whole,
+    /// d blocks.
+    MostToFurthest,
+    /// n/2d.
+    MostToNearest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    FromRoot,
+    ToRoot,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Phase {
+    pub exchange: Exchange,
+    pub ranks: u32,
+    pub vector: Bytes,
+    /// Whether what is received is added to the rank's own data.
+    pub reduces: bool,
+}
+
+/// One rank's part in one step.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Part {
+    /// It sends to `sends` ranks, from this one on and wrapping round.
+    pub first_peer: u32,
+    pub sends: u32,
+    pub receives: u32,
+}
+
+impl Phase {
+    pub fn steps(&self) -> u32 {
+        match self.exchange {
+            Exchange::Ring | Exchange::Pairwise => self.ranks - 1,
+            Exchange::Direct | Exchange::Star(_) => (self.ranks > 1).into(),
+            Exchange::Binary(_) => self.ranks.ilog2(),
+            _ => self.ranks.next_power_of_two().ilog2(),
+        }
+    }
+
+    /// The power of two that a step goes by: a distance, or the width of the upper of two levels of a tree.
+    fn power(&self, step: u32) -> u32 {
+        match self.exchange {
+            Exchange::Butterfly(Order::FurthestFirst, _)
+            | Exchange::Binomial(Direction::ToRoot)
+            | Exchange::Binary(Direction::ToRoot) => 1 << (self.steps() - 1 - step),
+            _ => 1 << step,
+        }
+    }
+
+    /// Of each message in a step. It is at least a byte.
+    pub fn size(&self, step: u32) -> Bytes {
+        let p = self.ranks;
+        let blocks = match self.exchange {
+            Exchange::Ring | Exchange::Pairwise | Exchange::Direct | Exchange::Star(_) => 1,
+            Exchange::Butterfly(_, Share::Whole) | Exchange::Binomial(_) | Exchange::Binary(_) => p,
+            Exchange::Butterfly(_, Share::MostToFurthest) => self.power(step),
+            Exchange::Butterfly(_, Share::MostToNearest) => p / 2 / self.power(step),
+            Exchange::BruckAllgather => self.power(step).min(p - self.power(step)),
+            Exchange::BruckAlltoall => {
+                let d = self.power(step);
+                p / (2 * d) * d + (p % (2 * d)).saturating_sub(d)
+            }
+        };
+        Bytes((u128::from(self.vector.0) * u128::from(blocks)).div_ceil(p.into()).max(1) as u64)
+    }
+
+    pub fn part(&self, rank: u32, step: u32) -> Part {
+        let p = self.ranks;
+        let swap = |peer: u32| Part { first_peer: peer % p, sends: 1, receives: 1 };
+        match self.exchange {
+            Exchange::Ring => swap(rank + 1),
+            Exchange::Pairwise => swap(rank + step + 1),
+            Exchange::Direct => Part { first_peer: rank + 1, sends: p - 1, receives: p - 1 },
+            Exchange::Butterfly(..) => swap(rank ^ self.power(step)),
+            Exchange::BruckAllgather => swap(rank + p - self.power(step)),
+            Exchange::BruckAlltoall => swap(rank + self.power(step)),
+            Exchange::Binomial(direction) => {
+                let d = self.power(step);
+                let children = u32::from(rank < d && rank + d < p);
+                direction.part((d..2 * d).contains(&rank).then(|| rank - d), rank + d, children)
+            }
+            Exchange::Binary(direction) => {
+                let (upper, own) = (self.power(step).ilog2(), (rank + 1).ilog2());
+                let children = if own == upper { p.saturating_sub(2 * rank + 1).min(2) } else { 0 };
+                direction.part((own == upper + 1).then(|| (rank - 1) / 2), 2 * rank + 1, children)
+            }
+            Exchange::Star(direction) => {
+                direction.part((rank > 0).then_some(0), 1, if rank == 0 { p - 1 } else { 0 })
+            }
+        }
+    }
+
+    /// How many messages of which size all ranks send together.
+    pub fn messages(&self) -> impl Iterator<Item = (f64, Bytes)> + use<> {
+        let (phase, p) = (*self, f64::from(self.ranks));
+        let (distinct, each) = match self.exchange {
+            Exchange::Ring | Exchange::Pairwise | Exchange::Direct => (self.steps().min(1), p * (p - 1.0)),
+            Exchange::Binomial(_) | Exchange::Binary(_) | Exchange::Star(_) => (self.steps().min(1), p - 1.0),
+            _ => (self.steps(), p),
+        };
+        (0..distinct).map(move |step| (each, phase.size(step)))
+    }
+}
+
+impl Direction {
+    /// The part of a rank that is joined in this step to a parent, or to some consecutive children.
+    fn part(self, parent: Option<u32>, first_child: u32, children: u32) -> Part {
+        let parents = parent.is_some().into();
+        match self {
+            Self::FromRoot => Part { first_peer: first_child, sends: children, receives: parents },
+            Self::ToRoot => Part { first_peer: parent.unwrap_or(0), sends: parents, receives: children },
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What the ranks of a job are to do, as tasks that are handed out when they are ready.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bytes, Portable, Random, Time, Warning};
+
+use super::collective::Collective;
+use crate::state::State;
+
+/// The order of a job's tasks. It makes them one at a time, so a job of any length takes the same memory.
+pub trait Program: Send + Sync {
+    /// How far one rank has got.
+    type Progress: State;
+
+    fn begin(&self, rank: u32) -> Self::Progress;
+
+    /// Takes a task that waits for no other, if there is one. It has a number that none under way at the rank has.
+    fn next(&self, rank: u32, progress: &mut Self::Progress) -> Option<(u32, Task)>;
+
+    /// The task with this number has finished.
+    fn finish(&self, rank: u32, progress: &mut Self::Progress, task: u32);
+
+    /// The rank at a place in a group.
+    fn member(&self, group: Group, place: u32) -> u32 {
+        group.first + place * group.stride
+    }
+
+    /// The size of a collective's next message, for which its algorithm has `planned` this.
+    fn message_size(&self, planned: Bytes, _random: &mut Random) -> Bytes {
+        planned
+    }
+
+    /// The ranks at the ends of a typical message.
+    fn sample_flow(&self, random: &mut Random) -> Option<(u32, u32)>;
+
+    fn warnings(&self) -> Vec<Warning> {
+        Vec::new()
+    }
+
+    /// The memory that it takes, where that is more than a few formulas.
+    fn footprint(&self) -> Bytes {
+        Bytes::ZERO
+    }
+}
+
+/// Messages find their tasks by their tags. Tasks that can be under way at a rank together have different ones.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub enum Task {
+    /// A rank computes one thing at a time, in the order in which they become ready.
+    Compute(Time),
+    /// Each step's messages have the next tag.
+    Collective {
+        collective: Collective,
+        group: Group,
+        place: u32,
+        first_tag: u32,
+    },
+    /// It finishes as it starts.
+    Send {
+        to: u32,
+        size: Bytes,
+        tag: u32,
+    },
+    Receive {
+        tag: u32,
+    },
+}
+
+/// Evenly spaced ranks, or whatever else [`Program::member`] makes of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub struct Group {
+    pub first: u32,
+    pub stride: u32,
+}
