@@ -24,6 +24,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../web/network/throughput.js"),
     include_str!("../web/network/congestion.js"),
     include_str!("../web/network/sizes.js"),
+    include_str!("../web/network/jobs.js"),
     include_str!("../web/network/links.js"),
     include_str!("../web/network/rankings.js"),
     include_str!("../web/network/comparison.js"),

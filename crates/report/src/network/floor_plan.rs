@@ -19,7 +19,7 @@ pub enum FloorPlan {
 }
 
 impl FloorPlan {
-    /// A topology that is not known here is drawn in rows.
+    /// A topology that is not known here, or that has several planes, is drawn in rows.
     pub fn new(topology: Option<&Value>, routers: usize) -> Self {
         let rows = Self::Rows { width: if routers <= 16 { routers } else { (4 * routers).isqrt() } };
         topology.and_then(|topology| Self::shaped(topology, routers)).unwrap_or(rows)
@@ -28,6 +28,9 @@ impl FloorPlan {
     fn shaped(topology: &Value, routers: usize) -> Option<Self> {
         let count = |value: &Value| Some(u32::try_from(value.as_integer()?).ok()?.max(1) as usize);
         let key = |key| count(topology.get(key)?);
+        if key("planes") > Some(1) {
+            return None;
+        }
         match topology.get("kind")?.as_str()? {
             "dragonfly" => Some(Self::Dragonfly { group: key("routers_per_group")?, routers }),
             "fat-tree" => {

@@ -8,6 +8,7 @@ mod latency;
 mod links;
 mod series;
 mod sizes;
+mod timeline;
 mod timetable;
 
 use std::path::Path;
@@ -36,6 +37,7 @@ pub struct Charts {
     series: series::Series,
     sizes: Vec<sizes::SizeClass>,
     timetable: timetable::Timetable,
+    timelines: Vec<timeline::Timeline>,
     links: links::Charts,
     endpoints: endpoints::Slowest,
 }
@@ -60,6 +62,7 @@ impl Charts {
             series: series::read(&table("time_series")?, sample_every, share(POINTS))?,
             sizes: sizes::read(&table("messages")?)?,
             timetable: timetable::Timetable::new(scenario, result),
+            timelines: timeline::read(&table("timeline")?, share(POINTS))?,
             links: links::Charts::new(&links, &plan, share(CELLS)),
             endpoints: endpoints::read(&table("endpoints")?)?,
         })

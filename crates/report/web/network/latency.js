@@ -3,8 +3,11 @@
 /** A statistic of some latencies. A result has zeros for them if none was measured. */
 const measured = (latency, statistic) => (latency.max ? latency[statistic] : null);
 
+const trafficName = (traffic, settings) => settings[`traffic.${traffic}.name`] ?? `traffic ${traffic}`;
+
 function distributionName({ of, traffic }, settings) {
-  return traffic === null ? `${of}s` : `traffic ${traffic} (${settings[`traffic.${traffic}.kind`]})`;
+  if (traffic === null) return `${of}s`;
+  return `${trafficName(traffic, settings)} (${settings[`traffic.${traffic}.kind`]})`;
 }
 
 /** "p99.9", for one in a thousand. */
@@ -53,7 +56,7 @@ function percentilesCard({ result: { network }, settings }) {
     );
   const responses = ({ response_time_ps: times }, traffic) =>
     times && [
-      `response time of traffic ${traffic}`,
+      `response time of ${trafficName(traffic, settings)}`,
       ...["", "", ""],
       ...columns.map((column) => time(measured(times, column))),
     ];
