@@ -109,6 +109,17 @@ def test_the_heat_map_has_each_routers_busiest_link_and_rings_those_that_failed(
     assert len(rings["x"]) == table(folder, "outages")["router"].nunique()
 
 
+def test_each_job_has_its_iteration_time_and_a_timeline_under_its_name(run, report):
+    folder = run("jobs", scenario=ROOT / "examples/two-jobs.toml")
+    page, job = report(folder), network(folder)["traffic"][0]
+    cells = card(page, "Iterations").locator("td").all_text_contents()
+    assert cells[:4] == ["experts (training)", "32", str(job["collectives"]), f"{job['iteration_time_ps'] / 1e6:.3g} µs"]
+    states = [state for rank in traces(page, "Timeline of experts")[0]["z"] for state in rank]
+    computing = sum(state in (1, 2) for state in states) / len(states)
+    assert 1 - computing == pytest.approx(job["exposed_communication_ps"] / job["iteration_time_ps"], abs=0.01)
+    assert len(traces(page, "Timeline of solver")[0]["z"]) == 32
+
+
 def test_hot_spots_begin_with_the_worst_link_and_the_slowest_endpoint(folder, report):
     page, links = report(folder), table(folder, "links")
     worst = links.loc[links["peak_queue_bytes"].idxmax()]

@@ -61,6 +61,34 @@ fn on_ethernet_a_flood_hurts_bystanders_far_more_under_pfc() {
 }
 
 #[test]
+fn on_rails_gradients_stay_in_their_leaves_and_an_iteration_is_shorter() {
+    let [rails, plain] = run_commands_in("examples/rail-cluster.toml");
+    let [short, long] = [&rails, &plain].map(|run| figure(run, "traffic/0/iteration_time_ps"));
+    assert!((1.25..1.35).contains(&(long / short)), "{long} against {short}");
+    assert!(figure(&rails, "mean_hops") < 1.5 && figure(&plain, "mean_hops") == 3.0);
+    assert_eq!(*cell(&rows(&rails, "timeline")[0], "name"), Field::Str("dense".into()));
+}
+
+#[test]
+fn each_of_two_jobs_is_slower_than_it_is_alone() {
+    let [together, experts, solver] = run_commands_in("examples/two-jobs.toml");
+    let slowdown = |job: u32, alone| {
+        let path = format!("traffic/{job}/iteration_time_ps");
+        figure(&together, &path) / figure(alone, &path)
+    };
+    let slowdowns = (slowdown(0, &experts), slowdown(1, &solver));
+    assert!((1.04..1.1).contains(&slowdowns.0) && slowdowns.1 > 1.3, "{slowdowns:?}");
+}
+
+#[test]
+fn the_example_machines_run_without_warnings() {
+    for machine in ["fugaku", "leonardo", "lumi"] {
+        let run = Program::warpsim(&locate(format!("examples/machines/{machine}.toml"))).run("--sequential");
+        assert_eq!((figure(&run, "traffic/0/collectives"), &*run.stderr), (1.0, ""));
+    }
+}
+
+#[test]
 fn the_torus_deadlocks_with_one_virtual_channel() {
     let [two, one] = run_commands_in("examples/torus.toml");
     assert_eq!((figure(&two, "messages/failed"), &*two.stderr), (0.0, ""));
