@@ -68,8 +68,11 @@ const networkView = {
     const hasLinks = links.maps.length > 0;
     return [
       overviewSection(run),
+      jobsSection(run),
       latencySection(run),
+      sizesSection(run),
       throughputSection(run),
+      congestionSection(run),
       section("Link use", hasLinks && [heatMapCard(links.maps), spreadCard(run)]),
       section("Hot spots", congestedLinksCard(links), slowestEndpointsCard(endpoints)),
     ];
