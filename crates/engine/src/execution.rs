@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::kernel::{self, Call, Counters};
-use warpsim_model::{Envelope, Impossible, Key, LpId, Model, Segment, snapshot};
+use warpsim_model::{Context, Envelope, Impossible, Key, LpId, Model, Segment, snapshot};
 
 use crate::current_event::CurrentEvent;
 use crate::diagnostic::Diagnostic;
@@ -62,22 +62,33 @@ impl<M: Model> Process<M> {
     }
 
     /// Runs the handler. If it fails, the state stays as the handler left it.
-    #[inline(never)]
+    #[inline(always)]
     pub fn handle(&mut self, envelope: &Envelope<M::Event>, call: &mut Call<M>) -> Result<(), Impossible> {
         let cx = &mut kernel::context(call, envelope.to, envelope.key, &mut self.counters);
-        CurrentEvent::around(
-            envelope.key,
-            envelope.to,
-            #[inline(always)]
-            || {
-                catch(
-                    "the handler",
-                    #[inline(always)]
-                    || kernel::deliver(&mut self.state, &envelope.event, cx),
-                )?
-            },
-        )
+        deliver(&mut self.state, envelope, cx)
     }
+}
+
+/// The one copy of the handler that events outside a quantum share. Its callers make the context, while the
+/// parts of that are still in their registers.
+#[inline(never)]
+fn deliver<M: Model>(
+    state: &mut M::Lp,
+    envelope: &Envelope<M::Event>,
+    cx: &mut Context<M>,
+) -> Result<(), Impossible> {
+    CurrentEvent::around(
+        envelope.key,
+        envelope.to,
+        #[inline(always)]
+        || {
+            catch(
+                "the handler",
+                #[inline(always)]
+                || kernel::deliver(state, &envelope.event, cx),
+            )?
+        },
+    )
 }
 
 /// How many LPs a layout has.

@@ -47,10 +47,12 @@ impl Lookaheads {
         cause: &Envelope<M::Event>,
         sends: &[Envelope<M::Event>],
     ) -> Result<(), Impossible> {
-        for sent in sends.iter().filter(|sent| sent.to != cause.to) {
-            let enough = self.by_closeness[self.neighbours_of(cause.to).closeness(sent.to)];
+        for sent in sends {
             let delay = sent.key.time() - cause.key.time();
-            if delay < enough.max(model.least_delay()) {
+            let is_short = |closeness: usize| delay < self.by_closeness[closeness].max(model.least_delay());
+            // The first test spares most sends a look at the table, which is seldom in the cache.
+            if is_short(0) && sent.to != cause.to && is_short(self.neighbours_of(cause.to).closeness(sent.to))
+            {
                 self.check_exactly(model, sent, delay)?;
             }
         }

@@ -232,6 +232,16 @@ pub struct Envelope<E> {
     pub event: E,
 }
 
+/// Copies an envelope that has only just been written. It reads each word as it was written, because a wider read
+/// can't be served from the processor's pending writes, and would wait until they had all reached the cache.
+#[inline(always)]
+#[allow(unsafe_code)]
+pub fn copy_fresh<E: Copy>(Envelope { key, to, event }: &Envelope<E>) -> Envelope<E> {
+    // SAFETY: the pointers are references. Volatile reads are the only ones that the compiler never merges.
+    let [time, order] = [&key.time, &key.order].map(|word| unsafe { std::ptr::read_volatile(word) });
+    Envelope { key: Key { time, order }, to: *to, event: *event }
+}
+
 impl<E> Envelope<E> {
     /// The same envelope, round another form of the event.
     #[inline]

@@ -1,6 +1,6 @@
 //! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
-use warpsim_model::kernel::LpSpan;
+use warpsim_model::kernel::{LpSpan, copy_fresh};
 use warpsim_model::{Envelope, Event, Key, LpId, Model, Time};
 
 use super::quantum::CENSUS_EVERY;
@@ -82,7 +82,7 @@ impl<M: Model> Turn<'_, M> {
                 self.block.calendar.push(sent);
             } else {
                 let task = routes.task_of(sent.to);
-                self.output.mail[task].push_event(sent);
+                self.output.mail[task].push_event(&copy_fresh(sent));
                 note_mail(self.output, sent.key, routes.is_link(task));
             }
         }

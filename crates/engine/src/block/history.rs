@@ -15,7 +15,7 @@
 
 use std::collections::VecDeque;
 
-use warpsim_model::kernel::{Call, Effects};
+use warpsim_model::kernel::{Call, Effects, copy_fresh};
 use warpsim_model::{Envelope, Key, Model};
 
 use super::lp::Lp;
@@ -155,7 +155,7 @@ impl<M: Model> History<M> {
         }
         for sent in &effects.sends {
             page.may_prolong_run |= sent.key.time() >= last_real.time();
-            page.sends.push(*sent);
+            page.sends.push(copy_fresh(sent));
         }
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));
         page.steps.push(Step {

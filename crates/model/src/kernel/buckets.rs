@@ -14,6 +14,7 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::ptr::NonNull;
 
+use super::copy_fresh;
 use crate::{Envelope, Key, touch};
 
 /// How many buckets the ring holds. Bucket `b` shares its place with bucket `b + RING`.
@@ -138,7 +139,7 @@ impl<E: Copy> Buckets<E> {
         assert!(self.cursor(TRAP).next != self.landing());
         self.reset(TRAP);
         // SAFETY: the cursor has moved on from the landing place, so that has been written.
-        unsafe { self.landing().read() }
+        copy_fresh(unsafe { &*self.landing() })
     }
 
     /// Gives a list whose cursor has run out a new page.

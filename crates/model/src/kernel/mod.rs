@@ -14,4 +14,5 @@ pub use span::{LpSpan, Neighbours};
 
 pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, recall};
+pub use crate::event::copy_fresh;
 pub use crate::prefetch::prefetch_head;

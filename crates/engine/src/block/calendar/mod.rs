@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use census::Census;
 use sorting::{Sorter, time_digits};
-use warpsim_model::kernel::{Buckets, Quantum, RING, SparePages, as_event};
+use warpsim_model::kernel::{Buckets, Quantum, RING, SparePages, as_event, copy_fresh};
 use warpsim_model::{Credit, Envelope, Event, Key, Time};
 
 /// The most events that one insertion may move, and that one removal may move or look through.
@@ -96,7 +96,10 @@ impl<E: Event> Calendar<E> {
     #[inline(always)]
     pub fn push(&mut self, envelope: &Envelope<E>) {
         self.count_delay(envelope.key, 1);
-        self.file(std::slice::from_ref(envelope));
+        match self.bucket_of(envelope.key) {
+            bucket if self.held().contains(&bucket) => self.events.push(bucket, &copy_fresh(envelope)),
+            _ => self.file_outside(*envelope),
+        }
     }
 
     #[inline]
