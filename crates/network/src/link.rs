@@ -112,7 +112,7 @@ pub struct Links {
     /// What a router adds to the round trip of a credit.
     router_delay: Time,
     largest_packet: u32,
-    /// Whether bandwidths differ, so that a packet may leave a router faster than it came.
+    /// Whether any two differ in bandwidth.
     pub mixed: bool,
 }
 

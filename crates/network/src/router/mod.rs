@@ -40,6 +40,8 @@ pub struct Router {
     first_endpoint_port: u16,
     /// Whether nothing but a lack of credit, its own or that of a packet ahead, can keep a packet from its output.
     cuts_through: bool,
+    /// Whether its own links differ in bandwidth, so that a packet may leave faster than it came.
+    has_mixed_links: bool,
     pub ports: Ports,
     queues: Queues,
     hello: HelloState,
@@ -76,10 +78,12 @@ impl Router {
             Queueing::Voq => Queues::Voq(OutputQueues::new(ports.all.len())),
             Queueing::Fifo => Queues::Fifo(Fifos::new(ports.all.len())),
         };
+        let has_mixed_links = network.links.mixed && ports.differ_in_bandwidth(network);
         Self {
             id,
             first_endpoint_port,
-            cuts_through: network.router.queueing == Queueing::Voq && !network.links.mixed,
+            cuts_through: network.router.queueing == Queueing::Voq && !has_mixed_links,
+            has_mixed_links,
             ports,
             queues,
             hello: HelloState::start(first_endpoint_port, network, cx),
@@ -197,7 +201,7 @@ impl Router {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        if network.links.mixed {
+        if self.has_mixed_links {
             let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
             if lag > Time::ZERO {
                 cx.schedule(lag, Event::Arrival(*arrived));

@@ -10,7 +10,7 @@ use super::per_channel::PerChannel;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::packet::Packet;
-use crate::port::{Hop, Port, PortCounters, excess_credit};
+use crate::port::{Far, Hop, Port, PortCounters, excess_credit};
 use crate::{Context, Network};
 
 /// A packet in an input's buffer, with the way out that it was given.
@@ -77,6 +77,12 @@ impl Ports {
             *owed = owed.checked_sub(bytes).ok_or_else(|| excess(*owed))?;
         }
         self[port].credits.refund(channel.0, bytes, cx).map_err(excess)
+    }
+
+    pub fn differ_in_bandwidth(&self, network: &Network) -> bool {
+        let wired = self.all.iter().filter(|port| port.far != Far::Nothing);
+        let mut bandwidths = wired.map(|port| network.links[port.link].bandwidth);
+        bandwidths.next().is_some_and(|first| bandwidths.any(|other| other != first))
     }
 
     /// How much longer a packet must wait before it leaves by a faster link, for its tail to keep up with
