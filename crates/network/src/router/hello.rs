@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Link, Portable, Time, ensure};
+use warpsim_model::{Impossible, Link, Portable, Time, ensure, prefetch_one};
 
 use super::design::Hello;
 use crate::event::{Event, Greeting};
@@ -102,6 +102,8 @@ pub struct HelloState {
     /// The last greeting heard, by port.
     #[serde(with = "warpsim_model::in_bulk")]
     heard: Vec<u64>,
+    /// Whether it has ever given up on a link. Until then a greeting need not touch its port.
+    has_given_up: bool,
 }
 
 impl HelloState {
@@ -125,6 +127,7 @@ impl HelloState {
             for ((id, port), &heard) in (0..).map(PortId).zip(ports).zip(&self.heard) {
                 let Some(latency) = slower_direction(me, id, network) else { continue };
                 *port.dead() |= self.round >= hello.verdict_round(heard, latency);
+                self.has_given_up |= *port.dead();
             }
             return;
         }
@@ -160,7 +163,15 @@ impl HelloState {
             sequence > *heard,
             "a greeting is out of sequence: number {sequence} came on {id:?} after number {heard}"
         );
-        (*heard, *port.dead()) = (sequence, false);
+        *heard = sequence;
+        if self.has_given_up {
+            *port.dead() = false;
+        }
         Ok(())
+    }
+
+    #[inline]
+    pub fn anticipate_greeting(&self, port: PortId) {
+        self.heard.get(port.index()).map_or((), prefetch_one)
     }
 }

@@ -25,7 +25,7 @@ use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
-use crate::packet::Packet;
+use crate::packet::{Leg, Packet};
 use crate::port::{Far, Hop, Port, PortCounters};
 use crate::scenario::Queueing;
 use crate::state::AnyState;
@@ -240,12 +240,18 @@ impl Router {
                 fetch(packet.input.0);
                 match network.placement.home(packet.destination) {
                     (goal, place) if goal == self.id => fetch(self.first_endpoint_port + place as u16),
-                    (to, _) => {
+                    (goal, _) => {
+                        let to = if packet.leg == Leg::Outbound { packet.waypoint() } else { goal };
                         let previous = Previous { input: packet.input, class: packet.class };
-                        network.topology.sole_hop(self.id, to, previous).inspect(|(port, _)| fetch(port.0));
+                        if to != self.id
+                            && let Some((port, _)) = network.topology.sole_hop(self.id, to, previous)
+                        {
+                            fetch(port.0);
+                        }
                     }
                 }
             }
+            Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),
             _ => {}
         }
     }
