@@ -1,20 +1,25 @@
-//! A random order of some ranks, from a formula and not a table.
+//! A random order of some ranks, from a formula and not a table of them all.
 
 use warpsim_model::{Random, mix};
 
-const ROUNDS: u64 = 8;
+const ROUNDS: usize = 8;
 
 /// A Feistel network over the next even power of two, applied until the result is in range.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Shuffle {
     count: u32,
     half_bits: u32,
-    key: u64,
+    /// For each value of one half of a number: what each round then flips in the other.
+    flips: Box<[[u16; ROUNDS]]>,
 }
 
 impl Shuffle {
     pub fn new(count: u32, random: &mut Random) -> Self {
-        Self { count, half_bits: count.next_power_of_two().ilog2().div_ceil(2), key: random.bits() }
+        let (half_bits, key) = (count.next_power_of_two().ilog2().div_ceil(2), random.bits());
+        let flip =
+            |half: u64, round: usize| (mix(key ^ (round as u64) << 32 ^ half) % (1 << half_bits)) as u16;
+        let flips = (0..1 << half_bits).map(|half| std::array::from_fn(|round| flip(half, round))).collect();
+        Self { count, half_bits, flips }
     }
 
     /// The rank that is at `place` in the order.
@@ -27,14 +32,13 @@ impl Shuffle {
     }
 
     /// Each round undoes itself, so the same rounds in the opposite order are the inverse.
-    fn walk(&self, mut number: u32, round: impl Fn(u64) -> u64) -> u32 {
-        let mask = (1 << self.half_bits) - 1;
+    fn walk(&self, mut number: u32, round: impl Fn(usize) -> usize) -> u32 {
+        let mut halves = [number % (1 << self.half_bits), number >> self.half_bits];
         loop {
             for round in (0..ROUNDS).map(&round) {
-                let (read, written) = if round % 2 == 0 { (0, self.half_bits) } else { (self.half_bits, 0) };
-                number ^=
-                    (mix(self.key ^ round << 32 ^ u64::from(number >> read & mask)) as u32 & mask) << written;
+                halves[1 - round % 2] ^= u32::from(self.flips[halves[round % 2] as usize][round]);
             }
+            number = halves[1] << self.half_bits | halves[0];
             if number < self.count {
                 return number;
             }
