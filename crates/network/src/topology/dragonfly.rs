@@ -116,11 +116,11 @@ impl Dragonfly {
         })
     }
 
-    /// The places of two routers in their groups, and the links from one group to the other if those differ.
+    /// The places of two routers in their groups, whether those are the same, and the links from one to the other.
     #[inline(always)]
-    fn locate(&self, at: RouterId, to: RouterId) -> ([u32; 2], bool, Bundle) {
+    fn locate(&self, at: RouterId, to: RouterId) -> Option<([u32; 2], bool, Bundle)> {
         let ((group, here), (goal, there)) = (self.group_size.split(at.0), self.group_size.split(to.0));
-        ([here, there], group == goal, self.bundles[(goal + self.groups - group) as usize])
+        Some(([here, there], group == goal, *self.bundles.get((goal + self.groups - group) as usize)?))
     }
 
     #[inline(always)]
@@ -140,7 +140,7 @@ impl Dragonfly {
     /// The sole hop, if there is one, where several links join two groups.
     #[inline(never)]
     fn sole_of_parallel(&self, at: RouterId, to: RouterId, class: u8) -> Option<(PortId, u8)> {
-        let (places, is_local, bundle) = self.locate(at, to);
+        let (places, is_local, bundle) = self.locate(at, to)?;
         let Exits { own_port, left, helper, .. } = self.exits(places, bundle);
         let is_global = !is_local & (left > 0);
         let is_sole = is_local | ((is_global != helper.is_some()) & (left <= self.group_size.get()));
@@ -169,7 +169,9 @@ impl Topology for Dragonfly {
     }
 
     fn next_hops(&self, trip: Trip) -> PortSet {
-        let (places, is_local, bundle) = self.locate(trip.at, trip.to);
+        let Some((places, is_local, bundle)) = self.locate(trip.at, trip.to) else {
+            return PortSet::default();
+        };
         if is_local {
             return PortSet::only(PortId(places[1] as u16));
         }
@@ -192,14 +194,14 @@ impl Topology for Dragonfly {
         if self.global_links.parallel() > 1 {
             return self.sole_of_parallel(at, to, previous.class);
         }
-        let ([here, there], is_local, Bundle { gateway, port, .. }) = self.locate(at, to);
+        let ([here, there], is_local, Bundle { gateway, port, .. }) = self.locate(at, to)?;
         let is_global = u32::from(gateway) == here;
         let output = select(is_local, there as u16, select(is_global, port, gateway));
         Some((PortId(output), previous.class | u8::from(is_global)))
     }
 
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
-        let (places, is_local, bundle) = self.locate(from, to);
+        let (places, is_local, bundle) = self.locate(from, to)?;
         let Exits { left, is_direct, helper, .. } = self.exits(places, bundle);
         let across = 3 - u32::from((left > 0) | helper.is_some()) - u32::from(is_direct);
         Some(select(is_local, (from != to).into(), across))
