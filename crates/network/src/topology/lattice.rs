@@ -23,9 +23,38 @@ pub struct Lattice {
     /// Those longer than one router. The first varies fastest.
     pub axes: Vec<Axis>,
     pub link: LinkKind,
-    /// By the difference of two routers' numbers, the first dimension in which they differ. They agree up to an axis
-    /// if that difference is a multiple of its `stride`.
-    first_dimensions: Vec<u8>,
+    first_dimensions: FirstDimensions,
+}
+
+/// By the difference of two routers' numbers, the first dimension in which they differ. They agree up to an axis if
+/// that difference is a multiple of its `stride`.
+///
+/// One table of all differences would not stay in the cache, so there is one for each of two digits.
+struct FirstDimensions {
+    /// The stride of an axis in the middle.
+    base: Divisor,
+    /// For a digit of zero they have `u8::MAX`.
+    low: Vec<u8>,
+    high: Vec<u8>,
+}
+
+impl FirstDimensions {
+    fn new(axes: &[Axis], routers: u32) -> Self {
+        let base =
+            axes.iter().map(|axis| axis.stride).min_by_key(|stride| stride + routers / stride).unwrap_or(1);
+        let first = |difference: u32| {
+            let last_agreed = axes.iter().rposition(|axis| difference.is_multiple_of(axis.stride));
+            last_agreed.filter(|_| difference > 0).map_or(u8::MAX, |dimension| dimension as u8)
+        };
+        let high = (0..routers).step_by(base as usize).map(first).collect();
+        Self { base: Divisor::new(base), low: (0..base).map(first).collect(), high }
+    }
+
+    #[inline(always)]
+    fn of(&self, difference: u32) -> Option<usize> {
+        let (high, low) = self.base.split(difference);
+        Some((*self.low.get(low as usize)?).min(*self.high.get(high as usize)?).into())
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -90,14 +119,7 @@ impl Lattice {
             stride *= length;
             first_port += ports(length);
         }
-        let mut first_dimensions = vec![u8::MAX; routers as usize];
-        for (dimension, axis) in (0..).zip(&axes) {
-            first_dimensions
-                .iter_mut()
-                .step_by(axis.stride as usize)
-                .skip(1)
-                .for_each(|first| *first = dimension);
-        }
+        let first_dimensions = FirstDimensions::new(&axes, routers);
         Ok((Self { axes, link: blueprint.link_if(routers > 1, Tier::Local)?, first_dimensions }, shape))
     }
 
@@ -129,7 +151,7 @@ impl Lattice {
     /// The first dimension in which two routers differ, found with no branch that depends on the routers.
     #[inline(always)]
     pub fn first_offset(&self, at: RouterId, to: RouterId) -> Option<Offset> {
-        let dimension = usize::from(*self.first_dimensions.get(at.0.abs_diff(to.0) as usize)?);
+        let dimension = self.first_dimensions.of(at.0.abs_diff(to.0))?;
         let axis = *self.axes.get(dimension)?;
         Some(Offset { dimension, axis, here: axis.coordinate(at.0), there: axis.coordinate(to.0) })
     }
