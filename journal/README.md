@@ -32,6 +32,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Moving work: slow hosts, uneven load and busy neighbours](balance.md)
 - [A routing rule in one file](routing-rules.md) (replaced)
 - [Kinds that another crate can add](kinds.md)
+- [Hops that have a choice, or have to wait](congested-hops.md)
 - [One comment for the editor, the reference and the error](schema.md)
 - [Not misleading the user: ignored keys, failed runs and the progress bar](not-misleading.md)
 - [Verdicts that depend on the scenario alone, and mistakes that a model can't make](verdicts.md)
