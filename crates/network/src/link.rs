@@ -114,7 +114,7 @@ pub struct Links {
     largest_packet: u32,
     /// No link of an endpoint is faster than this, which is all that its host can keep up with.
     pub endpoint_limit: Bandwidth,
-    /// Whether bandwidths differ, so that a packet may leave a router faster than it came.
+    /// Whether any two differ in bandwidth.
     pub mixed: bool,
 }
 

@@ -25,7 +25,7 @@ use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
-use crate::packet::Packet;
+use crate::packet::{Leg, Packet};
 use crate::port::{Far, Hop, Port, PortCounters};
 use crate::scenario::Queueing;
 use crate::state::AnyState;
@@ -40,6 +40,8 @@ pub struct Router {
     first_endpoint_port: u16,
     /// Whether nothing but a lack of credit, its own or that of a packet ahead, can keep a packet from its output.
     cuts_through: bool,
+    /// Whether its own links differ in bandwidth, so that a packet may leave faster than it came.
+    has_mixed_links: bool,
     plane: u8,
     pub ports: Ports,
     queues: Queues,
@@ -78,10 +80,12 @@ impl Router {
             Queueing::Voq => Queues::Voq(OutputQueues::new(ports.all.len())),
             Queueing::Fifo => Queues::Fifo(Fifos::new(ports.all.len())),
         };
+        let has_mixed_links = network.links.mixed && ports.differ_in_bandwidth(network);
         Self {
             id,
             first_endpoint_port,
-            cuts_through: network.router.queueing == Queueing::Voq && !network.links.mixed,
+            cuts_through: network.router.queueing == Queueing::Voq && !has_mixed_links,
+            has_mixed_links,
             plane,
             ports,
             queues,
@@ -200,7 +204,7 @@ impl Router {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        if network.links.mixed {
+        if self.has_mixed_links {
             let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
             if lag > Time::ZERO {
                 cx.schedule(lag, Event::Arrival(*arrived));
@@ -239,12 +243,18 @@ impl Router {
                 fetch(packet.input.0);
                 match network.placement.home_in(self.plane, packet.destination) {
                     (goal, place) if goal == self.id => fetch(self.first_endpoint_port + place as u16),
-                    (to, _) => {
+                    (goal, _) => {
+                        let to = if packet.leg == Leg::Outbound { packet.waypoint() } else { goal };
                         let previous = Previous { input: packet.input, class: packet.class };
-                        network.topology.sole_hop(self.id, to, previous).inspect(|(port, _)| fetch(port.0));
+                        if to != self.id
+                            && let Some((port, _)) = network.topology.sole_hop(self.id, to, previous)
+                        {
+                            fetch(port.0);
+                        }
                     }
                 }
             }
+            Event::Greeting(Greeting { port, .. }) => self.hello.anticipate_greeting(port),
             _ => {}
         }
     }
