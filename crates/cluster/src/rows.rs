@@ -13,7 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_bytes::ByteBuf;
 use tokio::sync::mpsc;
 use warpsim_catalog::PieceRange;
-use warpsim_model::Rows;
+use warpsim_model::kernel::Rows;
 use warpsim_recovery::{Failure, HostId, Plan};
 use warpsim_rows::{CELLS_IN_A_PIECE, Sorter};
 use warpsim_runtime::RowBatch;

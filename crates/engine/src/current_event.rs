@@ -5,7 +5,8 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use warpsim_model::{Key, LpId, Model};
+use warpsim_model::kernel::Key;
+use warpsim_model::{LpId, Model};
 
 /// The two halves of an event's key, and then a count of calls beside one more than the event's LP.
 /// Between calls, that LP is zero. A reading is sound only if the writer is stuck or dead.

@@ -1,7 +1,8 @@
 //! What a designer is told when a run halts.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Envelope, Impossible, LpId, Model, Time};
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{Impossible, LpId, Model, Time};
 
 use crate::panics::attempt;
 

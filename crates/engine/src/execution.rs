@@ -3,8 +3,8 @@
 //! An engine runs an event by [`Process::execute`], and by [`Process::handle`] alone only to coast forward.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::kernel::{self, Call, Counters};
-use warpsim_model::{Context, Envelope, Impossible, Key, LpId, Model, Segment, snapshot};
+use warpsim_model::kernel::{self, Call, Counters, Envelope, Key, snapshot};
+use warpsim_model::{Context, Impossible, LpId, Model, Segment};
 
 use crate::current_event::CurrentEvent;
 use crate::diagnostic::Diagnostic;

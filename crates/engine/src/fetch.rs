@@ -2,7 +2,8 @@
 
 use std::borrow::Borrow;
 
-use warpsim_model::{Envelope, LpId, Model, prefetch_one};
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{LpId, Model, prefetch_one};
 
 use crate::execution::Process;
 use crate::panics::hook;

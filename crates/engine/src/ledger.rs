@@ -4,7 +4,8 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credit, Envelope, Event, LpId, Model, Output, Statistics, Summary, Time};
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{Credit, Event, LpId, Model, Output, Statistics, Summary, Time};
 
 use crate::diagnostic::Diagnostic;
 use crate::panics::{catch, hook, silence_model_panics};

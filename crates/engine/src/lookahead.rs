@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use warpsim_model::kernel::Neighbours;
-use warpsim_model::{Envelope, Impossible, LpId, Model, Segment, Time, impossible};
+use warpsim_model::kernel::{Envelope, Neighbours};
+use warpsim_model::{Impossible, LpId, Model, Segment, Time, impossible};
 
 use crate::panics::hook;
 

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use warpsim_model::kernel::{Call, Effects};
-use warpsim_model::{Envelope, Event, Impossible, Key, LpId, Model, Rows, Time};
+use warpsim_model::kernel::{Call, Effects, Envelope, Key, Rows};
+use warpsim_model::{Event, Impossible, LpId, Model, Time};
 
 use crate::execution::{Process, count_lps};
 use crate::fetch::fetch_ahead;

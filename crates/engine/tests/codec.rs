@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::{Codec, Dictionary, Entry, Malformed};
-use warpsim_model::{Credit, Envelope, Event, Key, LpId, Packed, Portable, mix};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Credit, Event, LpId, Packed, Portable, mix};
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 enum Sample {

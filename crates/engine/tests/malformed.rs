@@ -8,10 +8,9 @@ use warpsim_engine::gvt::{Grid, Report};
 use warpsim_engine::partition::{Partition, Shape};
 use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Options, Pool, Shard, Step, Worker};
 use warpsim_engine::{Entry, Malformed};
-use warpsim_model::kernel::{Counters, Neighbours};
+use warpsim_model::kernel::{Counters, Envelope, Key, Neighbours};
 use warpsim_model::{
-    Context, Credit, Distribution, Envelope, Event, Impossible, Key, LpId, Model, Output, Packed, Portable,
-    Segment, Time,
+    Context, Credit, Distribution, Event, Impossible, LpId, Model, Output, Packed, Portable, Segment, Time,
 };
 
 /// Two LPs, of which the second sends the first one event.

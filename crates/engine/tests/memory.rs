@@ -6,7 +6,8 @@ use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::{Optimism, Options, Step, Tuning, Worker};
-use warpsim_model::{Bytes, Context, Envelope, Event, Impossible, Key, LpId, Model, Portable, Segment, Time};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Bytes, Context, Event, Impossible, LpId, Model, Portable, Segment, Time};
 
 const CALLS: u64 = 2000;
 const ECHOES: u64 = 10;

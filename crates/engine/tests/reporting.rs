@@ -7,7 +7,8 @@ use peer::{Peer, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::{Optimism, Options, Tuning, Worker};
-use warpsim_model::{Context, Event, Impossible, Key, Model, Portable, Segment, Time};
+use warpsim_model::kernel::Key;
+use warpsim_model::{Context, Event, Impossible, Model, Portable, Segment, Time};
 
 const LOOKAHEAD: Time = Time(10);
 

@@ -79,7 +79,7 @@
 //! Workers are forked, and have one thread each. Rayon's parallel iterators work there, on that thread. A `build` that
 //! leaves a thread of its own running, or a handler that waits for ever, ends the run with exit status 1 and advice.
 //!
-//! Other mistakes can't change a result. No two events can have one [key](Key), and [`Statistics`] can't
+//! Other mistakes can't change a result. No two events can have one place in the order, and [`Statistics`] can't
 //! depend on order. An event that crosses a seam of the [layout](Model::layout) faster than the seam's
 //! lookahead halts every run with the same diagnostic, and so does a panic in `start`, `handle`, `tally`,
 //! `finish` or `conclude`. A panic in any other code of the model's, such as `anticipate` or an event's `Hash`, is no
@@ -107,27 +107,27 @@ mod random;
 mod rows;
 mod scenario;
 mod schema;
-pub mod snapshot;
+mod snapshot;
 mod statistics;
 mod units;
 
 pub use context::{Context, Link};
 pub use credits::{Credit, Credits};
-pub use event::{Envelope, Event, Key, LpId};
+use event::{Envelope, Key};
+pub use event::{Event, LpId};
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
-pub use output::{Cell, Column, ColumnKind, Output, Shares, Summary, Table, TableId};
+pub use output::{Cell, Column, Output, Summary, Table, TableId};
 pub use packed::Packed;
 pub use portable::Portable;
-pub use prefetch::{prefetch, prefetch_end, prefetch_one, touch};
+pub use prefetch::{prefetch, prefetch_one, touch};
 pub use random::{Random, mix};
-pub use rows::{Rows, TableSize};
+use rows::{Rows, TableSize};
 pub use scenario::{FromScenario, Inputs, Invalid, Malformed, SharedBytes, Warning};
 pub use schema::schema_of;
-pub use schemars::Schema;
 pub use snapshot::in_bulk;
 pub use statistics::{
-    Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Sealed, Series, Set, Statistics, Sum, Total,
+    Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Series, Set, Statistics, Sum, Total,
 };
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;

@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use schemars::Schema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 
-use crate::{Bytes, Model, Schema};
+use crate::{Bytes, Model};
 
 /// A model that the command line can run.
 pub trait FromScenario: Model {

@@ -1,7 +1,8 @@
 //! From a scenario to a [`Network`], and how large that is.
 
+use schemars::Schema;
 use serde_json::{Value, json};
-use warpsim_model::{Bandwidth, Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, Warning, schema_of};
+use warpsim_model::{Bandwidth, Bytes, FromScenario, Inputs, Invalid, Malformed, Warning, schema_of};
 
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::Frame;

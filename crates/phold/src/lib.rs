@@ -3,11 +3,11 @@
 //! A fixed population of events hops among LPs that have no state. Each event schedules one more,
 //! at its own LP or a random one, so the run measures the engine and nothing else.
 
-use schemars::JsonSchema;
+use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{
     Bytes, Column, Context, Event, FromScenario, Impossible, Inputs, Invalid, LpId, Model, Output, Portable,
-    Schema, Segment, Table, TableId, Time, schema_of,
+    Segment, Table, TableId, Time, schema_of,
 };
 
 /// PHOLD, the usual benchmark of parallel simulators: a fixed population of events hops among LPs.

@@ -15,7 +15,8 @@ mod sorter;
 
 use rayon::prelude::*;
 use serde_bytes::ByteBuf;
-use warpsim_model::{Rows, Table, TableId};
+use warpsim_model::kernel::Rows;
+use warpsim_model::{Table, TableId};
 
 pub use sorter::{SortedTable, Sorter};
 

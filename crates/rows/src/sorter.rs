@@ -4,7 +4,8 @@ use std::io;
 use std::path::Path;
 
 use serde_bytes::Bytes;
-use warpsim_model::{Cell, Rows, Table};
+use warpsim_model::kernel::Rows;
+use warpsim_model::{Cell, Table};
 
 use crate::block::damaged;
 use crate::merge::{Limits, Runs};

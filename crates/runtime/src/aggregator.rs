@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 
 use warpsim_engine::worker::{Checkpoint, Shard};
-use warpsim_model::{Rows, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Rows;
 
 use crate::control::WorkerMessage;
 use crate::{PoolEvent, RowBatch, WorkerResult, WorkerStats};

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Options};
 use warpsim_engine::{Diagnostic, Load};
-use warpsim_model::{Rows, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Rows;
 
 use crate::waiting::CorePolicy;
 use crate::{Job, PausePoint, Progress, WorkerResult, WorkerStats};

@@ -7,7 +7,8 @@ use serde_bytes::ByteBuf;
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::Checkpoint;
 use warpsim_engine::{Diagnostic, Load};
-use warpsim_model::{Rows, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Rows;
 
 use crate::{Starvation, Usage, WorkerStats};
 

@@ -8,7 +8,8 @@ use warpsim_engine::current_event::Call;
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::worker::Shard;
 use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
-use warpsim_model::{Model, Rows, Segment, Shares, Statistics, Summary, Table, TableId, TableSize, Time};
+use warpsim_model::kernel::{Rows, Shares, TableSize};
+use warpsim_model::{Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::Template;
 use crate::shared::SharedHeap;

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{Publication, Settings};
-use warpsim_model::{Rows, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Rows;
 use warpsim_runtime::{Conclusion, Simulation, Verdict};
 use warpsim_store::{DataFile, FileId};
 

@@ -15,7 +15,8 @@ use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedW
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 use warpsim_cluster::{Publication, draft_of};
-use warpsim_model::{Cell, ColumnKind, Shares, TableId};
+use warpsim_model::kernel::{ColumnKind, Shares};
+use warpsim_model::{Cell, TableId};
 use warpsim_rows::{SortedTable, Sorter};
 use warpsim_runtime::Conclusion;
 

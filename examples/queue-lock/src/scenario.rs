@@ -1,8 +1,8 @@
 //! The keys of a scenario, and the checks on them.
 
-use schemars::JsonSchema;
+use schemars::{JsonSchema, Schema};
 use serde::Deserialize;
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Schema, Time, schema_of};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Time, schema_of};
 
 /// Nodes that take turns with one lock.
 #[derive(Deserialize, JsonSchema)]

@@ -4,7 +4,8 @@
 //! *unconfirmed*, until it has run again or is cancelled itself, and only what it does not repeat is
 //! cancelled. GVT needs no word of them: their cause is pending, and so holds it back.
 
-use warpsim_model::{Envelope, Key, LpId, Model};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{LpId, Model};
 
 use super::Turn;
 use super::rollback::Cause;

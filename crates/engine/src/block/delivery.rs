@@ -1,7 +1,7 @@
 //! Getting events to their LPs: into the block's own queues, or by mail to another task.
 
-use warpsim_model::kernel::{LpSpan, copy_fresh};
-use warpsim_model::{Envelope, Event, Key, LpId, Model, Time};
+use warpsim_model::kernel::{Envelope, Key, LpSpan, copy_fresh};
+use warpsim_model::{Event, LpId, Model, Time};
 
 use super::quantum::CENSUS_EVERY;
 use super::{Turn, Workspace};

@@ -1,6 +1,7 @@
 //! Committing what speculation got right, and keeping the rest within the memory limit.
 
-use warpsim_model::{Key, Model, Output, Time};
+use warpsim_model::kernel::Key;
+use warpsim_model::{Model, Output, Time};
 
 use super::Turn;
 

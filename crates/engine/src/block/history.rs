@@ -15,8 +15,8 @@
 
 use std::collections::VecDeque;
 
-use warpsim_model::kernel::{Call, Effects, copy_fresh};
-use warpsim_model::{Envelope, Key, Model};
+use warpsim_model::Model;
+use warpsim_model::kernel::{Call, Effects, Envelope, Key, copy_fresh};
 
 use super::lp::Lp;
 use super::page::{Before, Ends, LINES, Mark, Page, Status, Step};

@@ -49,8 +49,8 @@ use lp::Lp;
 use quantum_room::QuantumRoom;
 pub(crate) use saving_time::SavingTime;
 use unconfirmed::LazyCancellation;
-use warpsim_model::kernel::{Call, Effects};
-use warpsim_model::{Envelope, Impossible, Key, LpId, Model, Output, Time};
+use warpsim_model::kernel::{Call, Effects, Envelope, Key};
+use warpsim_model::{Impossible, LpId, Model, Output, Time};
 
 use crate::execution::Process;
 use crate::panics::hook;

@@ -1,6 +1,7 @@
 //! A page of the [history](super::history): a few steps, with all that they saved, sent and observed.
 
-use warpsim_model::{Envelope, Event, Key, Model};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Event, Model};
 
 use crate::Ledger;
 

@@ -13,8 +13,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::panic::{self, AssertUnwindSafe};
 
-use warpsim_model::kernel::{self, Call, EarlyCredits, LpSpan, as_event};
-use warpsim_model::{Credit, Envelope, Event, Impossible, Key, LpId, Model, Time};
+use warpsim_model::kernel::{self, Call, EarlyCredits, Envelope, Key, LpSpan, as_event};
+use warpsim_model::{Credit, Event, Impossible, LpId, Model, Time};
 
 use super::calendar::Taken;
 use super::calendar::sorting::{Ticket, digit_bits, time_digits};

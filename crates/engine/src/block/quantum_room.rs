@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use warpsim_model::{Credit, Envelope, Key};
+use warpsim_model::Credit;
+use warpsim_model::kernel::{Envelope, Key};
 
 use super::calendar::sorting::Sorter;
 

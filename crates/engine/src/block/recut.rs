@@ -6,7 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use warpsim_model::{Key, Model, Time};
+use warpsim_model::kernel::Key;
+use warpsim_model::{Model, Time};
 
 use super::lp::Lp;
 use super::{Block, Turn};

@@ -1,7 +1,7 @@
 //! Undoing events.
 
-use warpsim_model::kernel::Call;
-use warpsim_model::{Key, LpId, Model};
+use warpsim_model::kernel::{Call, Key};
+use warpsim_model::{LpId, Model};
 
 use super::page::Status;
 use super::{Turn, Workspace};

@@ -3,8 +3,8 @@
 //! Nearly all run in [quanta](super::quantum). They run one at a time, here, where an LP may have to go back, where the
 //! run may be about to end, and where the lookahead is too short for a quantum to pay.
 
-use warpsim_model::kernel::Call;
-use warpsim_model::{Envelope, Event, Impossible, Model};
+use warpsim_model::kernel::{Call, Envelope};
+use warpsim_model::{Event, Impossible, Model};
 
 use super::calendar::Taken;
 use super::{Turn, Workspace};

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use warpsim_model::{Envelope, Event, Key, Model, Output, Time};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Event, Model, Output, Time};
 
 use super::{Lp, Turn};
 use crate::execution::Process;

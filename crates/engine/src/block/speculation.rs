@@ -1,6 +1,7 @@
 //! Running events that may have to be undone.
 
-use warpsim_model::{Envelope, Event, Model};
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{Event, Model};
 
 use super::page::{Before, Mark, Status};
 use super::rollback::Cause;

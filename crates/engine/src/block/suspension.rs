@@ -4,7 +4,8 @@
 //! after that *trigger* without running it, until a [rollback](super::rollback) wakes it. If nothing
 //! before the trigger is left to run, the bug is real, and the run halts.
 
-use warpsim_model::{Envelope, Impossible, Key, LpId, Model};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Impossible, LpId, Model};
 
 use super::page::{Before, Status};
 use super::{Block, Turn};

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use warpsim_model::{Envelope, Event, Key, LpId};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Event, LpId};
 
 use crate::wire;
 

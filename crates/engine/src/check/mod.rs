@@ -10,8 +10,8 @@ mod start;
 use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use warpsim_model::kernel::{Call, Effects};
-use warpsim_model::{Envelope, Event, Impossible, LpId, Model, Output, Time, impossible, snapshot};
+use warpsim_model::kernel::{Call, Effects, Envelope, snapshot};
+use warpsim_model::{Event, Impossible, LpId, Model, Output, Time, impossible};
 
 use self::behaviour::{Behaviour, save};
 use crate::execution::{Process, count_lps};

@@ -1,7 +1,7 @@
 //! Checks that `start` depends only on the model and on its LP, since each worker starts only some of the LPs.
 
-use warpsim_model::kernel::{self, Call, Counters};
-use warpsim_model::{Impossible, Key, LpId, Model, impossible};
+use warpsim_model::kernel::{self, Call, Counters, Key};
+use warpsim_model::{Impossible, LpId, Model, impossible};
 
 use super::behaviour::{Behaviour, save};
 use crate::execution::Process;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use warpsim_model::Key;
+use warpsim_model::kernel::Key;
 
 use super::grid::Grid;
 use super::report::Report;

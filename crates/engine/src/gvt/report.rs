@@ -1,7 +1,8 @@
 //! What workers and hosts tell each other in a round of GVT.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Key, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Key;
 
 /// What some workers have to say in a round. Reports merge in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

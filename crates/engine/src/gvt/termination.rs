@@ -2,7 +2,8 @@
 //!
 //! Every host sees the same reports and draws the same conclusions, so nobody has to announce them.
 
-use warpsim_model::{Key, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Key;
 
 use super::report::Report;
 use crate::wire::Malformed;

@@ -3,7 +3,8 @@
 //! A worker has a mailbox for every task. What it puts there in one round is read in the next, straight
 //! from its memory, by whichever worker runs that task.
 
-use warpsim_model::{Credit, Envelope, Key, LpId, prefetch_end, touch};
+use warpsim_model::kernel::{Envelope, Key, prefetch_end};
+use warpsim_model::{Credit, LpId, touch};
 
 /// A mailbox keeps room for so many events however few it had.
 const SPARE_ROOM: usize = 256;

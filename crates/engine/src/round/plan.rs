@@ -1,7 +1,8 @@
 //! What goes into a round on one host, and what comes out of it.
 
 use crossbeam_utils::CachePadded;
-use warpsim_model::{Key, Model};
+use warpsim_model::Model;
+use warpsim_model::kernel::Key;
 
 use super::mail::Mailbox;
 use super::routes::Routes;

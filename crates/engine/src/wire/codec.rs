@@ -7,7 +7,8 @@
 
 use std::array::from_fn;
 
-use warpsim_model::{Envelope, Event, Packed};
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{Event, Packed};
 use zerocopy::transmute;
 
 use super::append::append;

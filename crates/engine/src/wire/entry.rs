@@ -1,7 +1,8 @@
 //! What a batch holds, and what can be wrong with one.
 
 use serde::Serialize;
-use warpsim_model::{Credit, Envelope, Key};
+use warpsim_model::Credit;
+use warpsim_model::kernel::{Envelope, Key};
 
 /// What one host sends another.
 #[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]

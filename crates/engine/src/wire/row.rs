@@ -7,7 +7,8 @@
 //! The first two name the entry's *link*, so a model has only as many as it has pairs of neighbours.
 //! A key's depth is nearly always zero, and goes above the two LPs.
 
-use warpsim_model::{Envelope, Key, LpId, Packed};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{LpId, Packed};
 
 /// The columns that name the link, and those that all rows have.
 pub(super) const LINK_COLUMNS: usize = 2;

@@ -4,7 +4,8 @@
 
 use std::time::Instant;
 
-use warpsim_model::{Key, Model, Time, prefetch_one};
+use warpsim_model::kernel::Key;
+use warpsim_model::{Model, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
 use super::window::Window;

@@ -3,7 +3,8 @@
 //! A *frame* is any number of [batches](crate::wire), then perhaps a GVT report, then that report's length in one byte.
 
 use rustc_hash::FxHashSet;
-use warpsim_model::{Envelope, Event, Key, Model, Time};
+use warpsim_model::kernel::{Envelope, Key};
+use warpsim_model::{Event, Model, Time};
 
 use crate::gvt::{Grid, Report};
 use crate::round::mail::{AntiMessage, Mailbox};

@@ -34,7 +34,8 @@ pub use link::{NoPeers, Transport};
 pub use pool::Pool;
 use pool::Task;
 use review::Review;
-use warpsim_model::{Key, Model, Rows};
+use warpsim_model::Model;
+use warpsim_model::kernel::{Key, Rows};
 
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};

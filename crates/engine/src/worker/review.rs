@@ -1,6 +1,7 @@
 //! Carries out what the [balancer](super::balancer) plans, between two rounds.
 
-use warpsim_model::{Key, Model};
+use warpsim_model::Model;
+use warpsim_model::kernel::Key;
 
 use super::balancer::Part;
 use super::coordinator::Coordinator;

@@ -6,7 +6,8 @@ use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::{HostPlan, Partition};
 use warpsim_engine::worker::{Activity, Checkpoint, Outcome, Pool};
 use warpsim_engine::{Diagnostic, Ledger};
-use warpsim_model::{LpId, Model, Random, Rows, Time};
+use warpsim_model::kernel::Rows;
+use warpsim_model::{LpId, Model, Random, Time};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Activity, Checkpoint, Demand, Outcome, Pool, Step, Worker};
-use warpsim_model::{Random, Rows, Time};
+use warpsim_model::kernel::Rows;
+use warpsim_model::{Random, Time};
 
 use crate::coverage::{Coverage, Situation};
 use crate::network::{Access, Port};

@@ -1,6 +1,7 @@
 //! Telling a slow run from one that is stuck.
 
-use warpsim_model::{Key, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Key;
 
 /// The run's GVT must move within so many of its rounds.
 const PATIENCE_ROUNDS: u64 = 8;

@@ -3,7 +3,8 @@
 use warpsim_engine::sequential::{self, Pause, Sequential};
 use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_engine::{Diagnostic, Ledger, Totals, count_lps};
-use warpsim_model::{LpId, Model, Random, Rows, TableId, Time};
+use warpsim_model::kernel::Rows;
+use warpsim_model::{LpId, Model, Random, TableId, Time};
 
 use crate::cluster::{Cluster, Deployment, Milestone};
 use crate::coverage::{Coverage, Situation};

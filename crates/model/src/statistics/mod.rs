@@ -114,7 +114,7 @@ macro_rules! statistics {
             $($(#[$field_meta])* $field_visibility $field: $crate::Total<$accumulator>,)*
         }
 
-        impl $crate::Sealed for $name {}
+        impl $crate::kernel::Sealed for $name {}
 
         impl $crate::Statistics for $name {
             type Total = $total;

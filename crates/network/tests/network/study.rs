@@ -6,7 +6,8 @@ use std::io;
 use serde_json::Value;
 use toml::Table;
 use warpsim_engine::{Diagnostic, Ledger, Totals, check, sequential};
-use warpsim_model::{FromScenario, Inputs, Invalid, Model, Shares, TableId};
+use warpsim_model::kernel::Shares;
+use warpsim_model::{FromScenario, Inputs, Invalid, Model, TableId};
 use warpsim_network::Network;
 
 /// A full packet takes 100 ns on any link: 1,250 bytes at 100 Gbps.

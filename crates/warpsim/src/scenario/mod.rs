@@ -28,7 +28,7 @@ use miette::Severity;
 pub(crate) use overrides::Override;
 use serde_json::Value;
 use settings::Settings;
-use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, Schema, SharedBytes};
+use warpsim_model::{Bytes, FromScenario, Inputs, Invalid, Malformed, SharedBytes};
 use warpsim_runtime::{CompiledFiles, Job, Simulation};
 
 use crate::arguments::Source;
@@ -98,7 +98,7 @@ impl ModelKind {
 }
 
 fn schema_of<M: FromScenario>() -> Value {
-    M::schema().map_or(Value::Null, Schema::to_value)
+    M::schema().map_or(Value::Null, |schema| schema.to_value())
 }
 
 /// A scenario that has been read and found valid.

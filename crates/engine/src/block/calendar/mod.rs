@@ -15,8 +15,8 @@ use std::ops::Range;
 
 use census::Census;
 use sorting::{Sorter, time_digits};
-use warpsim_model::kernel::{Buckets, Quantum, RING, SparePages, as_event, copy_fresh};
-use warpsim_model::{Credit, Envelope, Event, Key, Time};
+use warpsim_model::kernel::{Buckets, Envelope, Key, Quantum, RING, SparePages, as_event, copy_fresh};
+use warpsim_model::{Credit, Event, Time};
 
 /// The most events that one insertion may move, and that one removal may move or look through.
 const MOST_MOVED: usize = 64;

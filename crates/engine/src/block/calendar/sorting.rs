@@ -2,7 +2,7 @@
 //!
 //! The events stay where they are. What is sorted is a [`Ticket`] for each.
 
-use warpsim_model::Envelope;
+use warpsim_model::kernel::Envelope;
 use zerocopy::transmute;
 
 /// So few events are sorted by comparison.

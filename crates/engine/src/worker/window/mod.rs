@@ -13,7 +13,8 @@ mod trials;
 
 use period::{Period, RECENT};
 use trials::Trials;
-use warpsim_model::{Key, Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Key;
 
 use crate::gvt::{Report, horizon};
 use crate::round::options::{Optimism, Tuning};
