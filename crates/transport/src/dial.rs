@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -52,8 +52,6 @@ pub enum DialError {
 #[derive(Default)]
 pub(crate) struct PeerLocation {
     pub address: OnceLock<IpAddr>,
-    /// The quickest round trip to it so far, or zero.
-    pub round_trip_us: AtomicU64,
     /// An index into the peer's ports.
     choice: AtomicUsize,
     /// When all its ports were last tried in vain.

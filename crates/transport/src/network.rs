@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -23,6 +23,8 @@ pub struct Network {
     pub(crate) connector: TlsConnector,
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) counters: Arc<Counters>,
+    /// See [`Self::round_trip`].
+    pub(crate) round_trip_us: AtomicU64,
     interface: Interface,
     identity: Identity,
 }
@@ -51,6 +53,7 @@ impl Network {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             counters: Arc::default(),
+            round_trip_us: AtomicU64::new(u64::MAX),
             interface,
             identity,
         }))

@@ -11,6 +11,7 @@ use tokio::net::TcpStream;
 use warpsim_engine::HostId;
 
 use crate::Network;
+use crate::hosts::Host;
 
 /// The place of `tcpi_min_rtt` in Linux's `struct tcp_info`, in words.
 const LEAST_ROUND_TRIP: usize = 37;
@@ -35,20 +36,41 @@ pub(crate) fn of(stream: &TcpStream) -> Option<Duration> {
 }
 
 impl Network {
-    /// Takes note of the round trip on a link that has just been opened.
+    /// Takes note of the round trip on a link that has just been opened. A peer on the same machine says nothing
+    /// about the network, unless all are there.
     pub(crate) fn note_round_trip(&self, peer: HostId, round_trip: Option<Duration>) {
-        if let Some((location, round_trip)) = self.locations.get(peer.index()).zip(round_trip) {
-            let least =
-                |known: u64| Some(round_trip.as_micros() as u64).filter(|&new| known == 0 || new < known);
-            _ = location.round_trip_us.fetch_update(Relaxed, Relaxed, least);
+        let is_here = |host: &Host| host.name == self.hosts[self.me].name;
+        let counts = self
+            .hosts
+            .0
+            .get(peer.index())
+            .is_some_and(|peer| !is_here(peer) || self.hosts.0.iter().all(is_here));
+        if let Some(round_trip) = round_trip.filter(|_| counts) {
+            self.round_trip_us.fetch_min(round_trip.as_micros() as u64, Relaxed);
         }
     }
 
-    /// The round trip to the median peer, of those that this host has had a link to.
+    /// The quickest round trip to any peer so far. A typical one would be several times too long on the leader, which
+    /// all hosts call at once. And it is safer to err low: a run that uses too many hosts soon measures that.
     pub fn round_trip(&self) -> Option<Duration> {
-        let all = self.locations.iter().map(|location| location.round_trip_us.load(Relaxed));
-        let mut known = Vec::from_iter(all.filter(|&microseconds| microseconds > 0));
-        known.sort_unstable();
-        known.get(known.len() / 2).map(|&microseconds| Duration::from_micros(microseconds))
+        Some(self.round_trip_us.load(Relaxed)).filter(|&least| least < u64::MAX).map(Duration::from_micros)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Credentials, Identity, Secret};
+
+    #[test]
+    fn neither_a_crowd_of_slow_first_calls_nor_a_neighbour_on_the_same_machine_sets_the_round_trip() {
+        let hosts = "127.0.0.1\n127.0.0.1\n127.0.0.2\n127.0.0.3\n127.0.0.4\n".parse().unwrap();
+        let network =
+            Network::new(HostId(0), hosts, &Credentials::derive(&Secret::generate()), Identity::default())
+                .unwrap();
+        for (peer, microseconds) in [(1, 10), (2, 9000), (3, 1400), (4, 8000)] {
+            network.note_round_trip(HostId(peer), Some(Duration::from_micros(microseconds)));
+        }
+        assert_eq!(network.round_trip(), Some(Duration::from_micros(1400)));
     }
 }
