@@ -15,7 +15,10 @@ use super::seams::Seams;
 const RANGES_FOR_A_HOST: usize = 8;
 /// Fewer hosts than this keep one range each, until they are divided by a measured load. A job then mostly lies
 /// within one host, which can run far ahead of the others without waiting for rounds between them.
-pub(super) const FEWEST_HOSTS: usize = 8;
+const FEWEST_HOSTS: usize = 8;
+/// They are dealt all the same if each range would have so many groups. Most jobs then still lie within one, and
+/// ranges let several workers share the frames for a peer.
+const GROUPS_IN_A_LONG_RANGE: usize = 8;
 
 /// Ranges of segments, ascending, each with the rank of its host.
 pub(super) type Deal = Vec<(Range<usize>, usize)>;
@@ -26,6 +29,12 @@ impl Seams {
     /// loses no locality. In a torus all seams are alike.
     pub(super) fn has_groups(&self, lookahead: Time) -> bool {
         self.lookahead[1..self.lookahead.len().max(2) - 1].iter().any(|&seam| seam < lookahead)
+    }
+
+    /// Whether so many `hosts` should be dealt the groups that `lookahead` parts, before any load is measured.
+    pub(super) fn is_worth_dealing(&self, hosts: usize, lookahead: Time) -> bool {
+        let groups = self.lookahead.iter().filter(|&&seam| seam >= lookahead).count();
+        hosts >= FEWEST_HOSTS || groups >= hosts * RANGES_FOR_A_HOST * GROUPS_IN_A_LONG_RANGE
     }
 
     /// Deals the segments out in proportion to `shares`, and cuts no seam that is shorter than `lookahead`.
@@ -101,6 +110,7 @@ mod tests {
     #[test]
     fn a_few_hosts_keep_neighbouring_groups_together() {
         assert_eq!(counts(&Partition::new(&groups(48, 50), &Shape::even(4, 4)), 0..16), [16, 0, 0, 0]);
+        assert_eq!(counts(&Partition::new(&groups(320, 50), &Shape::even(4, 4)), 0..80), [40, 40, 0, 0]);
     }
 
     #[test]

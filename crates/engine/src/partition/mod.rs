@@ -111,8 +111,9 @@ impl Partition {
                 seams.split(all, &capacities, HOST_SLACK, least.filter(|_| !must_deal).unwrap_or(Time::ZERO));
             least = seams.least_lookahead(&cuts).into_iter().chain(least).min();
         }
-        let may_deal = profile.is_some() || shape.hosts() >= dealing::FEWEST_HOSTS;
-        let deal: Deal = match least.filter(|&least| must_deal || may_deal && seams.has_groups(least)) {
+        let may_deal = |least| profile.is_some() || seams.is_worth_dealing(shape.hosts(), least);
+        let deal: Deal = match least.filter(|&least| must_deal || may_deal(least) && seams.has_groups(least))
+        {
             Some(least) => seams.deal(&capacities, least),
             None => cuts.windows(2).map(|ends| ends[0]..ends[1]).zip(0..).collect(),
         };
