@@ -42,6 +42,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Direct links, or relaying over a grid](relaying.md)
 - [How many machines: the runs on 400 and 800 cores](large-clusters.md)
 - [Half the bytes, overlapping rounds and spares, and why clusters got no faster](more-machines.md)
+- [Making machines pay: dealing, measured rounds and cheaper checkpoints](machines-that-pay.md)
 - [Slurm, signals and sweeps](slurm.md)
 - [The report: a million links on one page](report.md)
 - [Tables larger than memory](rows.md)

@@ -1,0 +1,67 @@
+# Making machines pay: dealing, measured rounds and cheaper checkpoints
+
+**The problem.** 800 cores ran the main job no faster than 32 did, and three realistic workloads gained next to nothing from a cluster.
+All figures are from eight-core VMs unless they say otherwise, in turn with `8592cfd` on the same VMs. Sets of VMs differ by a factor of two, and one
+set drifts by half within minutes, so most single figures show only large differences. Every timed run gave the digest of all other runs of its build.
+
+## The outcome on 100 VMs
+
+With the new window, and before blocks followed the load. Seconds from launch to published result.
+
+| | now | `8592cfd` | medians' ratio | aim |
+| --- | --- | --- | --- | --- |
+| the main job, 800 workers | 9.8, 10.8, 11.2 | 14.9, 13.3, 16.3 | 1.39 | 1.3: met |
+| … its rounds from 250 µs on | 71, 96 | 180 | | 100: met |
+| the main job, default flags | 10.4, 8.4, **36.4** | 11.2, 9.0, 15.4 | 1.07 | 1.5: missed |
+| `corvane-wide` | 45.1 | 91.5 | 2.0 | 4: missed |
+| `corvane-wide` on 25 of them | 58.8 | | | twice the time on 100: missed |
+| one VM frozen after 3 s; 24 busy loops on one | 14.9; 15.0 | | | the run before them, with no fault, took 15.3 |
+| `--optimism unbounded`, 800 workers | 20.8 | | | ten times the default: met |
+
+The frozen VM stopped the rounds for 0.95 s, and eight were run again. The unbounded run undid 320 million events, and had 414 suspensions and a largest worker of 95 MiB.
+The run of 36.4 s is explained [below](#how-many-hosts). On 25 other VMs, `aurora-day` to 200 µs took 19.3 s against 28.2, and `fugaku-faults` to 70 µs 14.0 against 18.3.
+
+**What bounds it.** A dense round of the main job takes 15 to 17 ms among 100 hosts and 13 ms among 22. A worker spends under 2 ms of the former on events and messages,
+and a nearly empty round takes 10 ms. There are 410 dense rounds. With default flags the tail has a fifth of the rounds that it had, but each takes three times as long.
+`corvane-wide` lost three hosts to starvation in its one run, its leader among them, and sent 141 GB.
+
+## Dealing
+
+The busiest of 25 hosts had up to 18% of a workload's events, because busy LPs are neighbours. A host now gets about eight ranges.
+A layout does not say who talks to whom, so the rule goes by its seams: groups behind longer seams are dealt from the start, and a torus keeps single ranges until
+measurements show that dealing would save a quarter more than new ranges would. On `fugaku-faults` the hosts' time on events went from 0 to 16.9 s to 5.0 to 7.2.
+
+Every checkpoint file says which file has each LP, so a host that takes over reads any one and then only those that it needs. The alternative, a table in the commit, would have gone into every heartbeat.
+
+**Wrong guesses.** "No balance is worth shorter lookahead" left one of 8 hosts with 84 s of `llama-24k`'s events, where the median had 6.5, since one pod is hot.
+A group may now be cut, with the added exchanges priced at what they were measured to cost, and that gave 27 s against 15. And a move was priced at half of its measured cost. The main job
+then moved after 5 to 6 s to spare a slow VM, which cost 0.7 s and gained little. It now pays the full price, and still moved late in one run of three.
+
+## How many hosts
+
+The count came from constants for one kind of VM. Now the kernel's round trip scales the forecast, and each measurement of a round scales it again.
+`thin-tail` starts on one of four VMs by itself, and takes 10.8 s against 10.4 on a lone one. As `--hosts 4` it moves to one host after 1.3 s, and takes 12.2 s against 8.2. It took 97.
+
+The first rule took the *median* round trip. On a leader that 99 hosts call at once that was 2 to 12 ms, where four of its followers saw 1.4 to 5. At 8.5 ms the main job was given **one host**, and stayed there.
+The rule now takes the quickest, because too many hosts are noticed and too few may not be. That has not been run on 100 VMs.
+
+## Checkpoints
+
+- **The stalls after each were the network's queues, and not the disk.** They were the same with checkpoints in memory, and syncing 60 MB did not delay a ping. Left alone, TCP keeps megabytes of a copy
+  in front of the frames. With a send buffer of 128 KiB, a leader resent 84 segments in place of 316, and the longest rounds beside a checkpoint took about 50 ms in place of 80. With 32 KiB copies took twice as long, for no gain.
+- **Pending events go through the codec**, sorted by link: 119 MB in place of 188 for the main job, and a pause that is a fifth longer. On the old format LZ4 saved 12%, and zstd would have saved 26%.
+- **The interval** follows from how far the run falls behind its pace. That alone was too noisy, and gave 13 checkpoints in 10 s, so a quarter of a checkpoint's time is the least that it counts. The main job now takes 6 to 9 on 100 VMs, where it took 23 to 27.
+- **Eviction** compares copies at equal sizes. No host has been evicted for its copies since. Hosts were still evicted for starving, three of 25 in one run of `aurora-day`; we did not confirm from outside that they were starved.
+
+## Frames
+
+- A link is named by its two ends alone. `mixed-sizes` fell from 3,570 MiB to 150, and the main job's frames grew by 5%.
+- **Plain tables** where the round trip is under 100 µs: 2.5 times the bytes, and the workers' messaging fell from 9.6 to 4.9 s with `--hosts 4`.
+- **Channels.** With three peers, only three workers could encode or decode. On a busy 32-core machine, several channels to a peer took `--hosts 2` from 11.8 and 8.5 s to 9.5 and 6.0, and `--hosts 4` from 6.3 and 7.3 to 5.8 and 5.2.
+  They gained nothing between two or three VMs. The first version shared a range between channels, and the seeded simulation failed at once: an event overtook the anti-message for its key, which was for another LP of the same block.
+- **Slices lost** ("Run a lookahead in slices where frames are large, so that sending overlaps computing"). On 8 VMs, 100 µs took 6.2 and 5.5 s in one slice, 5.7 and 6.2 in two, and 6.2 and 6.3 in four, with a quarter more time on events.
+
+## The start and the ending
+
+The TLS library spent about 50 ms of every host's start on entropy from the processor's timing, and is now seeded by the kernel. The last rows of tables no longer go to three disks first, and each host adds up its ledgers.
+On 8 VMs the ending fell from 0.5 s to 0.3. On 100 the first round comes after 0.2 s and the ending takes 0.2 to 0.4 s, which can't be told from before.
