@@ -19,6 +19,7 @@ With the new window, and before blocks followed the load. Seconds from launch to
 | `--optimism unbounded`, 800 workers | 20.8 | | | ten times the default: met |
 
 The frozen VM stopped the rounds for 0.95 s, and eight were run again. The unbounded run undid 320 million events, and had 414 suspensions and a largest worker of 95 MiB.
+On 25 VMs a frozen one, and an eviction later, made 14.1 s of 6.9 to 9.5, since fewer checkpoints leave more to do again.
 The run of 36.4 s is explained [below](#how-many-hosts). On 25 other VMs, `aurora-day` to 200 µs took 19.3 s against 28.2, and `fugaku-faults` to 70 µs 14.0 against 18.3.
 
 **What bounds it.** A dense round of the main job takes 15 to 17 ms among 100 hosts and 13 ms among 22. A worker spends under 2 ms of the former on events and messages,
@@ -35,7 +36,8 @@ Every checkpoint file says which file has each LP, so a host that takes over rea
 
 **Wrong guesses.** "No balance is worth shorter lookahead" left one of 8 hosts with 84 s of `llama-24k`'s events, where the median had 6.5, since one pod is hot.
 A group may now be cut, with the added exchanges priced at what they were measured to cost, and that gave 27 s against 15. And a move was priced at half of its measured cost. The main job
-then moved after 5 to 6 s to spare a slow VM, which cost 0.7 s and gained little. It now pays the full price, and still moved late in one run of three.
+then moved after 5 to 6 s to spare a slow VM, which cost 0.7 s and gained little. At the full price it still moved in two runs of five, a second before its end.
+So regret is now forgotten when the traffic thins out, which has only been simulated.
 
 ## How many hosts
 
@@ -43,7 +45,7 @@ The count came from constants for one kind of VM. Now the kernel's round trip sc
 `thin-tail` starts on one of four VMs by itself, and takes 10.8 s against 10.4 on a lone one. As `--hosts 4` it moves to one host after 1.3 s, and takes 12.2 s against 8.2. It took 97.
 
 The first rule took the *median* round trip. On a leader that 99 hosts call at once that was 2 to 12 ms, where four of its followers saw 1.4 to 5. At 8.5 ms the main job was given **one host**, and stayed there.
-The rule now takes the quickest, because too many hosts are noticed and too few may not be. That has not been run on 100 VMs.
+The rule now takes the quickest, because too many hosts are noticed and too few may not be. On 25 VMs it gave 1.1 to 1.4 ms in six starts. It has not been run on 100.
 
 ## Checkpoints
 

@@ -21,6 +21,8 @@ const MARGIN_OF_DEALING: f64 = 1.25;
 /// A host is taken to hold the others up for at most so many times as long as its average worker works. Beyond
 /// that it waits for one of its own blocks, and fewer blocks would not make it quicker.
 const MOST_UNEVEN_WORKERS: u32 = 2;
+/// When the rate of events falls by this factor, the traffic that caused any regret is over, and the run may soon be.
+const THINNING: f64 = 4.0;
 /// About what a round of GVT within a host costs.
 const ROUND: Duration = Duration::from_micros(20);
 /// Older measurements fade with this time constant.
@@ -36,6 +38,8 @@ pub(crate) struct Evening {
     profile: Option<Profile>,
     /// With single ranges, and dealt.
     candidates: [Option<Candidate>; 2],
+    /// The greatest rate of events since it last fell sharply.
+    peak: f64,
     /// How many reviews have begun with no regret, as the first two must.
     even_reviews: u32,
 }
@@ -70,7 +74,7 @@ impl Division {
 impl Evening {
     pub fn new(Placement { working, sharing, .. }: &Placement) -> Self {
         let speeds = Speeds::new(&sharing.shape(working).speeds);
-        Self { current: None, speeds, profile: None, candidates: [None, None], even_reviews: 0 }
+        Self { current: None, speeds, profile: None, candidates: [None, None], peak: 0.0, even_reviews: 0 }
     }
 
     /// Takes each working host's load in the `span` since the last review.
@@ -95,6 +99,10 @@ impl Evening {
         let totals = Vec::from_iter(loads.iter().map(|load| load.profile.total() as f64));
         let (most, mean) =
             (heaviest(&totals), totals.iter().sum::<f64>() / capacities.iter().sum::<usize>() as f64);
+        self.peak = self.peak.max(mean);
+        if mean < self.peak / THINNING {
+            (self.profile, self.candidates, self.peak) = (None, [None, None], mean);
+        }
         // A hot group that was cut may have cooled, so an even load may still be better off with longer lookahead.
         if loads.len() < 2 || mean == 0.0 || mean > most * (1.0 - MARGIN) && !sharing.is_dealt {
             return (self.profile, self.candidates) = Default::default();

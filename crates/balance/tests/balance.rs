@@ -124,6 +124,14 @@ fn a_host_with_a_slow_processor_gets_a_share_that_suits_it() {
 }
 
 #[test]
+fn what_a_move_would_have_saved_is_forgotten_when_the_traffic_thins_out() {
+    let mut run = Run::new(4, GROUPS, Duration::from_millis(100));
+    run.event_times[2] *= 2.0;
+    // Each stretch of traffic is too short to pay for a move.
+    assert_eq!(run.go_on(|review| (0..LPS, if review % 10 < 9 { 5000 } else { 50 })).moves, 0);
+}
+
+#[test]
 fn a_group_that_is_too_hot_for_one_host_is_cut_unless_the_added_exchanges_cost_more() {
     let shares = |near| Run::new(4, [750, near], EXCHANGE).go_on(|_| (0..8, 200_000)).shares(0..8);
     assert_eq!(shares(250), [2; 4]);
