@@ -41,6 +41,7 @@ mod unconfirmed;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use calendar::{Calendar, Room};
 use history::History;
@@ -59,6 +60,9 @@ use crate::round::options::Options;
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::setup::Setup;
 use crate::{Diagnostic, Ledger};
+
+/// Turns of at least so many events are timed.
+const TIMED_TURN: u64 = 256;
 
 /// The committed history that a worker keeps is small enough to stay in its cache.
 const KEPT_BYTES: u64 = 256 << 10;
@@ -88,6 +92,8 @@ pub(crate) struct Block<M: Model> {
     last_cost: u64,
     pub work: u64,
     pub load: u64,
+    /// A moving average of the nanoseconds that an event takes in its long turns.
+    pub event_time: f64,
 
     pub quota: Quota,
     /// Whether it is to speculate no more, so that it can be [cut afresh](recut).
@@ -157,6 +163,7 @@ impl<M: Model> Block<M> {
             last_cost: 0,
             work: 0,
             load: 0,
+            event_time: 0.0,
             quota,
             is_settling: false,
             history: History::new(),
@@ -176,6 +183,18 @@ impl<M: Model> Block<M> {
             && self.history.open_steps() == 0
             && self.inherited.is_none()
             && !self.is_short_of_memory()
+    }
+
+    /// Whether its next turn is likely to be so long that reading the clock costs nothing beside it.
+    pub fn is_busy(&self) -> bool {
+        self.last_cost >= TIMED_TURN
+    }
+
+    /// Takes note of how long its last turn took. The worker may have lost its core, so one turn counts for little.
+    pub fn note_time(&mut self, time: Duration) {
+        let measured = time.as_nanos() as f64 / self.last_cost.max(TIMED_TURN) as f64;
+        let known = if self.event_time > 0.0 { self.event_time } else { measured };
+        self.event_time = known + (measured.min(2.0 * known) - known) / 8.0;
     }
 
     /// Adds the block's part to the round's report, after a turn that took so much `work`.

@@ -28,6 +28,7 @@ impl<M: Model> Block<M> {
         let block = |(task, ids): &(usize, Range<u32>)| Self {
             calendar: old[0].calendar.empty_like(earliest),
             load,
+            event_time: old[0].event_time,
             ..Self::new(*task, ids.clone(), earliest, old[0].quota)
         };
         let mut new = Vec::from_iter(parts.iter().map(block));

@@ -61,6 +61,8 @@ pub struct Worker<'p, M: Model> {
     diagnostic: Option<Diagnostic>,
     /// How much work it had done when the turn in hand began.
     turn_began: usize,
+    /// When that was, if the turn is timed.
+    turn_timed_from: Option<Instant>,
     /// How much it will have done when a step next ends in the middle of a round.
     pause_at: usize,
     /// Its counts when it last reported, and how long it has waited since.
@@ -155,6 +157,7 @@ impl<'p, M: Model> Worker<'p, M> {
             shards: Vec::new(),
             diagnostic: None,
             turn_began: 0,
+            turn_timed_from: None,
             pause_at: 0,
             reported: Report::EMPTY,
             waited: Duration::ZERO,
@@ -232,6 +235,8 @@ impl<'p, M: Model> Worker<'p, M> {
             if owner != self.me && turn.is_optimistic() {
                 (self.enter_arena)(owner);
             }
+            self.turn_timed_from =
+                turn.worker.saving_time.clock.filter(|_| turn.block.is_busy()).map(|clock| clock());
             turn.begin();
         }
         if work == Work::Messaging && plan.decision.is_some() {
@@ -274,6 +279,9 @@ impl<'p, M: Model> Worker<'p, M> {
             if next.is_none() {
                 turn.end();
                 turn.block.report(turn.worker.work - self.turn_began, turn.output);
+                if let Some((began, clock)) = self.turn_timed_from.zip(turn.worker.saving_time.clock) {
+                    turn.block.note_time(clock() - began);
+                }
                 if owner != self.me {
                     (self.enter_arena)(self.me);
                 }

@@ -26,7 +26,7 @@ impl<M: Model> Review<'_, M> {
         let planned = control.balancer.review(gvt.time(), |task| {
             let block = tasks.get(task).block();
             block.is_settling = false;
-            std::mem::take(&mut block.work)
+            (std::mem::take(&mut block.work), block.event_time)
         });
         // New cuts may shorten the lookahead, so no block may be left behind the horizon that the old one gave.
         if let Some(planned) = planned

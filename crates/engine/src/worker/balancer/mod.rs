@@ -14,7 +14,7 @@ use warpsim_model::{Segment, Time};
 use crate::partition::HostPlan;
 use crate::round::options::Tuning;
 
-/// About what an event takes. Timing the turns instead would mistake every stall of a core for a hot spot.
+/// About what an event takes.
 pub(super) const EVENT_TIME: u64 = 100;
 /// Workers are taken to wait for one part in so many of an even round, so that reviews never cease.
 const LEAST_WAIT: u64 = 16;
@@ -79,19 +79,25 @@ impl Balancer {
         is_due && self.workers > 1 && !self.parts.is_empty()
     }
 
-    /// Begins a review at the time `now`. `work_of` gives the events of a block's task since the last.
+    /// Begins a review at the time `now`. `work_of` gives the events of a block's task since the last,
+    /// and the time that one of them takes, or zero if that is unknown.
     ///
     /// Returns a plan for the blocks if it is time to cut them afresh: that is, once such plans would have saved
     /// as much time as the cutting takes. So a hot spot that moves too fast to be followed is not followed.
-    pub fn review(&mut self, now: Time, mut work_of: impl FnMut(usize) -> u64) -> Option<Vec<Part>> {
+    pub fn review(&mut self, now: Time, mut work_of: impl FnMut(usize) -> (u64, f64)) -> Option<Vec<Part>> {
         // A host that waits for others goes through rounds in which it gets no further.
         let advance = now.saturating_sub(std::mem::replace(&mut self.since, now));
         let needed = advance.0.checked_div(self.lookahead.0).unwrap_or(u64::MAX);
         let rounds = std::mem::take(&mut self.rounds).min(needed).max(1) as f64;
         self.waited = 0;
-        for part in &mut self.parts {
-            let time = part.task.map_or(0, &mut work_of) * EVENT_TIME;
-            part.cost = part.cost.midpoint(time as f64 / rounds);
+        let works = Vec::from_iter(self.parts.iter().map(|part| part.task.map_or((0, 0.0), &mut work_of)));
+        // Times only say how dear a block's events are beside the others'. A block that was never timed has usual ones.
+        let timed = works.iter().filter(|&&(events, time)| events > 0 && time > 0.0);
+        let usual = timed.clone().map(|&(events, time)| events as f64 * time).sum::<f64>()
+            / timed.map(|&(events, _)| events as f64).sum::<f64>();
+        for (part, (events, time)) in self.parts.iter_mut().zip(works) {
+            let dearness = if events > 0 && time > 0.0 { time / usual } else { 1.0 };
+            part.cost = part.cost.midpoint((events * EVENT_TIME) as f64 * dearness / rounds);
             part.peak = part.cost.max(part.peak * PEAK_DECAY);
         }
         let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead) else {

@@ -45,7 +45,7 @@ impl Host {
             ) {
                 let span = self.now - std::mem::replace(&mut reviewed, self.now);
                 let events = Vec::from_iter(balancer.parts.iter().map(|part| of(part) * span.0 / 1_000_000));
-                if let Some(mut plan) = balancer.review(self.now, |task| events[task]) {
+                if let Some(mut plan) = balancer.review(self.now, |task| (events[task], 0.0)) {
                     plan.iter_mut().zip(0..).for_each(|(part, task)| part.task = Some(task));
                     balancer.adopt(plan);
                     self.recuts += 1;
