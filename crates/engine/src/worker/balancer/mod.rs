@@ -18,6 +18,8 @@ use crate::round::options::Tuning;
 pub(super) const EVENT_TIME: u64 = 100;
 /// Workers are taken to wait for one part in so many of an even round, so that reviews never cease.
 const LEAST_WAIT: u64 = 16;
+/// Rounds are even if the busiest worker has less than one part in so many above its share.
+const EVEN: u64 = 7;
 /// Reviews that change nothing are made up to so many times less often.
 const MOST_BACKOFF: u64 = 16;
 /// To make a block takes as long as to move so much weight into it.
@@ -37,6 +39,9 @@ pub(super) struct Balancer {
     rounds: u64,
     waited: u64,
     since: Time,
+    /// The events of the busiest worker in each of those rounds, and of an average one, added up.
+    most: u64,
+    share: u64,
     /// The time that better plans would have saved since blocks were last cut.
     regret: f64,
     /// By how many times the next review is put off.
@@ -63,6 +68,8 @@ impl Balancer {
             rounds: 0,
             waited: 0,
             since: start,
+            most: 0,
+            share: 0,
             regret: 0.0,
             backoff: 1,
         }
@@ -72,7 +79,7 @@ impl Balancer {
     pub fn note_round(&mut self, events: impl Iterator<Item = u64>) -> bool {
         let (all, most) = events.fold((0, 0), |(all, most), events| (all + events, events.max(most)));
         let share = all / self.workers as u64;
-        self.rounds += 1;
+        (self.rounds, self.most, self.share) = (self.rounds + 1, self.most + most, self.share + share);
         self.waited +=
             (most - share) * EVENT_TIME + (share * EVENT_TIME + self.tuning.round_time) / LEAST_WAIT;
         let is_due = self.waited >= self.tuning.review_time * self.parts.len() as u64 * self.backoff;
@@ -89,7 +96,8 @@ impl Balancer {
         let advance = now.saturating_sub(std::mem::replace(&mut self.since, now));
         let needed = advance.0.checked_div(self.lookahead.0).unwrap_or(u64::MAX);
         let rounds = std::mem::take(&mut self.rounds).min(needed).max(1) as f64;
-        self.waited = 0;
+        let is_even = self.most - self.share < self.share / EVEN;
+        (self.waited, self.most, self.share) = (0, 0, 0);
         let works = Vec::from_iter(self.parts.iter().map(|part| part.task.map_or((0, 0.0), &mut work_of)));
         // Times only say how dear a block's events are beside the others'. A block that was never timed has usual ones.
         let timed = works.iter().filter(|&&(events, time)| events > 0 && time > 0.0);
@@ -100,7 +108,7 @@ impl Balancer {
             part.cost = part.cost.midpoint((events * EVENT_TIME) as f64 * dearness / rounds);
             part.peak = part.cost.max(part.peak * PEAK_DECAY);
         }
-        let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead) else {
+        let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead, is_even) else {
             (self.regret, self.backoff) = (self.regret / 2.0, MOST_BACKOFF.min(2 * self.backoff));
             return None;
         };

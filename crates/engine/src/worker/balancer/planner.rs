@@ -104,7 +104,8 @@ impl Planner {
     }
 
     /// A better plan than `parts`, whose rounds cover `present`, and the time that it would save in one of those.
-    pub fn improve(&self, parts: &[Part], present: Time) -> Option<(Vec<Part>, f64)> {
+    /// If the rounds have been even, there is no waiting that smaller blocks could save.
+    pub fn improve(&self, parts: &[Part], present: Time, is_even: bool) -> Option<(Vec<Part>, f64)> {
         let share = parts.iter().map(|part| part.cost).sum::<f64>() / self.workers as f64;
         let to_beat = self.estimate(parts, present) * (1.0 - LEAST_GAIN);
         let place = self.lookaheads.partition_point(|&lookahead| lookahead < present);
@@ -117,6 +118,7 @@ impl Planner {
             for part in self.merge(parts, grain, lookahead) {
                 let for_cache = (self.weight(&part) as f64 / self.block_weight).min(part.cost / least);
                 let count = for_cache.max(part.cost / grain).round().min(MOST_PARTS) as u64;
+                let count = if is_even && part.task.is_some() { 1 } else { count };
                 self.split(part, count, lookahead, &mut plan);
             }
             plan
