@@ -27,6 +27,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [The first work on speed](speed.md)
 - [The cost of a safe event: streaks, the queue and the size of a block](safe-events.md)
 - [Workers that steal blocks](work-stealing.md)
+- [Blocks that follow the load](blocks.md)
 - [Credits that are counted late, and cheaper events](cheaper-events.md) (replaced)
 - [Lanes, and one hop written once](lanes.md)
 - [Moving work: slow hosts, uneven load and busy neighbours](balance.md)
