@@ -54,7 +54,7 @@ These were timed a little earlier, when a block's cost was its count of events a
 | `phold-remote` | 1.75 and 1.76 | 1.92 and 1.83 |
 | `phold-local` | 1.17 and 1.17 | 1.35 and 1.32 |
 
-PHOLD lost because its blocks were halved for the sake of stealing. So no block is now split while the busiest worker has less than a seventh above its share.
+PHOLD lost because its blocks were halved for the sake of stealing. So no block is now split while the busiest worker has less than a seventh above its share. That rule has a test, but was not timed.
 ## Lookahead
 
 A credit leaves only after its packet's last bit, and a packet goes through the router's delay. So the lookahead is now a link's latency plus the least of

@@ -65,7 +65,7 @@ fn hot(lps: Range<u32>) -> impl Fn(u32) -> u64 {
 fn an_even_load_is_left_alone() {
     for (groups, inside, load) in [(460, LOCAL, 700), (32, GLOBAL, 5), (32, GLOBAL, 100)] {
         let mut host = Host::new(groups, inside);
-        assert!(host.run(200, |_| load) < 1.1);
+        assert!(host.run(2000, |_| load) < 1.1);
         assert_eq!((host.recuts, host.balancer.lookahead), (0, GLOBAL));
     }
 }
