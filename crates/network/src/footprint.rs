@@ -16,6 +16,8 @@ const BUSY_ENDPOINT_BYTES: f64 = 1200.0;
 const PACKET_BYTES: f64 = 215.0;
 /// A message that waits at its source, and can't be generated again.
 const WAITING_MESSAGE_BYTES: f64 = 24.0;
+/// In an Ethernet fabric, where each message is a flow at both of its ends from its creation on.
+const FLOW_BYTES: f64 = 600.0;
 /// An interval of the time series, and its row.
 const SAMPLE_BYTES: f64 = 230.0;
 /// A recorded row while it is sorted and written, and the most that rows take before they go to disk.
@@ -67,6 +69,10 @@ impl<'a> Footprint<'a> {
                 "if sources on lossy links are overloaded, they log their backlog",
                 if is_lossy { messages * WAITING_MESSAGE_BYTES } else { 0.0 },
             ),
+            (
+                "if Ethernet sources are overloaded, they keep a flow for each message that waits",
+                if self.network.ethernet.is_some() { messages * FLOW_BYTES } else { 0.0 },
+            ),
         ];
         let negligible = (self.estimate().0.0 as f64).max(NEGLIGIBLE_BYTES);
         let significant = risks.into_iter().filter(|&(_, bytes)| bytes > negligible);
@@ -87,7 +93,8 @@ impl<'a> Footprint<'a> {
         let traces: u64 = self.network.traffic.iter().map(|pattern| pattern.footprint().0 * 3 / 2).sum();
         endpoints.min(self.sum(|volume| volume.messages)) * BUSY_ENDPOINT_BYTES
             + self.packets_in_flight() * PACKET_BYTES
-            + self.sum(|volume| volume.at_once) * WAITING_MESSAGE_BYTES
+            + self.sum(|volume| volume.at_once)
+                * if self.network.ethernet.is_some() { FLOW_BYTES } else { WAITING_MESSAGE_BYTES }
             + traces as f64
     }
 

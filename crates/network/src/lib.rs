@@ -21,6 +21,7 @@ mod event;
 mod faults;
 mod footprint;
 mod host_costs;
+mod idle_latency;
 mod ids;
 mod inventory;
 mod key_set;

@@ -218,6 +218,11 @@ impl Links {
         &self.shares
     }
 
+    /// The bandwidth that a kind of link would have without `links.slow`.
+    pub(crate) fn full_rate(&self, kind: LinkKind) -> Bandwidth {
+        Bandwidth((self[kind].bandwidth.0 as f64 / self.shares[kind.index()]).round() as u64)
+    }
+
     /// The least latency of any link between routers.
     pub fn shortest(&self) -> Time {
         let between_routers = self.kinds.iter().filter(|link| link.tier != Tier::Endpoint);

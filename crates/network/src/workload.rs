@@ -13,12 +13,21 @@ const SAMPLES: usize = 32;
 
 pub fn expected_events(network: &Network) -> u64 {
     let samples = SAMPLES.div_ceil(network.traffic.len().max(1));
-    let trips = if network.transport.reliable { 2.0 } else { 1.0 };
+    let trips = 1.0
+        + match &network.ethernet {
+            Some(fabric) => fabric.nic.acks_per_packet(network.transport.largest_packet()),
+            None => f64::from(u8::from(network.transport.reliable)),
+        };
     let events = network.traffic.iter().map(|pattern| {
         // A packet causes an arrival and a credit at each router, and one arrival at its destination.
-        let per_trip = 2.0 * mean_routers(&**pattern, samples, network) + 1.0;
+        // On Ethernet it causes no credits, but a wake-up at its source.
+        let routers = mean_routers(&**pattern, samples, network);
+        let per_packet = match network.ethernet {
+            Some(_) => trips * (routers + 1.0) + 1.0,
+            None => trips * (2.0 * routers + 1.0),
+        };
         let volume = pattern.volume();
-        volume.messages + volume.packets * trips * per_trip
+        volume.messages + volume.packets * per_packet
     });
     events.sum::<f64>() as u64
 }

@@ -80,14 +80,14 @@ def test_faults_and_repairs_are_marked_on_the_throughput(folder, report):
     assert marks == ["2 links down, 12 µs", "repaired, 30 µs"]
 
 
-def test_an_ethernet_fabric_shows_its_queues_marks_and_pauses(run, folder, report):
+def test_an_ethernet_fabric_shows_its_queues_marks_and_pauses(run, report):
     roce = run("roce", "transport.kind=roce", "router.pfc=true", scenario=ROOT / "examples/ethernet.toml")
     page, figures = report(roce), network(roce)
     [queue] = traces(page, "Queue depth over time")
     assert max(queue["y"]) * 1024 == table(roce, "links")["peak_queue_bytes"].max()
     assert sum(traces(page, "Marks and trims over time")[0]["y"][:-1]) == figures["packets"]["marked"]
     assert sum(traces(page, "Pauses over time")[0]["y"][:-1]) == figures["pauses"]
-    assert report(folder).locator("#congestion, #message-sizes").count() == 0
+    assert page.locator("#message-sizes").count() == 0
 
 
 def test_recorded_messages_have_their_completion_time_and_slowdown_by_size(run, report):
@@ -96,7 +96,9 @@ def test_recorded_messages_have_their_completion_time_and_slowdown_by_size(run, 
     median, _ = traces(page, "Completion time by size")
     assert median["x"] == [1024, 2048]
     assert median["y"] == pytest.approx(list(messages.groupby("bytes")["latency_ps"].median()), rel=0.02)
-    assert all(1 <= factor < 100 for line in traces(page, "Slowdown by size") for factor in line["y"])
+    slowdowns = (messages["latency_ps"] / messages["idle_latency_ps"]).groupby(messages["bytes"]).median()
+    assert traces(page, "Slowdown by size")[0]["y"] == pytest.approx(list(slowdowns), rel=0.02)
+    assert page.locator("#congestion").count() == 0
 
 
 def test_the_heat_map_has_each_routers_busiest_link_and_rings_those_that_failed(folder, report):

@@ -20,15 +20,12 @@ impl LongestPath {
     /// Links that `links.slow` names count at their full rate, since nothing is told of them.
     pub fn find(ack_bytes: u32, cuts_through: bool, parts: Parts) -> Self {
         let Parts { links, router, transport, .. } = parts;
-        let full_rate = |kind: LinkKind| {
-            Bandwidth((links[kind].bandwidth.0 as f64 / links.shares()[kind.index()]).round() as u64)
-        };
         let round_trip = |path: Vec<LinkKind>| {
             let one_way = path
                 .iter()
                 .fold(router.delay * (path.len() as u64 - 1), |sum, &kind| sum + links[kind].latency);
             let bytes = Bytes((transport.largest_packet() + ack_bytes).into());
-            let on_wires = path.iter().map(|&kind| full_rate(kind).time_for(bytes));
+            let on_wires = path.iter().map(|&kind| links.full_rate(kind).time_for(bytes));
             one_way * 2
                 + on_wires.fold(Time::ZERO, |all, one| if cuts_through { all.max(one) } else { all + one })
         };
@@ -41,7 +38,7 @@ impl LongestPath {
                 .map(round_trip)
                 .max()
                 .unwrap_or(Time(1)),
-            bandwidth: full_rate(parts.topology.endpoint_link(first)),
+            bandwidth: links.full_rate(parts.topology.endpoint_link(first)),
         }
     }
 

@@ -3,9 +3,9 @@
 use warpsim_model::{Cell, LpId, Output, Statistics, TableId, Time};
 
 use super::{Message, Observation};
-use crate::Network;
 use crate::ids::EntryId;
 use crate::placement::Node;
+use crate::{Network, idle_latency};
 
 /// It follows the tables that every run has.
 const MESSAGES: TableId = TableId(5);
@@ -43,6 +43,7 @@ pub fn record_message(
                 delivered.map(|delivered| delivered - created.0).into(),
                 network.traffic[entry.index()].message_id(tag).into(),
                 (acknowledged != Time::MAX).then_some(acknowledged.0).into(),
+                idle_latency::of([source, destination], size, network).map(|time| time.0).into(),
             ],
             network,
             output,

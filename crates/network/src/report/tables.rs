@@ -72,7 +72,10 @@ pub fn tables(network: &Network) -> Vec<Table> {
     if network.recording.messages {
         let columns =
             ["created_ps", "source", "destination", "traffic", "bytes", "delivered_ps", "latency_ps"];
-        tables.push(table("messages", &[integers(&columns), integers(&["id", "acknowledged_ps"])]));
+        tables.push(table(
+            "messages",
+            &[integers(&columns), integers(&["id", "acknowledged_ps", "idle_latency_ps"])],
+        ));
     }
     if network.recording.events {
         tables.push(table(

@@ -61,6 +61,24 @@ fn an_idle_path_takes_exactly_its_latencies_its_delays_and_its_times_on_the_wire
 }
 
 #[test]
+fn a_message_that_is_alone_has_its_idle_latency() {
+    let cut_through = tree().with("router.forwarding = 'cut-through'");
+    let credit = Study::new(TREE).with("output.records = ['messages']\nrouting.kind = 'spray'");
+    for study in
+        [tree(), tree().with(ROCE), cut_through, credit.clone(), credit.with("routing.kind = 'ecmp'")]
+    {
+        for (planes, size) in [(1, 1), (1, 12_345), (4, 1), (4, 9600), (4, 9601), (4, 12_000)] {
+            // Between two endpoints of one leaf, a short packet can't overtake.
+            let study = study.with(&format!("topology.planes = {planes}"));
+            let study = study.flow(0, 1, &format!("messages = 1, arrivals = 'together', size = '{size}B'"));
+            let [latency, idle] = study.run().rows("messages", ["latency_ps", "idle_latency_ps"])[0];
+            // The ports of a credit NIC start a picosecond apart.
+            assert!((idle..idle + planes).contains(&latency), "{latency} and {idle} in\n{study}");
+        }
+    }
+}
+
+#[test]
 fn a_packet_is_not_cut_through_faster_than_a_slow_link_brings_it() {
     let study =
         tree().with("router.forwarding = 'cut-through'\nlinks.slow = [{ router = 0, factor = 0.25 }]");

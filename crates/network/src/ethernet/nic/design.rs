@@ -114,6 +114,11 @@ impl NicDesign {
         Ok(())
     }
 
+    /// How many acknowledgements a `packet` of so many bytes draws, when there is no congestion.
+    pub fn acks_per_packet(&self, packet: u32) -> f64 {
+        if self.protocol == Protocol::Uet { 1.0 / f64::from(self.ack_every.div_ceil(packet)) } else { 1.0 }
+    }
+
     /// Whether a flow's packets go into all planes.
     #[inline(always)]
     pub fn is_sprayed(&self) -> bool {
