@@ -11,7 +11,7 @@ use crate::footprint::Footprint;
 use crate::inventory::Inventory;
 use crate::keys::Keys;
 use crate::kinds::Kinds;
-use crate::link::{BANDWIDTHS, Links};
+use crate::link::{BANDWIDTHS, Links, Tier};
 use crate::placement::Placement;
 use crate::report::Recording;
 use crate::router::design::{Hello, RouterDesign};
@@ -24,7 +24,7 @@ use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic}
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 17;
+    const VERSION: u32 = 18;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -33,20 +33,26 @@ impl FromScenario for Network {
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let router = RouterDesign::new(&given.router, transport.largest_packet())?;
-        let mut links =
-            Links::new(given.links.clone(), router.delay + router.credit_delay, transport.largest_packet())?;
+        let buffers = Tier::ALL.map(|tier| router.buffers.assured(tier));
+        let mut links = Links::new(
+            given.links.clone(),
+            buffers,
+            router.delay + router.credit_delay,
+            transport.largest_packet(),
+        )?;
         let kinds = Kinds::installed();
         let (routing, keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
         let rule = (routing.build)(
             &keys,
-            &routing::Blueprint { largest_packet, buffer: Bytes(router.buffer.into()) },
+            &routing::Blueprint { largest_packet, buffer: Bytes(router.buffers.smallest().into()) },
         )?;
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
         let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
         }
+        let injection_bandwidth = links.bandwidth(Tier::Endpoint)?.min(links.endpoint_limit) * planes.into();
         let blueprint = &mut topology::Blueprint { paths: rule.traits().paths, links: &mut links, inputs };
         let topology = Planes::of((kind.build)(&keys, blueprint)?, planes)?;
         let topology = topology::slow::apply(topology, &mut links)?;
@@ -64,6 +70,7 @@ impl FromScenario for Network {
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
             least_delay: servers.scale_up.map_or(least_delay, |switch| switch.latency.min(least_delay)),
+            injection_bandwidth,
             servers,
             host,
             traffic: Vec::new(),
@@ -177,7 +184,7 @@ impl Network {
             placement: &self.placement,
             pool: &pool,
             links: &self.links,
-            bandwidth: self.injection_bandwidth(),
+            bandwidth: self.injection_bandwidth,
             servers: &self.servers,
             host: &self.host,
             mtu: self.transport.mtu,

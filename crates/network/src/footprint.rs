@@ -113,9 +113,10 @@ impl<'a> Footprint<'a> {
     fn buffer_slots(&self) -> f64 {
         let Network { router, routing, .. } = self.network;
         let wire_bytes =
-            self.sum(|volume| volume.wire_time) * self.network.injection_bandwidth().0 as f64 / 8e12;
+            self.sum(|volume| volume.wire_time) * self.network.injection_bandwidth.0 as f64 / 8e12;
         let mean_size = (wire_bytes / self.sum(|volume| volume.packets)).max(1.0);
-        self.ports() * f64::from(routing.channels.count) * f64::from(router.buffer) / mean_size
+        let each = f64::from(routing.channels.count) * f64::from(router.buffers.largest());
+        self.ports() * (each + f64::from(router.buffers.shared)) / mean_size
     }
 
     fn time_series(&self) -> f64 {

@@ -30,12 +30,14 @@ struct LinkCounts {
 
 impl Inventory {
     pub fn new(network: &Network) -> Self {
-        let Network { topology, links, router, routing, .. } = network;
+        let Network { topology, links, .. } = network;
         let shape = topology.shape();
         let routers = || (0..shape.routers).map(RouterId);
         let max_radix = routers().map(|router| topology.radix(router)).max().unwrap_or(0);
         let outputs = routers().flat_map(|router| wires(&**topology, router));
         let global = outputs.filter(|(_, wire)| links[wire.link].tier == Tier::Global).count() as u64 / 2;
+        // The narrowest cut is through the highest tier that there is.
+        let top = links.kinds().iter().map(|link| link.tier).max();
         Self {
             routers: shape.routers,
             max_radix,
@@ -46,11 +48,21 @@ impl Inventory {
             },
             buffer_bytes_per_router: match &network.ethernet {
                 Some(fabric) => fabric.switch.buffer_bytes(max_radix),
-                None => u64::from(max_radix) * u64::from(routing.channels.count) * u64::from(router.buffer),
+                None => routers().map(|router| buffer_bytes(router, network)).max().unwrap_or(0),
             },
             bisection_bandwidth_bps: topology
                 .bisection_links()
-                .and_then(|cut| cut.checked_mul(links.given.bandwidth.0)),
+                .and_then(|cut| cut.checked_mul(links.bandwidth(top?).ok()?.0)),
         }
     }
+}
+
+/// All of a credit router's buffers. An unused port counts as having the largest.
+fn buffer_bytes(router: RouterId, network: &Network) -> u64 {
+    let (Network { topology, links, routing, .. }, buffers) = (network, &network.router.buffers);
+    let between_routers = wires(&**topology, router).map(|(_, wire)| links[wire.link].tier);
+    let tiers = between_routers.chain((0..topology.endpoints_at(router)).map(|_| Tier::Endpoint));
+    let own = tiers.filter_map(|tier| buffers.own(tier).ok()).chain(std::iter::repeat(buffers.largest()));
+    let input = |own: u32| u64::from(routing.channels.count) * u64::from(own) + u64::from(buffers.shared);
+    own.take(topology.radix(router) as usize).map(input).sum()
 }

@@ -11,6 +11,7 @@
 //! A program can add [`Kinds`] of its own: a [`topology`], a [`routing`] rule, a [`traffic`] pattern or a
 //! [`congestion`] control, through the same traits as the built-in ones. `docs/tutorial-extending.md` adds one of each.
 
+mod by_tier;
 mod capacity;
 pub mod congestion;
 mod design;

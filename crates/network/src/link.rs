@@ -66,6 +66,7 @@ pub enum Tier {
 }
 
 impl Tier {
+    pub(crate) const ALL: [Self; 3] = [Self::Endpoint, Self::Local, Self::Global];
     pub(crate) const NAMES: &[&str] = &["endpoint", "local", "global"];
 }
 
@@ -77,6 +78,8 @@ pub struct Link {
     pub bandwidth: Bandwidth,
     /// The bytes that go out, at full speed, before the credit for the first of them can be back.
     pub pipe: u32,
+    /// The bytes that one virtual channel can count on at its far end.
+    pub buffer: u32,
     /// A byte's time on the wire, times two to the power of [`TIME_FRACTION`] and rounded down: the low and high words.
     byte_time: [u64; 2],
     /// Times two to the power of [`FRACTION`].
@@ -107,6 +110,8 @@ pub struct Links {
     /// By tier, latency, bandwidth and the bits of that share.
     numbers: BTreeMap<(Tier, Time, Bandwidth, u64), LinkKind>,
     pub given: scenario::Links,
+    /// By tier: what [`Link::buffer`] is, or why a link of that tier can't be had.
+    buffers: [Result<u32, Invalid>; 3],
     /// For each tier, whether any link has the latency that the scenario gives it.
     uses_latency: [bool; 3],
     /// What a router adds to the round trip of a credit.
@@ -119,14 +124,22 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(given: scenario::Links, router_delay: Time, largest_packet: u32) -> Result<Self, Invalid> {
-        Keys("links").within("bandwidth", Some(given.bandwidth), BANDWIDTHS)?;
+    pub fn new(
+        given: scenario::Links,
+        buffers: [Result<u32, Invalid>; 3],
+        router_delay: Time,
+        largest_packet: u32,
+    ) -> Result<Self, Invalid> {
+        for (key, bandwidth) in given.bandwidth.entries("bandwidth").iter().filter(|(_, it)| it.is_some()) {
+            Keys("links").within(key, *bandwidth, BANDWIDTHS)?;
+        }
         Keys("links").within("loss", Some(given.loss), 0.0..=1.0)?;
         Ok(Self {
             kinds: Vec::new(),
             shares: Vec::new(),
             numbers: BTreeMap::new(),
             given,
+            buffers,
             uses_latency: [false; 3],
             router_delay,
             largest_packet,
@@ -139,6 +152,12 @@ impl Links {
     pub fn latency(&mut self, tier: Tier) -> Result<Time, Invalid> {
         self.uses_latency[tier as usize] = true;
         Keys("links.latency").delay(Tier::NAMES[tier as usize], self.given_latencies()[tier as usize])
+    }
+
+    /// The bandwidth that the scenario gives the links of a tier.
+    pub fn bandwidth(&self, tier: Tier) -> Result<Bandwidth, Invalid> {
+        let (key, bandwidth) = &self.given.bandwidth.entries("bandwidth")[tier as usize];
+        Keys("links").required(key, *bandwidth)
     }
 
     fn given_latencies(&self) -> [Option<Time>; 3] {
@@ -163,7 +182,7 @@ impl Links {
     pub fn standard(&mut self, tier: Tier, used: bool) -> Result<LinkKind, Invalid> {
         if used {
             let latency = self.latency(tier)?;
-            self.custom(tier, latency, self.given.bandwidth)
+            self.custom(tier, latency, self.bandwidth(tier)?)
         } else {
             Ok(LinkKind::default())
         }
@@ -200,7 +219,8 @@ impl Links {
         let byte_time = [byte_time as u64, (byte_time >> 64) as u64];
         let bytes_per_picosecond =
             (u128::from(bandwidth.0) << FRACTION).div_ceil(BIT_PICOSECONDS_PER_BYTE.into()) as u64;
-        let mut link = Link { tier, latency, bandwidth, pipe: 0, byte_time, bytes_per_picosecond };
+        let buffer = self.buffers[tier as usize].clone()?;
+        let mut link = Link { tier, latency, bandwidth, pipe: 0, buffer, byte_time, bytes_per_picosecond };
         let pipe = link.bytes_in(latency * 2 + self.router_delay) + u64::from(self.largest_packet);
         link.pipe = pipe.try_into().unwrap_or(u32::MAX);
         self.mixed |= self.kinds.first().is_some_and(|first| first.bandwidth != bandwidth);
@@ -248,7 +268,8 @@ mod tests {
     #[test]
     fn a_packets_time_is_exact_at_any_bandwidth() {
         let given = toml::from_str("bandwidth = '1Gbps'\nlatency = {}").unwrap();
-        let (mut links, mut random) = (Links::new(given, Time::ZERO, 1).unwrap(), Random::new(1, 0));
+        let (mut links, mut random) =
+            (Links::new(given, [Ok(1), Ok(1), Ok(1)], Time::ZERO, 1).unwrap(), Random::new(1, 0));
         let (least, most) = (BANDWIDTHS.start().0, BANDWIDTHS.end().0);
         let drawn = Vec::from_iter((0..300).map(|nth| (random.below(most) >> (nth % 30)).max(least)));
         for bandwidth in

@@ -27,6 +27,8 @@ pub struct Network {
     pub(crate) routing: Routing,
     pub(crate) transport: Transport,
     pub(crate) hello: Option<Hello>,
+    /// How fast an endpoint with the scenario's own links can send, into all planes together.
+    pub(crate) injection_bandwidth: Bandwidth,
     pub(crate) servers: Servers,
     pub(crate) host: HostCosts,
     pub(crate) faults: Faults,
@@ -67,11 +69,6 @@ impl Network {
 
     pub(crate) fn planes(&self) -> u16 {
         self.placement.planes as u16
-    }
-
-    /// How fast an endpoint with the scenario's own links can send, into all planes together.
-    pub(crate) fn injection_bandwidth(&self) -> Bandwidth {
-        self.links.given.bandwidth.min(self.links.endpoint_limit) * self.placement.planes.into()
     }
 
     /// What sentences call a traffic entry: its name, or its number.

@@ -241,7 +241,7 @@ impl Port {
     /// Whether the far buffer of one of the channels that it counts itself has room for so many `bytes`.
     #[inline(always)]
     pub fn has_credit(&self, channel: Channel, bytes: u32, network: &Network, cx: &Context) -> bool {
-        self.credits.owed(channel.0, cx) + bytes <= network.router.buffer
+        self.credits.owed(channel.0, cx) + bytes <= network.links[self.link].buffer
     }
 
     /// How congested it is: the bytes queued here or in the next router, leaving out those that

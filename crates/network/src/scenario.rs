@@ -8,6 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 use warpsim_model::{Bandwidth, Bytes, Time};
 
+use crate::by_tier::ByTier;
 use crate::registry::{KindChoice, KindTable};
 use crate::server_keys::{HostCosts, ServerKeys};
 use crate::text_or_table::text_or_table;
@@ -56,8 +57,8 @@ pub struct Scenario {
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Links {
-    /// Of every link, in each direction.
-    pub bandwidth: Bandwidth,
+    /// In each direction: of every link, or of each kind.
+    pub bandwidth: ByTier<Bandwidth>,
     /// How long a bit takes to cross each kind of link. Leave out a kind that the topology lacks.
     #[serde(default)]
     pub latency: Latency,
@@ -102,11 +103,14 @@ pub struct Router {
     /// For `credit`: from the departure of a packet's last bit until its credit is sent back. Default: none.
     #[serde(default)]
     pub credit_delay: Time,
-    /// For `credit`: the room in each virtual channel of each input. It must hold a packet: `mtu` + `header`.
-    pub buffer: Option<Bytes>,
+    /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. It must hold a packet:
+    /// `mtu` + `header`.
+    pub buffer: Option<ByTier<Bytes>>,
     /// For `credit`: where packets wait. Default: `"voq"`.
     #[serde(default)]
     pub queueing: Queueing,
+    /// For `credit`: the crossbar's rate over a link's. Default: no limit under `voq`, and 1 under `fifo`.
+    pub speedup: Option<f64>,
     /// For `credit`: from 1 to 255 for each link. Too few get a warning, and may deadlock. Default: as many as the routing
     /// needs.
     pub virtual_channels: Option<u64>,
@@ -116,9 +120,10 @@ pub struct Router {
     /// For `ethernet`: each output's own data queue, for each class. Default: what an endpoint's link carries in
     /// `transport.base_rtt`, in whole packets.
     pub queue: Option<Bytes>,
-    /// For `ethernet`: a buffer that all of a switch's queues share, in place of `queue`. Default: none.
+    /// A pool that the channels of each input of a credit router share, beside `buffer`; or that all queues of an
+    /// Ethernet switch share, in place of `queue`. Default: none.
     pub shared_buffer: Option<Bytes>,
-    /// For `ethernet`: a queue, or under PFC an input, may take so many times what is unused of the shared buffer.
+    /// A channel, a queue, or under PFC an input, may take so many times what is unused of the shared buffer.
     /// Default: 1, or 1/16 under PFC.
     pub dynamic_threshold: Option<f64>,
     /// For `ethernet`: each output's queue of control packets. Default: twice `queue`, or no limit beside a shared

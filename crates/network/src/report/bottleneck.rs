@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Max, Time, Warning, statistics};
 use super::window::Window;
 use crate::Network;
 use crate::ids::PortId;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, Link};
+use crate::link::{BIT_PICOSECONDS_PER_BYTE, Link, Tier};
 use crate::placement::Node;
 use crate::port::{Far, Port};
 use crate::rounding::roughly;
@@ -58,6 +58,7 @@ struct StarvedLink {
     needs: Time,
     /// The bytes that it could send in a credit's round trip, and that round trip.
     pipe: u32,
+    buffer: u32,
     round_trip: Time,
     name: LinkName,
 }
@@ -94,18 +95,20 @@ impl BottleneckTally {
         let link = &network.links[port.link];
         let is_full = self.add_busy(name, link, [measured_bytes, port.bytes_sent], window);
         let in_all = sending_time(port.bytes_sent, link);
-        let rate = credit_rate(link.pipe, network);
+        let buffer =
+            link.buffer + if link.tier == Tier::Endpoint { 0 } else { network.router.buffers.most_shared };
+        let rate = credit_rate(buffer, link.pipe, network);
         // A router counts each packet that waits. An endpoint counts only the first of those that the credits of one
         // round trip let go.
         let per_stall = match name.from {
             Node::Router(_) => network.transport.largest_packet(),
-            Node::Endpoint(_) => network.router.buffer,
+            Node::Endpoint(_) => buffer,
         };
         let stalled = f64::from(stalls) * f64::from(per_stall) / port.bytes_sent.max(1) as f64;
         if port.far == Far::Router && rate < ENOUGH_CREDIT && stalled >= LEAST_SHARE_STALLED && !is_full {
             let (needs, round_trip) =
                 (Time((in_all.0 as f64 / rate) as u64), sending_time(link.pipe.into(), link));
-            self.most_starved.record(Some(StarvedLink { needs, pipe: link.pipe, round_trip, name }));
+            self.most_starved.record(Some(StarvedLink { needs, pipe: link.pipe, buffer, round_trip, name }));
         }
     }
 }
@@ -129,10 +132,10 @@ impl Bottleneck {
             text: format!(
                 "Buffers of {} held throughput back. On {} a credit takes {} to come back, so one virtual channel can \
                  use only {:.0}% of its bandwidth. To cover the round trip of every link, set `router.buffer` to {} or more.",
-                Bytes(network.router.buffer.into()),
+                Bytes(link.buffer.into()),
                 link.name,
                 roughly(link.round_trip.0 as f64),
-                100.0 * credit_rate(link.pipe, network),
+                100.0 * credit_rate(link.buffer, link.pipe, network),
                 Bytes(enough.next_multiple_of(1024)),
             ),
         })
@@ -140,8 +143,8 @@ impl Bottleneck {
 }
 
 /// The share of a link's rate that one buffer's credits allow full packets, if a round trip holds `pipe` bytes.
-fn credit_rate(pipe: u32, network: &Network) -> f64 {
-    let (buffer, packet) = (network.router.buffer, network.transport.largest_packet());
+fn credit_rate(buffer: u32, pipe: u32, network: &Network) -> f64 {
+    let packet = network.transport.largest_packet();
     f64::from(buffer / packet * packet) / f64::from(pipe)
 }
 

@@ -2,48 +2,32 @@
 
 use warpsim_model::{Bytes, Invalid, Time};
 
+use super::buffers::Buffers;
 use crate::keys::Keys;
 use crate::link::{Link, Links, Tier};
 use crate::scenario::{self, Queueing, RouterKind};
-
-const LARGEST_BUFFER: Bytes = Bytes(1 << 30);
-/// For estimates, an Ethernet switch whose queues have no given size is taken to hold so many packets in each.
-const TYPICAL_QUEUE: u64 = 64;
 
 /// What all routers have in common.
 pub struct RouterDesign {
     pub kind: RouterKind,
     pub delay: Time,
     pub credit_delay: Time,
-    /// The bytes of each virtual channel of each input; or about those of an Ethernet switch's queue.
-    pub buffer: u32,
+    pub buffers: Buffers,
     pub queueing: Queueing,
+    /// The crossbar's rate over a link's, if it has a limit.
+    pub speedup: Option<f64>,
 }
 
 impl RouterDesign {
     pub fn new(given: &scenario::Router, largest_packet: u32) -> Result<Self, Invalid> {
         let keys = Keys("router");
-        let packet = Bytes(largest_packet.into());
-        let buffer = match given.kind {
-            RouterKind::Credit => keys.required("buffer", given.buffer)?,
-            RouterKind::Ethernet => {
-                given.queue.unwrap_or(packet * TYPICAL_QUEUE).min(LARGEST_BUFFER).max(packet)
-            }
-        };
-        if buffer < packet {
-            let problem = format!("a buffer of {buffer} is smaller than a packet");
-            return Err(keys.invalid(
-                "buffer",
-                problem,
-                format!("make it at least `mtu` + `header`, which is {packet}"),
-            ));
-        }
-        let buffer = keys.within("buffer", buffer, packet..=LARGEST_BUFFER)?.0 as u32;
+        let speedup = given.speedup.or((given.queueing == Queueing::Fifo).then_some(1.0));
         Ok(Self {
             kind: given.kind,
             delay: keys.delay("delay", Some(given.delay))?,
             credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
-            buffer,
+            buffers: Buffers::new(given, Bytes(largest_packet.into()))?,
+            speedup: speedup.map(|speedup| keys.within("speedup", speedup, 1.0..=1000.0)).transpose()?,
             queueing: given.queueing,
         })
     }

@@ -1,12 +1,13 @@
 //! A virtual cut-through router with credit flow control.
 //!
 //! ```text
-//!  Arrival ─▶ routing ─▶ queues (VOQ or FIFO) ─▶ output port ══▶ Arrival
+//!  Arrival ─▶ routing ─▶ queues and crossbar ─▶ output port ══▶ Arrival
 //!  Credit ◀── when the packet's last bit has left ──┘    ▲── Credit
 //! ```
 
+mod buffers;
+mod crossbar;
 pub mod design;
-mod fifo;
 pub mod hello;
 mod per_channel;
 mod ports;
@@ -16,7 +17,7 @@ mod voq;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
 
-use self::fifo::Fifos;
+use self::crossbar::Crossbar;
 use self::hello::HelloState;
 pub use self::ports::Buffered;
 use self::ports::Ports;
@@ -27,7 +28,6 @@ use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
 use crate::packet::{Leg, Packet};
 use crate::port::{Far, Hop, Port, PortCounters};
-use crate::scenario::Queueing;
 use crate::state::AnyState;
 use crate::topology::Previous;
 use crate::{Context, Network};
@@ -53,7 +53,8 @@ pub struct Router {
 #[derive(Debug, Serialize, Deserialize, Portable)]
 enum Queues {
     Voq(OutputQueues),
-    Fifo(Fifos),
+    /// Where the crossbar has a limit.
+    Crossbar(Crossbar),
 }
 
 impl Router {
@@ -76,15 +77,15 @@ impl Router {
             Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link)
         });
         let ports = Ports::new(to_routers.chain(to_endpoints).collect());
-        let queues = match network.router.queueing {
-            Queueing::Voq => Queues::Voq(OutputQueues::new(ports.all.len())),
-            Queueing::Fifo => Queues::Fifo(Fifos::new(ports.all.len())),
+        let queues = match network.router.speedup {
+            None => Queues::Voq(OutputQueues::new(ports.all.len())),
+            Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len())),
         };
         let has_mixed_links = network.links.mixed && ports.differ_in_bandwidth(network);
         Self {
             id,
             first_endpoint_port,
-            cuts_through: network.router.queueing == Queueing::Voq && !has_mixed_links,
+            cuts_through: network.router.speedup.is_none() && !has_mixed_links,
             has_mixed_links,
             plane,
             ports,
@@ -110,13 +111,18 @@ impl Router {
                 self.ports.refund(port, channel, bytes, cx)?;
                 if self.ports[port].waiting > 0 {
                     match &mut self.queues {
-                        Queues::Voq(queues) => queues.drain(port, channel, &mut self.ports, network, cx),
-                        Queues::Fifo(fifos) => fifos.arbitrate(port, &mut self.ports, network, cx),
+                        Queues::Voq(queues) => {
+                            queues.drain(port, channel, &mut self.ports, network, cx);
+                            if network.router.buffers.shared > 0 {
+                                queues.drain_all(port, &mut self.ports, network, cx);
+                            }
+                        }
+                        Queues::Crossbar(crossbar) => crossbar.arbitrate(port, &mut self.ports, network, cx),
                     }
                 }
             }
-            Event::Wake(port) if let Queues::Fifo(fifos) = &mut self.queues => {
-                fifos.on_wake(port, &mut self.ports, network, cx);
+            Event::Wake(port) if let Queues::Crossbar(crossbar) = &mut self.queues => {
+                crossbar.on_wake(port, &mut self.ports, network, cx);
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports.all, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
@@ -213,8 +219,8 @@ impl Router {
         }
         match &mut self.queues {
             Queues::Voq(queues) => queues.admit(packet, hop, &mut self.ports, network, cx),
-            Queues::Fifo(fifos) => {
-                fifos.admit(Buffered { packet: *packet, hop }, &mut self.ports, network, cx)
+            Queues::Crossbar(crossbar) => {
+                crossbar.admit(Buffered { packet: *packet, hop }, &mut self.ports, network, cx)
             }
         }
     }
@@ -279,7 +285,7 @@ impl Router {
     pub fn buffered(&self) -> Vec<&Buffered> {
         match &self.queues {
             Queues::Voq(queues) => queues.buffered().collect(),
-            Queues::Fifo(fifos) => fifos.buffered().collect(),
+            Queues::Crossbar(crossbar) => crossbar.buffered().collect(),
         }
     }
 
@@ -287,7 +293,7 @@ impl Router {
     pub fn blocked(&self) -> Vec<&Buffered> {
         match &self.queues {
             Queues::Voq(queues) => queues.buffered().collect(),
-            Queues::Fifo(fifos) => fifos.heads().collect(),
+            Queues::Crossbar(crossbar) => crossbar.heads().collect(),
         }
     }
 }

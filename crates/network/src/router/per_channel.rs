@@ -42,6 +42,11 @@ impl<T: Default> PerChannel<T> {
         self.values.resize_with(length, T::default);
     }
 
+    /// Those of one port, by channel, as far as they have their room.
+    pub fn of_port(&self, port: PortId) -> impl Iterator<Item = &T> {
+        self.values.iter().skip(port.index()).step_by(self.ports.max(1))
+    }
+
     pub fn values(&self) -> &[T] {
         &self.values
     }

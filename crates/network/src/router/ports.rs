@@ -51,16 +51,30 @@ impl Ports {
 
     /// Whether the buffer that a packet is bound for has room for all of it.
     #[inline(always)]
-    pub fn has_credit(
-        &mut self,
-        Hop { output, channel, bytes, .. }: Hop,
-        network: &Network,
-        cx: &Context,
-    ) -> bool {
-        match channel.index() < Credits::CHANNELS {
+    pub fn has_credit(&mut self, hop: Hop, network: &Network, cx: &Context) -> bool {
+        let Hop { output, channel, bytes, .. } = hop;
+        let fits = match channel.index() < Credits::CHANNELS {
             true => self[output].has_credit(channel, bytes, network, cx),
-            false => *self.more_owed.at(output, channel) + bytes <= network.router.buffer,
+            false => *self.more_owed.at(output, channel) + bytes <= network.links[self[output].link].buffer,
+        };
+        fits || (network.router.buffers.shared > 0 && self.fits_in_pool(hop, network, cx))
+    }
+
+    /// Whether the far input's pool has room for what its channel's own buffer has none for.
+    #[inline(never)]
+    fn fits_in_pool(&self, Hop { output, channel, bytes, .. }: Hop, network: &Network, cx: &Context) -> bool {
+        let (port, mut wanted, mut others) = (&self[output], 0, 0);
+        let counted = (0..Credits::CHANNELS).map(|channel| port.credits.owed(channel as u8, cx));
+        let owed = counted.chain(self.more_owed.of_port(output).skip(Credits::CHANNELS).copied());
+        let in_pool = |bytes: u32| bytes.saturating_sub(network.links[port.link].buffer);
+        for (number, owed) in owed.enumerate() {
+            if number == channel.index() {
+                wanted = in_pool(owed + bytes);
+            } else {
+                others += in_pool(owed);
+            }
         }
+        network.router.buffers.allows(wanted, others)
     }
 
     #[inline]
@@ -108,16 +122,15 @@ impl Ports {
         (self.head_at[input.index()] + lag).saturating_sub(cx.now())
     }
 
-    /// Books a packet that has its credit on its output, and says when its last bit will have left.
+    /// Books a packet that has its credit on its output.
     #[inline(always)]
-    pub fn forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> Time {
+    pub fn forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
         if hop.channel.index() >= Credits::CHANNELS {
             *self.more_owed.at(hop.output, hop.channel) += hop.bytes;
         }
         let (port, counters) = (&mut self.all[hop.output.index()], &mut self.counters[hop.output.index()]);
         let gone_at = port.transmit(packet, hop, counters, network, cx);
         self.return_credit(packet, hop.bytes, gone_at, network, cx);
-        gone_at
     }
 
     /// Does the same if the packet has its credit and its slot is [uneventful](Port::is_uneventful), and says whether it did.
@@ -175,7 +188,8 @@ impl Ports {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let (&Packet { input, channel: input_channel, .. }, Hop { bytes, output, .. }) = (packet, hop);
-        let (held, buffer) = (self.held.at(input, input_channel), network.router.buffer);
+        let buffer = network.links[self[input].link].buffer + network.router.buffers.most_shared;
+        let held = self.held.at(input, input_channel);
         ensure!(
             *held + bytes <= buffer,
             "a packet came for a full buffer: {input_channel:?} of {input:?} already holds {held}B of {buffer}B"
@@ -190,18 +204,13 @@ impl Ports {
 
     /// [Forwards](Self::forward) a packet that was [held](Self::hold).
     #[inline(always)]
-    pub fn release(
-        &mut self,
-        Buffered { packet, hop }: &Buffered,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Time {
+    pub fn release(&mut self, Buffered { packet, hop }: &Buffered, network: &Network, cx: &mut Context) {
         *self.held.at(packet.input, packet.channel) -= hop.bytes;
         let (port, _) = self.add_waiting(hop.output, -i64::from(hop.bytes));
         if port.waiting == 0 {
             port.credits.stop_awaiting();
         }
-        self.forward(packet, *hop, network, cx)
+        self.forward(packet, *hop, network, cx);
     }
 
     /// Brings into the cache what only packets that wait need.

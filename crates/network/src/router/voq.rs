@@ -93,6 +93,14 @@ impl OutputQueues {
         self.spare.push(std::mem::take(number));
     }
 
+    /// The same for every channel of an output, since room in a shared pool may serve any.
+    #[inline(never)]
+    pub fn drain_all(&mut self, output: PortId, ports: &mut Ports, network: &Network, cx: &mut Context) {
+        for channel in 0..self.numbers.of_port(output).count() {
+            self.drain(output, Channel(channel as u8), ports, network, cx);
+        }
+    }
+
     /// Prefetches the packets that a credit will probably release, or be too small for.
     #[inline]
     pub fn anticipate_credit(&self, output: PortId, channel: Channel) {

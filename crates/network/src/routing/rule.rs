@@ -54,7 +54,7 @@ pub struct Departure {
 pub struct Blueprint {
     /// The size on the wire of a full packet.
     pub largest_packet: Bytes,
-    /// `router.buffer`.
+    /// The smallest `router.buffer` between routers.
     pub buffer: Bytes,
 }
 

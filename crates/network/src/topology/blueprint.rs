@@ -52,9 +52,9 @@ impl Blueprint<'_> {
         self.links.latency(tier)
     }
 
-    /// `links.bandwidth`.
-    pub fn given_bandwidth(&self) -> Bandwidth {
-        self.links.given.bandwidth
+    /// The bandwidth that `[links]` gives a tier.
+    pub fn given_bandwidth(&self, tier: Tier) -> Result<Bandwidth, Invalid> {
+        self.links.bandwidth(tier)
     }
 
     /// The latency of a link that it has handed out.

@@ -200,6 +200,13 @@ impl Topology for Dragonfly {
         Some((PortId(output), previous.class | u8::from(is_global)))
     }
 
+    /// The waypoint's place in its group chooses among parallel links.
+    fn entrance(&self, from: RouterId, waypoint: RouterId) -> RouterId {
+        let Some(([_, there], false, bundle)) = self.locate(from, waypoint) else { return from };
+        let landing = u32::from(bundle.landing) + there % self.global_links.parallel();
+        RouterId(waypoint.0 - there + self.group_size.split(landing).1)
+    }
+
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
         let (places, is_local, bundle) = self.locate(from, to)?;
         let Exits { left, is_direct, helper, .. } = self.exits(places, bundle);

@@ -121,7 +121,8 @@ impl Graph {
         let mut kind = |tier, rating: Rating| {
             let standard = || blueprint.given_latency(tier).or_else(|missing| wiring.fallback.ok_or(missing));
             let latency = rating.latency.map_or_else(standard, Ok)?;
-            blueprint.custom_link(tier, latency, rating.bandwidth.unwrap_or(blueprint.given_bandwidth()))
+            let bandwidth = rating.bandwidth.map_or_else(|| blueprint.given_bandwidth(tier), Ok)?;
+            blueprint.custom_link(tier, latency, bandwidth)
         };
         let mut routers: Vec<Vertex> = (0..wiring.routers).map(|_| Vertex::default()).collect();
         for cable in &wiring.cables {

@@ -124,6 +124,10 @@ impl Topology for Planes {
         self.one.waypoints()
     }
 
+    fn entrance(&self, from: RouterId, waypoint: RouterId) -> RouterId {
+        RouterId(self.first_of_plane(from).0 + self.one.entrance(self.twin(from), self.twin(waypoint)).0)
+    }
+
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
         self.one.distance(self.twin(from), self.twin(to))
     }

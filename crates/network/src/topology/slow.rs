@@ -106,6 +106,10 @@ impl Topology for Slowed {
         self.whole.waypoints()
     }
 
+    fn entrance(&self, from: RouterId, waypoint: RouterId) -> RouterId {
+        self.whole.entrance(from, waypoint)
+    }
+
     fn distance(&self, from: RouterId, to: RouterId) -> Option<u32> {
         self.whole.distance(from, to)
     }

@@ -73,7 +73,13 @@ pub trait Topology: Send + Sync {
         self.shape().routers
     }
 
-    /// The links on a shortest path between two of those. Rules that go by waypoints need it, for all or for none.
+    /// The router by which a packet from `from` can enter the group of a `waypoint`, or `from` if it is in that group.
+    /// Where there are no groups, it is the waypoint.
+    fn entrance(&self, _from: RouterId, waypoint: RouterId) -> RouterId {
+        waypoint
+    }
+
+    /// The links on a shortest path between two waypoints. Rules that go by waypoints need it, for all or for none.
     fn distance(&self, _from: RouterId, _to: RouterId) -> Option<u32> {
         None
     }

@@ -89,6 +89,52 @@ fn a_fifo_switch_saturates_at_the_head_of_line_limit_and_a_voq_switch_does_not()
 }
 
 #[test]
+fn a_speed_up_lifts_the_head_of_line_limit_in_proportion() {
+    let study = switch(64)
+        .with(UNRELIABLE)
+        .with("output.measure = { from = '50us', to = '250us' }")
+        .uniform(3000, 1.0);
+    let accepted = |keys: &str| study.with(&format!("router = {{ {keys} }}")).run().real("accepted_load");
+    assert_near(accepted("queueing = 'fifo', speedup = 1.25"), 1.25 * (2.0 - 2f64.sqrt()), 0.04);
+    assert!(accepted("queueing = 'fifo', speedup = 2.0") > 0.95);
+    let [limited, unlimited] = ["speedup = 1.0", "queueing = 'voq'"].map(accepted);
+    assert!(0.8 < limited && limited < unlimited, "{limited} and {unlimited}");
+}
+
+#[test]
+fn each_tier_has_its_own_rate_and_buffer_and_a_lone_channel_gets_its_share_of_a_pool() {
+    let message = "messages = 1, size = '1200kB', arrivals = 'together'";
+    let study = mesh("[2]").with(UNRELIABLE).with("links.latency.local = '5us'").flow(0, 1, message);
+    let time = |keys: &str| study.with(keys).check().real("completion_time_ps");
+    let thin = "links.bandwidth = { endpoint = '100Gbps', local = '25Gbps' }\nrouter.buffer = '1MiB'";
+    assert_near(time(thin), (4000 * PACKET_PS) as f64, 0.02);
+    // A credit takes 10.13 us to come back, so ten packets' worth of buffer give ten packets in that time.
+    for keys in [
+        "router.buffer = { endpoint = '1MiB', local = '12500B' }",
+        "router = { buffer = '2500B', shared_buffer = '20000B' }",
+        "router = { buffer = '2500B', shared_buffer = '12500B', dynamic_threshold = 4.0, queueing = 'fifo' }",
+    ] {
+        assert_near(time(keys), 100.0 * 10_130_000.0, 0.02);
+    }
+    for (keys, key) in [
+        ("links.bandwidth = { endpoint = '1Gbps' }", "links.bandwidth.local"),
+        ("router.buffer = { local = '1MiB' }", "router.buffer.endpoint"),
+        ("router.buffer = { endpoint = '1MiB', local = '1B' }", "router.buffer.local"),
+        ("router.speedup = 0.5", "router.speedup"),
+    ] {
+        assert_eq!(study.with(keys).build().err().map(|invalid| invalid.key).as_deref(), Some(key));
+    }
+}
+
+#[test]
+fn by_way_of_a_group_a_packet_saves_a_hop_inside_that_group() {
+    let study = Study::new(DRAGONFLY).with("routing.kind = 'valiant'").uniform(50, 0.2);
+    let [router, group] = ["router", "group"].map(|via| study.with(&format!("routing.via = '{via}'")).run());
+    assert!(group.delivered_everything());
+    assert!((0.5..1.0).contains(&(router.real("mean_hops") - group.real("mean_hops"))));
+}
+
+#[test]
 fn a_single_queue_follows_m_d_1() {
     for load in [0.3, 0.6, 0.8] {
         let traffic = format!("messages = 300000, size = '1200B', load = {load}");

@@ -4,8 +4,9 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use warpsim_model::{Bytes, Invalid};
 
-use super::valiant::random_waypoint;
+use super::valiant::{ValiantKeys, Via, random_waypoint};
 use crate::ids::PortId;
+use crate::key_set::Both;
 use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Departure, Rule};
 use crate::topology::Trip;
@@ -27,12 +28,16 @@ pub struct UgalKeys {
 
 pub struct Ugal {
     bias: u64,
+    via: Via,
 }
 
 impl Ugal {
-    pub fn new(given: UgalKeys, blueprint: &Blueprint) -> Result<Self, Invalid> {
+    pub fn new(
+        Both(given, ValiantKeys { via }): Both<UgalKeys, ValiantKeys>,
+        blueprint: &Blueprint,
+    ) -> Result<Self, Invalid> {
         let default = (DEFAULT_BIAS * blueprint.largest_packet.0).min(blueprint.buffer.0 / 2);
-        Ok(Self { bias: given.bias.map_or(default, |bias| bias.0) })
+        Ok(Self { bias: given.bias.map_or(default, |bias| bias.0), via })
     }
 
     /// A way by a random waypoint, if it looks quicker than that by the `direct` port.
@@ -41,7 +46,7 @@ impl Ugal {
         let excess = cx.load(direct).checked_sub(self.bias).filter(|&excess| excess > 0)?;
         // A waypoint behind the same port would look just as congested, and so always lose.
         let (waypoint, indirect) = (0..DRAWS).find_map(|_| {
-            let waypoint = random_waypoint(trip, cx)?;
+            let waypoint = random_waypoint(self.via, trip, cx)?;
             let port = self.choose(&mut (), Trip { to: waypoint, ..trip }, cx)?;
             (port != direct).then_some((waypoint, port))
         })?;
@@ -68,7 +73,7 @@ impl Rule for Ugal {
     #[inline(always)]
     fn depart(&self, state: &mut (), trip: Trip, cx: &mut RouteContext) -> Departure {
         let Some(direct) = self.choose(state, trip, cx) else {
-            return Departure { waypoint: random_waypoint(trip, cx), port: None };
+            return Departure { waypoint: random_waypoint(self.via, trip, cx), port: None };
         };
         self.quicker_than(direct, trip, cx).unwrap_or(Departure { waypoint: None, port: Some(direct) })
     }

@@ -1,20 +1,40 @@
 //! Valiant's routing: by way of a random router, which makes any traffic look uniform.
 
+use schemars::JsonSchema;
+use serde::Deserialize;
 use warpsim_model::Invalid;
 
 use crate::ids::RouterId;
-use crate::key_set::NoKeys;
 use crate::routing::context::RouteContext;
 use crate::routing::rule::{Blueprint, Departure, Rule};
 use crate::topology::Trip;
 
 pub const ABOUT: &str = "By way of a random router. Only on a dragonfly, a dragonfly+ or a HyperX.";
 
-pub struct Valiant;
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
+pub struct ValiantKeys {
+    /// What a packet goes by way of. Default: `"router"`.
+    #[serde(default)]
+    pub(super) via: Via,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Via {
+    /// A random router.
+    #[default]
+    Router,
+    /// A random group of a dragonfly, from the router where it enters that. Elsewhere it is the same as `router`.
+    Group,
+}
+
+pub struct Valiant {
+    via: Via,
+}
 
 impl Valiant {
-    pub fn new(_: NoKeys, _: &Blueprint) -> Result<Self, Invalid> {
-        Ok(Self)
+    pub fn new(ValiantKeys { via }: ValiantKeys, _: &Blueprint) -> Result<Self, Invalid> {
+        Ok(Self { via })
     }
 }
 
@@ -26,15 +46,16 @@ impl Rule for Valiant {
     }
 
     fn depart(&self, _: &mut (), trip: Trip, cx: &mut RouteContext) -> Departure {
-        Departure { waypoint: random_waypoint(trip, cx), port: None }
+        Departure { waypoint: random_waypoint(self.via, trip, cx), port: None }
     }
 }
 
 /// There is none if the draw falls on one of the trip's ends.
 #[inline]
-pub fn random_waypoint(trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
+pub fn random_waypoint(via: Via, trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
     let routers = cx.topology().waypoints();
     let first = cx.topology().first_of_plane(trip.at);
     let waypoint = RouterId(first.0 + cx.random().below(routers.into()) as u32);
+    let waypoint = if via == Via::Group { cx.topology().entrance(trip.at, waypoint) } else { waypoint };
     (waypoint != trip.at && waypoint != trip.to).then_some(waypoint)
 }

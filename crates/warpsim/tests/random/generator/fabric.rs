@@ -64,3 +64,27 @@ fn transport(dice: &mut Dice, mtu: u64) -> Value {
         "max_retries": dice.number(0..=4),
     })
 }
+
+/// What a switch architect varies in a credit router.
+pub fn vary_router(dice: &mut Dice, keys: &mut Value) {
+    let size = |key: &Value| key.as_str().and_then(|size| size.strip_suffix('B')?.parse::<u64>().ok());
+    let Some(buffer) = size(&keys["router"]["buffer"]) else { return };
+    keys["router"]["speedup"] = json!(dice.maybe(0.15, |dice| dice.pick(&[1.0, 1.3, 2.0, 7.0])));
+    if dice.chance(0.15) {
+        keys["router"]["shared_buffer"] = json!(format!("{}B", dice.number(0..=8 * buffer)));
+        keys["router"]["dynamic_threshold"] = json!(dice.maybe(0.5, |dice| dice.pick(&[0.25, 2.0, 100.0])));
+    }
+    if dice.chance(0.1) {
+        keys["router"]["buffer"] = by_tier(|| format!("{}B", dice.number(buffer..=3 * buffer)));
+    }
+    if dice.chance(0.1) {
+        keys["links"]["bandwidth"] = by_tier(|| format!("{}Gbps", dice.pick(&[56, 100, 400])));
+    }
+    if INDIRECT_ROUTINGS.iter().any(|&kind| keys["routing"]["kind"] == kind) {
+        keys["routing"]["via"] = json!(dice.maybe(0.5, |dice| dice.pick(&["router", "group"])));
+    }
+}
+
+fn by_tier(mut value: impl FnMut() -> String) -> Value {
+    json!({ "endpoint": value(), "local": value(), "global": value() })
+}

@@ -74,6 +74,7 @@ pub fn generate(seed: u64) -> Scenario {
         ethernet::convert(&mut dice("ethernet"), &mut keys, &mut scenario);
     }
     keys["topology"] = topology.keys;
+    fabric::vary_router(&mut dice("variants"), &mut keys);
     jobs::add(&mut dice("jobs"), &mut keys, &mut scenario);
     remove_nulls(&mut keys);
     Scenario { keys, ..scenario }

@@ -1,7 +1,8 @@
-//! One FIFO for each virtual channel of each input, and a crossbar with no speed-up.
+//! A crossbar of limited speed, which takes one packet at a time from each input and to each output.
 //!
-//! Only a FIFO's head can leave, and an input sends one packet at a time. A free output takes the
-//! head that has asked for it longest, of those whose input is free and that have their credit.
+//! Under `fifo` each virtual channel of each input is one queue, and only its *head* asks for an output. Under `voq`
+//! every packet is a head. A free output takes the head that has asked for it longest, of those whose input is free
+//! and that have their credit. With a speed-up, packets that have crossed may still have to wait for the link.
 
 use std::collections::VecDeque;
 
@@ -13,13 +14,14 @@ use super::ports::{Buffered, Ports};
 use crate::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::PortId;
+use crate::scenario::Queueing;
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
-pub struct Fifos {
+pub struct Crossbar {
     /// By input: the packets behind each FIFO's head.
     tails: PerChannel<Tail>,
-    crossbar: Vec<Crosspoint>,
+    points: Vec<Crosspoint>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -32,14 +34,15 @@ struct Tail {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Portable)]
 struct Crosspoint {
     input_free_at: Time,
+    output_free_at: Time,
     /// The heads that want the output, oldest first.
     heads: VecDeque<Buffered>,
     wake_at: Option<Time>,
 }
 
-impl Fifos {
+impl Crossbar {
     pub fn new(ports: usize) -> Self {
-        Self { tails: PerChannel::new(ports), crossbar: vec![Crosspoint::default(); ports] }
+        Self { tails: PerChannel::new(ports), points: vec![Crosspoint::default(); ports] }
     }
 
     #[inline(never)]
@@ -52,25 +55,27 @@ impl Fifos {
     ) -> Result<(), Impossible> {
         let (Buffered { packet, hop }, output) = (buffered, buffered.hop.output);
         let tail = self.tails.at(packet.input, packet.channel);
-        let free_at = self.crossbar[packet.input.index()].input_free_at.max(ports[output].free_at);
-        let unopposed = !tail.has_head && self.crossbar[output.index()].heads.is_empty();
+        let free_at =
+            self.points[packet.input.index()].input_free_at.max(self.points[output.index()].output_free_at);
+        let unopposed = !tail.has_head && self.points[output.index()].heads.is_empty();
         let has_credit = ports.has_credit(hop, network, cx);
         if unopposed && free_at <= cx.now() && has_credit {
-            self.crossbar[packet.input.index()].input_free_at = ports.forward(&packet, hop, network, cx);
+            ports.forward(&packet, hop, network, cx);
+            self.cross(&buffered, ports, network, cx);
             return Ok(());
         }
         ports.hold(&packet, hop, !has_credit, network, cx)?;
-        if std::mem::replace(&mut tail.has_head, true) {
+        if std::mem::replace(&mut tail.has_head, network.router.queueing == Queueing::Fifo) {
             tail.packets.push_back(buffered);
         } else {
-            self.crossbar[output.index()].heads.push_back(buffered);
+            self.points[output.index()].heads.push_back(buffered);
             self.arbitrate(output, ports, network, cx);
         }
         Ok(())
     }
 
     pub fn on_wake(&mut self, output: PortId, ports: &mut Ports, network: &Network, cx: &mut Context) {
-        self.crossbar[output.index()].wake_at.take_if(|at| *at == cx.now());
+        self.points[output.index()].wake_at.take_if(|at| *at == cx.now());
         self.arbitrate(output, ports, network, cx);
     }
 
@@ -80,21 +85,41 @@ impl Fifos {
         if ready_at > cx.now() {
             return self.wake(output, ready_at, cx);
         }
-        let Some(head) = self.crossbar[output.index()].heads.remove(place) else { return };
-        self.crossbar[output.index()].heads.release_spare();
-        let gone_at = ports.release(&head, network, cx);
-        self.crossbar[head.packet.input.index()].input_free_at = gone_at;
+        let Some(head) = self.points[output.index()].heads.remove(place) else { return };
+        self.points[output.index()].heads.release_spare();
+        ports.release(&head, network, cx);
+        let crossed_at = self.cross(&head, ports, network, cx);
         let tail = self.tails.at(head.packet.input, head.packet.channel);
         if let Some(next) = tail.packets.pop_front() {
             tail.packets.release_spare();
-            self.crossbar[next.hop.output.index()].heads.push_back(next);
-            self.wake(next.hop.output, gone_at.max(ports[next.hop.output].free_at), cx);
+            self.points[next.hop.output.index()].heads.push_back(next);
+            self.wake(
+                next.hop.output,
+                crossed_at.max(self.points[next.hop.output.index()].output_free_at),
+                cx,
+            );
         } else {
             *tail = Tail::default();
         }
-        if !self.crossbar[output.index()].heads.is_empty() {
-            self.wake(output, gone_at, cx);
+        if !self.points[output.index()].heads.is_empty() {
+            self.wake(output, crossed_at, cx);
         }
+    }
+
+    /// Occupies a packet's input and output while it crosses, and says until when.
+    fn cross(
+        &mut self,
+        Buffered { packet, hop }: &Buffered,
+        ports: &Ports,
+        network: &Network,
+        cx: &Context,
+    ) -> Time {
+        let on_link = network.links[ports[hop.output].link].time_for(hop.bytes);
+        let crossed_at =
+            cx.now() + Time((on_link.0 as f64 / network.router.speedup.unwrap_or(1.0)).ceil() as u64);
+        self.points[packet.input.index()].input_free_at = crossed_at;
+        self.points[hop.output.index()].output_free_at = crossed_at;
+        crossed_at
     }
 
     /// The place of the head that can take an output soonest, and when. A head that lacks credit
@@ -106,12 +131,12 @@ impl Fifos {
         network: &Network,
         cx: &Context,
     ) -> Option<(usize, Time)> {
-        let earliest = ports[output].free_at.max(cx.now());
+        let earliest = self.points[output.index()].output_free_at.max(cx.now());
         let mut starved = [false; 1 << u8::BITS];
         let mut best: Option<(usize, Time)> = None;
-        for (place, head) in self.crossbar[output.index()].heads.iter().enumerate() {
+        for (place, head) in self.points[output.index()].heads.iter().enumerate() {
             starved[head.hop.channel.index()] |= !ports.has_credit(head.hop, network, cx);
-            let ready_at = self.crossbar[head.packet.input.index()].input_free_at.max(earliest);
+            let ready_at = self.points[head.packet.input.index()].input_free_at.max(earliest);
             if !starved[head.hop.channel.index()] && best.is_none_or(|(_, best)| ready_at < best) {
                 best = Some((place, ready_at));
                 if ready_at == earliest {
@@ -123,7 +148,7 @@ impl Fifos {
     }
 
     fn wake(&mut self, output: PortId, at: Time, cx: &mut Context) {
-        let wake_at = &mut self.crossbar[output.index()].wake_at;
+        let wake_at = &mut self.points[output.index()].wake_at;
         if wake_at.is_none_or(|pending| at < pending) {
             *wake_at = Some(at);
             cx.schedule(at - cx.now(), Event::Wake(output));
@@ -131,7 +156,7 @@ impl Fifos {
     }
 
     pub fn heads(&self) -> impl Iterator<Item = &Buffered> {
-        self.crossbar.iter().flat_map(|crosspoint| &crosspoint.heads)
+        self.points.iter().flat_map(|crosspoint| &crosspoint.heads)
     }
 
     pub fn buffered(&self) -> impl Iterator<Item = &Buffered> {

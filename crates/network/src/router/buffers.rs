@@ -1,0 +1,92 @@
+//! The sizes of a credit router's input buffers.
+//!
+//! Each virtual channel of an input has a buffer of its own, which keeps the routing free of deadlock. Beyond that,
+//! the channels of an input may share a pool, by dynamic thresholds.
+
+use warpsim_model::{Bytes, Invalid};
+
+use crate::by_tier::ByTier;
+use crate::keys::Keys;
+use crate::link::Tier;
+use crate::scenario::{self, RouterKind};
+
+const KEYS: Keys = Keys("router");
+const LARGEST: Bytes = Bytes(1 << 30);
+/// For estimates, an Ethernet switch whose queues have no given size is taken to hold so many packets in each.
+const TYPICAL_QUEUE: u64 = 64;
+
+#[derive(Clone, Copy, Default)]
+pub struct Buffers {
+    /// By the tier of the input's link: the bytes of each of its channels, or about those of an Ethernet switch's queue.
+    own: [Option<u32>; 3],
+    /// The bytes of each input's pool.
+    pub shared: u32,
+    /// A channel may have so many times what is unused of the pool.
+    threshold: f64,
+    /// So it never has more of the pool than this.
+    pub most_shared: u32,
+}
+
+impl Buffers {
+    pub fn new(given: &scenario::Router, packet: Bytes) -> Result<Self, Invalid> {
+        if given.kind == RouterKind::Ethernet {
+            return Ok(Self::all(
+                given.queue.unwrap_or(packet * TYPICAL_QUEUE).min(LARGEST).max(packet).0 as u32,
+            ));
+        }
+        let buffer: ByTier<Bytes> = KEYS.required("buffer", given.buffer)?;
+        let mut own = [None; 3];
+        for (own, (key, size)) in own.iter_mut().zip(buffer.entries("buffer")) {
+            *own = size.map(|size| checked(&key, size, packet)).transpose()?;
+        }
+        let shared =
+            KEYS.within("shared_buffer", given.shared_buffer.unwrap_or_default(), Bytes::ZERO..=LARGEST)?.0;
+        let threshold =
+            KEYS.within("dynamic_threshold", given.dynamic_threshold.unwrap_or(1.0), 0.001..=1000.0)?;
+        let most_shared = (shared as f64 * threshold / (1.0 + threshold)) as u32;
+        Ok(Self { own, shared: shared as u32, threshold, most_shared })
+    }
+
+    /// One size for every tier, and no pool.
+    pub fn all(size: u32) -> Self {
+        Self { own: [Some(size); 3], ..Self::default() }
+    }
+
+    /// What each channel at the end of such a link has to itself.
+    pub fn own(&self, tier: Tier) -> Result<u32, Invalid> {
+        let missing = || KEYS.required(&format!("buffer.{}", Tier::NAMES[tier as usize]), None);
+        self.own[tier as usize].map_or_else(missing, Ok)
+    }
+
+    /// What one channel can count on. An endpoint's link has only one, so none competes with it for the pool.
+    pub fn assured(&self, tier: Tier) -> Result<u32, Invalid> {
+        Ok(self.own(tier)? + if tier == Tier::Endpoint { self.most_shared } else { 0 })
+    }
+
+    /// The smallest that a link between routers has, or else any.
+    pub fn smallest(&self) -> u32 {
+        self.own[1..].iter().flatten().min().copied().unwrap_or(self.largest())
+    }
+
+    pub fn largest(&self) -> u32 {
+        self.own.iter().flatten().max().copied().unwrap_or_default()
+    }
+
+    /// Whether a channel may have so much of the pool, while the others together have so much.
+    pub fn allows(&self, wanted: u32, others: u32) -> bool {
+        let unused = f64::from(self.shared) - f64::from(wanted) - f64::from(others);
+        wanted <= self.most_shared && f64::from(wanted) <= self.threshold * unused
+    }
+}
+
+fn checked(key: &str, size: Bytes, packet: Bytes) -> Result<u32, Invalid> {
+    if size < packet {
+        let problem = format!("a buffer of {size} is smaller than a packet");
+        return Err(KEYS.invalid(
+            key,
+            problem,
+            format!("make it at least `mtu` + `header`, which is {packet}"),
+        ));
+    }
+    Ok(KEYS.within(key, size, packet..=LARGEST)?.0 as u32)
+}
