@@ -38,8 +38,9 @@ pub(crate) struct Outage {
     pub why: String,
     since: Duration,
     failed_requests: u32,
-    /// When the user was last told, and of which obstacle.
-    reported: Option<(Duration, Option<String>)>,
+    /// When the user was last told, and all the reasons that were given.
+    reported: Option<Duration>,
+    reasons: Vec<String>,
     /// How many requests had failed when another host was found to get an answer.
     failed_before_others_succeeded: Option<u32>,
 }
@@ -124,19 +125,20 @@ impl Session {
         }
     }
 
-    /// Tells the user once an outage has lasted, and again if it comes to wait for something else.
+    /// Tells the user once an outage has lasted, and again if it turns out to have a new reason.
     fn note_outage(&mut self, why: String, cx: &mut Context) -> &mut Outage {
         let outage = self.outage.get_or_insert(Outage { since: cx.now, ..Outage::default() });
         outage.why = self.obstacle.clone().unwrap_or(why);
-        let is_due = match &outage.reported {
+        let is_due = match outage.reported {
             None => cx.now - outage.since >= timeouts::ETCD_NOTICE,
-            Some((at, told)) => {
-                let has_lasted = cx.now - self.adopted_at.max(*at) >= timeouts::WAIT_NOTICE;
-                has_lasted && self.obstacle.is_some() && *told != self.obstacle
+            Some(at) => {
+                let has_lasted = cx.now - self.adopted_at.max(at) >= timeouts::WAIT_NOTICE;
+                has_lasted && !outage.reasons.contains(&outage.why)
             }
         };
         if is_due {
-            outage.reported = Some((cx.now, self.obstacle.clone()));
+            outage.reported = Some(cx.now);
+            outage.reasons.push(outage.why.clone());
             cx.out.notice(format!(
                 "commits are not announced until etcd answers ({}); work goes on",
                 outage.why
