@@ -58,6 +58,11 @@ impl Evictions {
         self.penalty(host).is_some()
     }
 
+    /// How unfit a host is to lead: whether it has a penalty, and how often it has offended lately.
+    pub fn standing(&self, host: HostId) -> (bool, u32) {
+        self.0.get(&host).map_or((false, 0), |record| (record.penalty.is_some(), record.offences))
+    }
+
     pub fn evicted(&self) -> Vec<HostId> {
         self.0.keys().copied().filter(|&host| self.penalty(host) == Some(Penalty::Evicted)).collect()
     }
@@ -126,13 +131,17 @@ impl Evictions {
         offences.max_by_key(|(count, _)| *count).map(|(_, host)| host)
     }
 
-    /// Quarantines a host that has just been blamed, if enough epochs `in_a_row` have failed. That takes two,
-    /// or three if commits need the host, since they then stop for as long as it is out.
+    /// Quarantines a host that has just been blamed, if two epochs `in_a_row` have failed or this is its third offence
+    /// of late. Each try with it may cost seconds, so it gets the longest term.
+    ///
+    /// If commits need the host, they stop for as long as it is out. It then takes three failures, and terms begin short.
     pub fn consider_quarantine(&mut self, host: HostId, in_a_row: u32, do_commits_need_it: bool) {
-        let excused = u32::from(do_commits_need_it);
-        if let Some(record) = self.0.get_mut(&host).filter(|_| in_a_row > 1 + excused) {
-            record.offences = record.offences.saturating_sub(excused).max(1);
+        let Some(record) = self.0.get_mut(&host) else { return };
+        if do_commits_need_it && in_a_row > 2 {
+            record.offences = record.offences.saturating_sub(1).max(1);
             record.punish(Penalty::Quarantined, timeouts::QUARANTINE, 3);
+        } else if !do_commits_need_it && (in_a_row > 1 || record.offences > 2) {
+            record.punish(Penalty::Quarantined, timeouts::QUARANTINE * 8, 0);
         }
     }
 }

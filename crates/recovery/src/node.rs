@@ -233,13 +233,13 @@ impl Node {
         self.next_heartbeat = now;
     }
 
-    /// Hosts take turns to lead: the first of each rack, then the second of each, and evicted hosts last.
+    /// Hosts take turns to lead: the first of each rack, then the second of each, and those that have offended last.
     fn succession_wait(&self) -> Duration {
         let (Config { me, locations, .. }, mut seen) = (&self.config, BTreeMap::new());
         let mut order = Vec::from_iter(self.config.hosts().map(|host| {
             let before =
                 seen.entry(locations[host.index()].rack).and_modify(|count| *count += 1).or_insert(0);
-            (self.participant.evictions.contains(host), *before, host)
+            (self.participant.evictions.standing(host), *before, host)
         }));
         order.sort();
         timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32

@@ -6,7 +6,7 @@ use warpsim_recovery::HostId;
 use crate::SECOND;
 use crate::machine::Sickness;
 use crate::random::for_each_seed;
-use crate::world::{STEP, World};
+use crate::world::{STEP, Setup, World};
 
 #[test]
 fn no_host_behind_a_firewall_keeps_the_others_from_the_result() {
@@ -63,4 +63,17 @@ fn finish_despite(world: &mut World, sickness: Sickness) {
         others.all(|machine| machine.disk.published.is_some() && machine.process.is_none())
     };
     assert!(world.run_until(200 * SECOND, have_others_ended), "the run never ends: {:?}", world.failures);
+}
+
+/// Each try with such a host costs a real run ten seconds.
+#[test]
+fn a_host_behind_a_firewall_is_seldom_tried_again() {
+    let mut world = World::new(1, Setup { end: Time(1_000_000), ..Setup::of(7) });
+    world.machines[0].sickness = Some(Sickness::AcceptsNoConnections);
+    world.boot_all();
+    assert!(world.commits_within(60 * SECOND));
+    world.run_for(120 * SECOND);
+    let tries = world.promises.plans.iter().filter(|plan| plan.member(HostId(0)).is_some()).count();
+    // It takes two to leave it out, and then there is one in 40 s.
+    assert!((3..=5).contains(&tries), "{tries} tries");
 }
