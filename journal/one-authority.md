@@ -109,3 +109,8 @@ The first two each have a test in the simulation that failed first. Afterwards s
 Seed 7 had 6 commits. How its faults fall depends on timing, so one pass is weak evidence.
 
 **Not mended.** Three failures with no checkpoint between them still quarantine a host that commits need, and commits stop until its term is over. And a leader that is copying inherited pieces still asks for checkpoints, which wait in memory until it is done.
+
+## Found later
+
+Checked independently, one host that accepted no connections kept a short run going for over 180 s on an overloaded machine. Each try with it cost 10 s, it took two tries to leave it out, and it was then out for only 10 s.
+It also came to lead again. A host that commits don't need is now out for 40 s, one more failure renews that, and those that have offended lately lead last. In simulation it is tried again about once in 40 s, where it was in 56 epochs within two minutes.

@@ -56,3 +56,15 @@ side by side:
 We had expected the misses to vanish. They shrank, and the same lines are still the hottest; our guess is that a group's state and its
 pending events together outgrow the cache within one turn. Prefetching again for the event six places ahead in the queue gained a further
 3–8% in a rough trial (50.3, 50.0 and 50.8 s against 47.1, 46.2 and 49.3 s); it needs another hook in the model API, and was not kept.
+
+## What an architect varies, without slowing the rest
+
+The hop that most packets take books its link at once and needs no event. A limited crossbar, a shared buffer and sizes by tier were added beside it, and not in it:
+
+- **A buffer's size is its link's**, which the hop has read already for the packet's time.
+- **The pool is asked only when a channel's own buffer is full.** The sender works out the thresholds from the credits that it is owed, so there is no new message and no new state. Each channel keeps a
+  buffer of its own, since a pool alone would let one class starve another, and the routing could deadlock.
+- **A speed-up is the FIFO router's arbiter**, with a crossing that is shorter than the time on the link. Under `voq` every packet counts as a head. That costs a wake-up for each packet that
+  waits, so it is used only if `speedup` is given. On a 64-port switch, a speed-up of 1.25 lifts the head-of-line limit in proportion, and one of 2 takes it above 0.95.
+
+Priority classes were not built for credit routers. They need channels and queues of their own in the NIC, and an output that does not book ahead.
