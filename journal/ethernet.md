@@ -17,6 +17,8 @@ The model was written from a prose description of uet-htsim and conweave-ns3, an
 
 A data packet then takes 13 to 14 events on three tiers (`halves8192`, `perm1024_oblivious`), with its share of the acknowledgements, and 11 under RoCE on two.
 
+`ai-131k` takes 7.4 events a packet. Run side by side on 8 workers each, on a busy machine, it took 202 core-seconds and 2.5 GiB, and the main job at 8592cfd took 217 core-seconds. It has not been timed on 32 idle cores.
+
 ## A frame in 34 bytes
 
 An acknowledgement needs two ends, a sequence number, an entropy, a map of 64 packets, a cumulative number and a count of bytes, beside what routing keeps. It fits because:
