@@ -19,6 +19,8 @@ A data packet then takes 13 to 14 events on three tiers (`halves8192`, `perm1024
 
 `ai-131k` takes 7.4 events a packet. Run side by side on 8 workers each, on a busy machine, it took 202 core-seconds and 2.5 GiB, and the main job at 8592cfd took 217 core-seconds. It has not been timed on 32 idle cores.
 
+The main job's first 30 us took 23.9 core-seconds before Ethernet was added and 24.2 after, with the same digest: means of four runs side by side, which themselves ranged from 22.7 to 25.4.
+
 ## A frame in 34 bytes
 
 An acknowledgement needs two ends, a sequence number, an entropy, a map of 64 packets, a cumulative number and a count of bytes, beside what routing keeps. It fits because:
