@@ -1,5 +1,6 @@
 //! What a host's tasks share, and how they report back.
 
+use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex, mpsc};
 
@@ -66,6 +67,8 @@ pub(crate) struct Context {
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,
+    /// The hosts that could not be reached when a file was last wanted from them.
+    pub unreachable_holders: Mutex<BTreeSet<HostId>>,
     /// What this host's workers did in the epochs that are over.
     pub earlier_stats: Mutex<WorkerStats>,
     pub events: mpsc::Sender<Event>,

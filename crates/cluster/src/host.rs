@@ -118,6 +118,7 @@ impl Host {
             shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
+            unreachable_holders: Default::default(),
             earlier_stats: Default::default(),
             events,
         });

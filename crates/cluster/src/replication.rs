@@ -70,6 +70,8 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
 }
 
 /// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
+///
+/// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
 pub(crate) async fn fetch(
     context: &Context,
     id: FileId,
@@ -80,10 +82,17 @@ pub(crate) async fn fetch(
     if holders.contains(&context.me) {
         file = get(context, &context.disk, id).await;
     }
-    for &holder in holders.iter().filter(|&&holder| holder != context.me) {
+    let unreachable = || context.unreachable_holders.lock().expect("nothing panics while it is locked");
+    let mut others = Vec::from_iter(holders.iter().copied().filter(|&holder| holder != context.me));
+    others.sort_by_cached_key(|holder| unreachable().contains(holder));
+    for holder in others {
         if file.is_err() {
             let garbled = |error| Failure::Crashed(format!("a file from {holder}: {error}"));
             let bytes = bulk::ask(context, holder, Request::Get(id, lps.clone()), &[]).await;
+            match bytes {
+                Ok(_) => unreachable().remove(&holder),
+                Err(_) => unreachable().insert(holder),
+            };
             file = bytes.and_then(|bytes| DataFile::check(id, bytes.into()).map_err(garbled));
         }
     }
