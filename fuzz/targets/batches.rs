@@ -8,8 +8,8 @@ use warpsim_engine::partition::Shape;
 use warpsim_engine::worker::Worker;
 use warpsim_fuzz::sow;
 use warpsim_fuzz::specimen::{MODEL, Port, batch_seeds, encode, parse_batches, pool};
-use warpsim_model::kernel::{Key};
-use warpsim_model::{Time};
+use warpsim_model::Time;
+use warpsim_model::kernel::Key;
 
 libfuzzer_sys::fuzz_target!(init: sow(batch_seeds()), |input: &[u8]| run(input));
 
