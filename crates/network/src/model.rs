@@ -98,7 +98,10 @@ impl Model for Network {
             Device::Router(router) => router.handle(event, self, cx),
             Device::Endpoint(endpoint) => endpoint.handle(event, self, cx),
             Device::Ethernet(device) => device.handle(event, self, cx),
-            Device::Multiport(endpoint) => endpoint.handle(event, self, cx),
+            Device::Multiport(endpoint) => {
+                std::hint::cold_path();
+                endpoint.handle(event, self, cx)
+            }
         }
     }
 
@@ -109,6 +112,7 @@ impl Model for Network {
             Device::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
             Device::Ethernet(_) => return None,
             Device::Multiport(endpoint) => {
+                std::hint::cold_path();
                 return endpoint.nic.credits(port).filter(|_| !self.recording.events);
             }
         };

@@ -158,7 +158,7 @@ impl InFlight {
     }
 
     /// The next piece to send again.
-    #[inline]
+    #[inline(always)]
     pub fn peek_retry(&mut self) -> Option<Piece> {
         let recovery = self.recovery.as_mut()?;
         loop {

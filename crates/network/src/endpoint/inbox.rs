@@ -63,7 +63,7 @@ pub struct Progress {
 }
 
 impl Inbox {
-    #[inline]
+    #[inline(always)]
     pub fn expect(&mut self, source: EndpointId, manifest: Manifest, transport: &Transport) {
         let (packets, first) = (transport.packets(manifest.size) as u32, manifest.first);
         let message = Incoming { source, manifest, packets, reached: first, missing: packets, failed: false };
@@ -74,7 +74,7 @@ impl Inbox {
     }
 
     /// Takes a data packet in, unless it is a copy.
-    #[inline]
+    #[inline(always)]
     pub fn accept(&mut self, packet: &Packet) -> Option<Progress> {
         let (source, sequence) = (packet.source, packet.sequence);
         let message = self.message_of(source, sequence)?;

@@ -94,6 +94,7 @@ impl Uplink {
 }
 
 impl MultiportNic {
+    #[inline(never)]
     pub fn credits(&mut self, port: u16) -> Option<&mut Credits> {
         self.uplinks.get_mut(usize::from(port)).map(|uplink| &mut uplink.port.credits)
     }

@@ -51,7 +51,7 @@ impl Outbox {
     }
 
     /// The next piece that its window lets go.
-    #[inline]
+    #[inline(always)]
     pub fn peek(&mut self, source: EndpointId, network: &Network) -> Option<Piece> {
         let transport = &network.transport;
         if let Some(blocked) = &self.blocked
@@ -73,7 +73,7 @@ impl Outbox {
     }
 
     /// Takes the piece that [`Self::peek`] gave, and returns its message's manifest if it is the first.
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, piece: Piece, in_flight: &InFlight, network: &Network) -> Option<Manifest> {
         let transport = &network.transport;
         let Piece { destination, payload, .. } = piece;

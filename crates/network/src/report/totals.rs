@@ -83,7 +83,7 @@ impl Tally {
         self.series.containing(time, network.recording.sample_every)
     }
 
-    #[inline]
+    #[inline(always)]
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
         let Delivery { time, latency, payload, hops, leg, measured } = delivery;
         let sample = self.sample(time, network);
