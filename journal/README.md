@@ -52,4 +52,5 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [A window for each run, warnings that name the cause, and partial results](measuring.md)
 - [Time and memory that do not grow with a run's length](memory.md)
 - [Runs that share machines: ports, strangers and secrets](shared-machines.md)
+- [Jobs, servers and planes, and how far real machines can be predicted](jobs.md)
 - [Random scenarios](random-scenarios.md)
