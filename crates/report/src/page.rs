@@ -18,6 +18,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../web/charts.js"),
     include_str!("../web/designs.js"),
     include_str!("../web/outcome.js"),
+    include_str!("../web/sweep.js"),
     include_str!("../web/execution.js"),
     include_str!("../web/any-model.js"),
     include_str!("../web/network/latency.js"),

@@ -22,13 +22,21 @@ pub struct Source {
     pub name: String,
     /// What its sweep set, if it is part of one.
     pub values: Map<String, Value>,
+    /// Whether it is to be averaged with the runs of its sweep that differ only in their seed.
+    pub is_sample: bool,
     /// Why its process failed, as its sweep recorded.
-    crash: Option<String>,
+    pub crash: Option<String>,
 }
 
 impl Source {
     pub fn new(folder: PathBuf, name: String, values: Map<String, Value>) -> Self {
-        Self { crash: fs::read_to_string(folder.join("failure.txt")).ok(), folder, name, values }
+        Self {
+            crash: fs::read_to_string(folder.join("failure.txt")).ok(),
+            folder,
+            name,
+            values,
+            is_sample: false,
+        }
     }
 
     pub fn is_over(&self) -> bool {

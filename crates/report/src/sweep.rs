@@ -11,6 +11,8 @@ use crate::{Unreadable, read_json};
 #[derive(Deserialize)]
 pub struct Sweep {
     pub scenario: String,
+    /// How many each point has, with `--seeds`.
+    seeds: Option<u32>,
     runs: Vec<Point>,
 }
 
@@ -28,7 +30,10 @@ impl Sweep {
     }
 
     pub fn sources(self, home: &Path, name: &str) -> Vec<Source> {
-        let source = |Point { folder, values }| Source::new(home.join(folder), name.to_owned(), values);
+        let source = |Point { folder, values }| Source {
+            is_sample: self.seeds.is_some(),
+            ..Source::new(home.join(folder), name.to_owned(), values)
+        };
         self.runs.into_iter().map(source).collect()
     }
 }

@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import pandas
 import pytest
 from conftest import HERE, ROOT, WARPSIM, network, result, table
 from playwright.sync_api import sync_playwright
@@ -205,6 +206,42 @@ def test_a_sweep_has_a_curve_of_latency_against_load_for_each_design(warpsim, re
     page.select_option(".picker select", label="ugal, load 0.2")
     assert "ugal routing" in page.inner_text("#overview")
     press_every_button(page)
+
+
+def test_seeds_are_drawn_as_the_summarys_means_and_intervals_against_any_key(warpsim, report, tmp_path):
+    axes = ["--vary=routing.kind=minimal,valiant,ugal", "--vary=traffic.0.load=0.1:0.2:0.1", "--seeds=3"]
+    warpsim("sweep", HERE / "design.toml", *axes, "--set=faults=[]", "--workers=2", "--out=sweep")
+    summary = pandas.read_csv(tmp_path / "sweep/summary.csv")
+    page, title = report(tmp_path / "sweep"), "Any result against any key"
+
+    def check(trace, name, rows):
+        assert trace["y"] == pytest.approx(list(rows[name]))
+        assert trace["error_y"]["array"] == pytest.approx(list(rows[f"{name}.ci95"]))
+
+    lines = traces(page, "Latency against load")
+    assert [(line["name"], line["x"]) for line in lines] == [
+        (kind, [0.1, 0.2]) for kind in ("minimal", "valiant", "ugal")
+    ]
+    check(lines[2], "network.message_latency_ps.p99", summary[4:])
+    names = card(page, "Inventories").locator("td:first-child").all_inner_texts()
+    assert names == ["minimal", "valiant or ugal"]
+    card(page, title).get_by_label("result").first.select_option("network.mean_hops")
+    card(page, title).get_by_label("against").last.select_option("routing.kind")
+    _, heavy = traces(page, title)
+    assert (heavy["name"], heavy["x"]) == ("load 0.2", ["minimal", "valiant", "ugal"])
+    check(heavy, "network.mean_hops", summary[1::2])
+    press_every_button(page)
+
+
+def test_named_designs_are_shown_with_their_inventories(warpsim, report, tmp_path):
+    designs = ["--designs", ROOT / "examples/topologies.designs", "--set=traffic.0.messages=5"]
+    warpsim("sweep", ROOT / "examples/dragonfly.toml", *designs, "--workers=2", "--out=sweep")
+    rows = card(report(tmp_path / "sweep"), "Inventories").locator("tbody tr").all_inner_texts()
+    assert [row.split()[:3] for row in rows] == [
+        ["dragonfly", "1,024", "256"],
+        ["fat-tree", "1,024", "320"],
+        ["hyperx", "1,024", "256"],
+    ]
 
 
 def test_a_run_that_failed_is_marked_and_in_no_chart(warpsim, report, tmp_path):

@@ -5,7 +5,7 @@ function describeSettings(settings) {
   const lastWord = (key) => key.split(".").at(-1);
   const words = settings.map(([key]) => lastWord(key));
   const phrase = ([key, value], place) => {
-    if (words[place] === "kind") return value;
+    if (words[place] === "kind" || key === "design") return value;
     const isClear = words.indexOf(words[place]) === words.lastIndexOf(words[place]);
     return `${isClear ? words[place] : key} ${value}`;
   };

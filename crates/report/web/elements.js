@@ -65,6 +65,14 @@ function choice(options, pick) {
   return options.length > 1 && element("div.choice", buttons);
 }
 
+/** A list to pick one of many `names` from. `pick` is called on every change. */
+function menu(label, names, first, pick) {
+  const options = names.map((name) => element("option", name));
+  const list = Object.assign(element("select", options), { value: first });
+  list.addEventListener("change", () => pick(list.value));
+  return element("label.menu", label, list);
+}
+
 function swatch(colour) {
   const node = element("span.swatch");
   node.style.background = colour;

@@ -14,7 +14,7 @@ function comparisonSection(runs) {
   const views = [...new Set(finished.map(viewOf))];
   const results = views.map((view) => view.comparison(finished.filter((run) => viewOf(run) === view)));
   const notices = [failuresNotice(runs), warningsNotice(runs)];
-  return section("Side by side", notices, differencesCard(runs), results, executionsCard(runs));
+  return section("Side by side", notices, differencesCard(runs), sweepCard(runs), results, executionsCard(runs));
 }
 
 function pendingSection(pending) {
@@ -53,7 +53,7 @@ function showStudy({ title, runs, pending }) {
   document.title = `${title} · warpsim`;
   document.querySelector("h1").textContent = title;
   labelRuns(runs);
-  const conditions = VIEWS.flatMap((view) => view.conditions(runs));
+  const conditions = [...VIEWS.flatMap((view) => view.conditions(runs)), ...seedKeys(runs)];
   styleRuns(runs, conditions);
   const box = element("div");
   const several = runs.length > 1 && [comparisonSection(runs), runPicker(runs, box)];

@@ -77,6 +77,19 @@ pub(crate) struct Source {
     pub lenient: bool,
 }
 
+impl Source {
+    /// The file's name, without its extension.
+    pub fn name(&self) -> String {
+        self.scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    /// The same with further overrides, which need not all apply.
+    pub fn with(&self, more: impl IntoIterator<Item = Override>) -> Self {
+        let overrides = self.overrides.iter().cloned().chain(more).collect();
+        Self { scenario: self.scenario.clone(), overrides, lenient: true }
+    }
+}
+
 #[derive(Args)]
 pub(crate) struct Run {
     #[command(flatten)]

@@ -33,6 +33,7 @@ const OUTPUT: &[&str] = &[
     "runs",
     "results.csv",
     "results.parquet",
+    "summary.csv",
     ".table",
 ];
 const DIFFERENCES_SHOWN: usize = 8;

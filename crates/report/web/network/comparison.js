@@ -18,22 +18,13 @@ function loadKeys(runs) {
 }
 
 const hasLatency = (run) => succeeded(run) && run.result.network.packet_latency_ps.max > 0;
-const isSaturated = (run) => warningsOf(run).some(({ code }) => code === "saturated");
 
 /** A line for each design, through `measure` of its runs in order of `load`. A failed run leaves a gap. */
 function designLines(designs, load, measure, format) {
   return designs.map(({ label, runs }) => {
-    const point = (run) => [load(run), succeeded(run) ? measure(run.result.network) : null, run];
-    const points = runs.map(point).sort(([a], [b]) => a - b);
-    const describe = (_, value, run) => `${plain(run.label)}: ${format(value)}`;
-    const symbol = points.map(([, , run]) => run.symbol + (isSaturated(run) ? "-open" : ""));
-    const style = {
-      mode: "lines+markers",
-      hoverinfo: "text",
-      line: { dash: runs[0].dash },
-      marker: { symbol },
-    };
-    return line(label, runs[0].colour, points, describe, style);
+    const points = pointsOf(runs).map((samples) => [estimate(samples.map(load)).mean, samples]);
+    points.sort(([a], [b]) => a - b);
+    return meansLine(label, runs[0], points, (run) => measure(run.result.network), format);
   });
 }
 
@@ -41,7 +32,8 @@ function designLines(designs, load, measure, format) {
 function loadCards(runs) {
   const keys = loadKeys(runs);
   const [key] = keys;
-  const designs = designsOf(runs, keys).filter((design) => design.runs.some(succeeded));
+  const free = [...keys, ...seedKeys(runs)];
+  const designs = designsOf(runs, free).filter((design) => design.runs.some(succeeded));
   const load = (run) => (key ? Number(run.settings[key]) : run.result.network.accepted_load);
   const xaxis = () => shareAxis(key ? `offered load (${key})` : "accepted load");
 
@@ -51,9 +43,7 @@ function loadCards(runs) {
     const lines = designLines(designs, load, measure, time);
     draw(box, lines, { xaxis: xaxis(), yaxis: logTimeAxis(`${of} latency`, lines) });
   });
-  const hollow =
-    runs.some(isSaturated) && "A hollow point is saturated: its latency grows with the run's length.";
-  const heading = { title: "Latency against load", caption: hollow, controls: pickers };
+  const heading = { title: "Latency against load", caption: hollowNote(runs), controls: pickers };
   const latency = runs.some(hasLatency) && card(heading, box);
   if (!key) return [latency, completionCard(runs.filter(succeeded))];
   const accepted = designLines(designs, load, (network) => network.accepted_load, percent);
@@ -95,7 +85,9 @@ function overlays(runs) {
   return loads.map((value) => [percent(value), runs.filter((run) => load(run) === value)]);
 }
 
-function overlayCards(all) {
+/** One seed stands for each point. */
+function overlayCards(ranked) {
+  const all = pointsOf(ranked).map(([first]) => first);
   const [tails, throughputs] = [chartBox(), chartBox()];
   const dashed = (run) => ({ line: { dash: run.dash } });
   const tailControls = choices({ of: LATENCIES, runs: overlays(all) }, ({ of, runs }) => {
@@ -115,6 +107,24 @@ function overlayCards(all) {
     all.some(hasLatency) && card({ title: "Tails", controls: tailControls }, tails),
     card({ title: "Accepted load over time", controls: throughputControls }, throughputs),
   ];
+}
+
+/** What each network is built from, unless all are alike. A row is named for the values that only some rows have. */
+function inventoriesCard(runs) {
+  const inventoryOf = (run) => run.result.network.inventory;
+  const groups = groupBy(runs.filter(inventoryOf), (run) => [run.name, run.values.design, inventoryOf(run)]);
+  if (groupBy(groups, ([run]) => inventoryOf(run)).length < 2) return null;
+  const valuesOf = (key, some) => [...new Set(some.map((run) => new Map(run.varied).get(key)))];
+  const row = (group) => {
+    const [first] = group;
+    const own = first.varied.filter(([key]) => valuesOf(key, group).length < valuesOf(key, runs).length);
+    const { routers, max_radix, links, buffer_bytes_per_router, bisection_bandwidth_bps } = inventoryOf(first);
+    const counts = [first.result.network.endpoints, routers, max_radix, links.local, links.global].map(count);
+    const label = labelOf(first.name, own.map(([key]) => [key, valuesOf(key, group).join(" or ")]));
+    return [label, ...counts, bytes(buffer_bytes_per_router), rate(bisection_bandwidth_bps)];
+  };
+  const parts = ["endpoints", "routers", "radix", "local links", "global links", "a router's buffers"];
+  return card({ title: "Inventories", wide: true }, table(["design", ...parts, "bisection"], groups.map(row)));
 }
 
 /** A failed run shows no load or latency: it would look fast, because its slowest messages never arrived. */

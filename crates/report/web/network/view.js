@@ -83,6 +83,7 @@ const networkView = {
   comparison(runs) {
     const busy = runs.filter(hasTraffic);
     const ranked = busy.filter(succeeded);
-    return [ranked.length > 0 && [loadCards(busy), overlayCards(ranked)], resultsCard(runs)];
+    const charts = ranked.length > 0 && [loadCards(busy), overlayCards(ranked)];
+    return [inventoriesCard(runs), charts, resultsCard(runs)];
   },
 };

@@ -211,6 +211,11 @@ fn explain_missing_table(mut invalid: Invalid, other_models: &[IgnoredKey]) -> I
     invalid
 }
 
+/// The scenario's seed, whether or not the rest of it is valid.
+pub(crate) fn seed(source: &Source) -> Result<i64, Failure> {
+    Ok(Document::read(source)?.parse()?.get("seed").and_then(toml::Value::as_integer).unwrap_or(0))
+}
+
 /// Builds the model of a job that was validated elsewhere.
 pub(crate) fn rebuild(job: &Job, models: &[ModelKind]) -> Result<Arc<dyn Simulation>, Failure> {
     let doing = format!("building version {} of the {} model", job.version, job.model);

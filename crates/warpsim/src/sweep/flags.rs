@@ -17,9 +17,18 @@ pub(crate) struct Flags {
     #[command(flatten)]
     pub source: Source,
 
-    /// A scenario key and its values: --vary routing.kind=minimal,ugal --vary 'topology.dimensions=[4,4],[8,8]'
-    #[arg(long = "vary", value_name = "KEY=A,B,...", required = true)]
+    /// A scenario key and its values, or ranges of them: --vary routing.kind=minimal,ugal
+    /// --vary traffic.0.load=0.1:0.9:0.1 --vary router.buffer=8KiB:64KiB:x2
+    #[arg(long = "vary", value_name = "KEY=A,B,...", required_unless_present_any = ["designs", "seeds"])]
     pub axes: Vec<Axis>,
+
+    /// A TOML file with a table of overrides for each named design
+    #[arg(long, value_name = "FILE")]
+    pub designs: Option<PathBuf>,
+
+    /// Run each point with so many seeds, from the scenario's on, and give means with 95% intervals
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub seeds: Option<u16>,
 
     /// The folder for the runs and their table [default: the scenario's name, and -sweep]
     #[arg(long, value_name = "DIR")]
@@ -55,12 +64,8 @@ pub(crate) struct Flags {
 }
 
 impl Flags {
-    pub fn scenario_name(&self) -> String {
-        self.source.scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned()
-    }
-
     pub fn out(&self) -> PathBuf {
-        self.out.clone().unwrap_or_else(|| format!("{}-sweep", self.scenario_name()).into())
+        self.out.clone().unwrap_or_else(|| format!("{}-sweep", self.source.name()).into())
     }
 
     /// What every run is given, once it is known that `run` will take it and go to the end.

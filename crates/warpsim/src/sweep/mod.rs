@@ -5,6 +5,7 @@
 
 mod axis;
 mod child;
+mod designs;
 mod flags;
 mod formats;
 mod overview;
@@ -12,6 +13,7 @@ mod plan;
 mod progress;
 mod scheduler;
 mod status;
+mod summary;
 mod table;
 mod validation;
 

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use serde_json::Value;
 
 use super::formats;
-use super::plan::Plan;
+use super::plan::{Plan, SEED};
 use super::status::DONE;
+use super::summary::INTERVAL;
 use super::table::Table;
 
 /// A column of numbers: its heading, its name in the table, its unit and its decimals.
@@ -31,15 +32,11 @@ const COUNTS: [Column; 4] = [
 ];
 
 pub(super) fn render(table: &Table, plan: &Plan) -> String {
-    let as_text = |name: &str| headed(name, table.column(name).map(formats::text));
-    let mut columns = Vec::from_iter(plan.keys.iter().map(|key| as_text(key)));
-    columns.push(as_text("status"));
-    columns.extend(PERFORMANCE.iter().filter_map(|column| numbers(table, column, |status| status == DONE)));
-    columns.extend(COUNTS.iter().filter_map(|column| numbers(table, column, |_| true)));
     let notes = warning_notes(table, plan);
-    columns.extend((!notes.is_empty()).then(|| as_text("warnings")));
-
-    let mut lines = align(&columns);
+    let mut lines = align(&match plan.seeds {
+        Some(_) => by_point(&table.summary(plan), plan),
+        None => by_run(table, plan, !notes.is_empty()),
+    });
     let failed = table.rows.len() - table.count(DONE);
     if failed > 0 || !notes.is_empty() {
         lines.push(String::new());
@@ -53,18 +50,41 @@ pub(super) fn render(table: &Table, plan: &Plan) -> String {
     [lines, notes].concat().join("\n") + "\n"
 }
 
+fn by_run(table: &Table, plan: &Plan, has_warnings: bool) -> Vec<Vec<String>> {
+    let mut columns = Vec::from_iter(plan.keys.iter().map(|key| texts(table, key)));
+    columns.push(texts(table, "status"));
+    columns.extend(PERFORMANCE.iter().filter_map(|column| numbers(table, column, |status| status == DONE)));
+    columns.extend(COUNTS.iter().filter_map(|column| numbers(table, column, |_| true)));
+    columns.extend(has_warnings.then(|| texts(table, "warnings")));
+    columns
+}
+
+fn by_point(summary: &Table, plan: &Plan) -> Vec<Vec<String>> {
+    let names = plan.keys.iter().map(String::as_str).filter(|&key| key != SEED).chain(["seeds", DONE]);
+    let means = PERFORMANCE.iter().filter_map(|column| numbers(summary, column, |_| true));
+    names.map(|name| texts(summary, name)).chain(means).collect()
+}
+
+fn texts(table: &Table, name: &str) -> Vec<String> {
+    headed(name, table.column(name).map(formats::text))
+}
+
 fn headed(heading: &str, cells: impl Iterator<Item = String>) -> Vec<String> {
     std::iter::once(heading.to_owned()).chain(cells).collect()
 }
 
-/// The column, unless it has nothing but zeros and gaps.
-fn numbers(table: &Table, column: &Column, is_shown: fn(&str) -> bool) -> Option<Vec<String>> {
+/// The column, with any intervals, unless it has nothing but zeros and gaps. `is_shown` is given a row's status.
+fn numbers(table: &Table, column: &Column, is_shown: fn(&Value) -> bool) -> Option<Vec<String>> {
     let &(heading, name, unit, decimals) = column;
-    let values = table.column(name).map(Value::as_f64).zip(&table.statuses);
-    let values = Vec::from_iter(values.map(|(value, status)| value.filter(|_| is_shown(status.word()))));
-    let show =
-        |value: &Option<f64>| value.map_or("-".into(), |number| format!("{:.decimals$}", number / unit));
-    values.iter().flatten().any(|&number| number != 0.0).then(|| headed(heading, values.iter().map(show)))
+    let values = table.column(name).map(Value::as_f64).zip(table.column("status"));
+    let values = Vec::from_iter(values.map(|(value, status)| value.filter(|_| is_shown(status))));
+    let (show, intervals) =
+        (|number: f64| format!("{:.decimals$}", number / unit), format!("{name}{INTERVAL}"));
+    let cells = values.iter().zip(table.column(&intervals)).map(|(value, interval)| {
+        let interval = interval.as_f64().map(|half| format!(" ± {}", show(half)));
+        value.map_or("-".into(), |number| show(number) + &interval.unwrap_or_default())
+    });
+    values.iter().flatten().any(|&number| number != 0.0).then(|| headed(heading, cells))
 }
 
 fn align(columns: &[Vec<String>]) -> Vec<String> {

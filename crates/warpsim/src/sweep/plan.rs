@@ -11,16 +11,17 @@ use warpsim_engine::count_lps;
 use warpsim_model::Bytes;
 use warpsim_runtime::Job;
 
-use super::axis::combinations;
+use super::axis::{Axis, MOST_RUNS, combinations};
+use super::designs::Designs;
 use super::flags::Flags;
 use super::validation;
 use crate::arguments::Source;
 use crate::failure::Failure;
-use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario};
+use crate::scenario::{self, Finding, IgnoredKey, ModelKind, Scenario};
 use crate::{directory, display};
 
+pub(super) const SEED: &str = "seed";
 const RUNS: &str = "runs";
-const MOST_RUNS: usize = 100_000;
 /// How much of a job's fingerprint ends its folder's name. The job itself is compared too.
 const HASH_LENGTH: usize = 12;
 const LONGEST_NAME: usize = 80;
@@ -30,6 +31,8 @@ pub(super) struct Plan {
     scenario: String,
     /// The keys that are varied.
     pub keys: Vec<String>,
+    /// With `--seeds`, how many each point has. The seed is then the last key.
+    pub seeds: Option<u16>,
     pub points: Vec<Point>,
 }
 
@@ -55,18 +58,28 @@ impl Plan {
     /// Validates every combination. It writes nothing.
     pub fn new(flags: &Flags, models: &[ModelKind]) -> Result<Self, Failure> {
         let refuse = |why: String| Err(Failure::BadInput(miette!("{why}")));
-        let keys = Vec::from_iter(flags.axes.iter().map(|axis| axis.key.clone()));
+        let designs = flags.designs.as_deref().map(Designs::read).transpose()?.unwrap_or_default();
+        let mut axes = Vec::from_iter(designs.axis().into_iter().chain(flags.axes.iter().cloned()));
         let mut taken = BTreeSet::from_iter(flags.source.overrides.iter().map(|set| &set.key));
-        if let Some(key) = keys.iter().find(|key| !taken.insert(key)) {
+        if let Some(key) = axes.iter().map(|axis| &axis.key).find(|key| !taken.insert(key)) {
             return refuse(format!("{key} is varied, and is also given in another --vary or --set"));
         }
-        if flags.axes.iter().fold(1, |count, axis| axis.values.len().saturating_mul(count)) > MOST_RUNS {
+        if let Some(seeds) = flags.seeds {
+            if axes.iter().any(|axis| axis.key == SEED) {
+                return refuse("seed is varied, and is also given by --seeds".into());
+            }
+            let values = (i128::from(scenario::seed(&flags.source)?)..).take(seeds.into());
+            axes.push(Axis { key: SEED.into(), values: values.map(|seed| seed.to_string()).collect() });
+        }
+        if axes.iter().fold(1, |count, axis| axis.values.len().saturating_mul(count)) > MOST_RUNS {
             return refuse(format!("that is more than {MOST_RUNS} combinations"));
         }
 
-        let mut plan = Self { out: flags.out(), scenario: flags.scenario_name(), keys, points: Vec::new() };
-        for values in combinations(&flags.axes) {
-            plan.points.push(Point::new(&flags.source, &plan.keys, values, models)?);
+        let keys = axes.iter().map(|axis| axis.key.clone()).collect();
+        let mut plan = Self { seeds: flags.seeds, ..Self::empty(&flags.source, flags.out(), keys) };
+        for values in combinations(&axes) {
+            let varied = plan.keys.iter().zip(&values).flat_map(|(key, value)| designs.overrides(key, value));
+            plan.points.push(Point::new(flags.source.with(varied), &plan.keys, values, models)?);
         }
         validation::refuse_axes_without_effect(&plan)?;
         let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
@@ -81,6 +94,11 @@ impl Plan {
         }
         validation::print_warnings(&plan);
         Ok(plan)
+    }
+
+    /// One that has no runs yet.
+    pub fn empty(source: &Source, out: PathBuf, keys: Vec<String>) -> Self {
+        Self { out, scenario: source.name(), keys, seeds: None, points: Vec::new() }
     }
 
     /// The runs that are there already, by their hashes, whichever flags led to them.
@@ -103,7 +121,8 @@ impl Plan {
         }
         directory::lock(&self.out, false)?;
         let runs = Vec::from_iter(self.points.iter().map(|point| self.entry(point)));
-        let manifest = json!({ "scenario": self.scenario, "varied": self.keys, "runs": runs });
+        let manifest =
+            json!({ "scenario": self.scenario, "varied": self.keys, "seeds": self.seeds, "runs": runs });
         directory::write(&self.out, directory::SWEEP, directory::pretty(&manifest))
     }
 
@@ -119,17 +138,15 @@ impl Plan {
 }
 
 impl Point {
-    fn new(
-        base: &Source,
+    /// The `source` has the `values` applied.
+    pub fn new(
+        source: Source,
         keys: &[String],
         values: Vec<String>,
         models: &[ModelKind],
     ) -> Result<Self, Failure> {
         let settings = Vec::from_iter(keys.iter().zip(&values).map(|(key, value)| format!("{key}={value}")));
-        let varied = settings.iter().map(|setting| setting.parse().expect("the key was parsed before"));
-        let overrides = base.overrides.iter().cloned().chain(varied).collect();
-        let (source, label) =
-            (Source { scenario: base.scenario.clone(), overrides, lenient: true }, settings.join(" "));
+        let label = settings.join(" ");
         let scenario = Scenario::read(&source, models)
             .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
             .inspect_err(|_| display::warn(&format!("Nothing was run, because of {label}:")))?;

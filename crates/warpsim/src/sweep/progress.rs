@@ -86,11 +86,12 @@ impl<'a> Progress<'a> {
 
     pub fn conclude(self, table: &Table) {
         self.bar.iter().for_each(ProgressBar::finish_and_clear);
-        let [csv, parquet] = Table::FILES.map(|name| self.plan.out.join(name).display().to_string());
+        let [csv, parquet, summary] = Table::FILES.map(|name| self.plan.out.join(name).display().to_string());
+        let means = self.plan.seeds.map_or(String::new(), |_| format!(", and their means in {summary}"));
         self.print(
-            json!({ "type": "table", "csv": csv, "parquet": parquet, "rows": table.rows }),
+            json!({ "type": "table", "csv": csv, "parquet": parquet, "summary": summary, "rows": table.rows }),
             Some(format!(
-                "\n{}\nAll the columns are in {csv} and {parquet}",
+                "\n{}\nAll the columns are in {csv} and {parquet}{means}",
                 overview::render(table, self.plan)
             )),
         );

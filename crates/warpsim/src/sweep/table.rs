@@ -8,19 +8,20 @@ use serde_json::{Map, Value, json};
 use super::formats;
 use super::plan::{Plan, Point};
 use super::status::Status;
+use super::summary::{Row, summarise};
 use crate::directory;
 use crate::failure::{Failure, While};
 use crate::outcome::Warning;
 
 pub(super) struct Table {
     /// A row lacks the columns that its run has no value for.
-    pub rows: Vec<Map<String, Value>>,
-    /// One for each row.
+    pub rows: Vec<Row>,
+    /// One for each row, if those are runs.
     pub statuses: Vec<Status>,
 }
 
 impl Table {
-    pub const FILES: [&str; 2] = ["results.csv", "results.parquet"];
+    pub const FILES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
 
     /// Reads every run's folder, and writes the files.
     pub fn publish(plan: &Plan) -> Result<Self, Failure> {
@@ -32,11 +33,20 @@ impl Table {
         let rows =
             plan.points.iter().zip(&statuses).map(|(point, status)| row(plan, point, status)).collect();
         let table = Self { rows, statuses };
-        let contents = [formats::csv(&table).while_(&doing)?, formats::parquet(&table).while_(&doing)?];
+        let contents = [
+            formats::csv(&table).while_(&doing)?,
+            formats::parquet(&table).while_(&doing)?,
+            formats::csv(&table.summary(plan)).while_(&doing)?,
+        ];
         for (name, contents) in Self::FILES.iter().zip(contents) {
             directory::write(&plan.out, name, contents)?;
         }
         Ok(table)
+    }
+
+    /// A row for each point, with its seeds pooled.
+    pub fn summary(&self, plan: &Plan) -> Self {
+        Self { rows: summarise(&self.rows, &plan.keys), statuses: Vec::new() }
     }
 
     /// The names of the columns, in the order in which they first come.
@@ -54,7 +64,7 @@ impl Table {
     }
 }
 
-fn row(plan: &Plan, point: &Point, status: &Status) -> Map<String, Value> {
+fn row(plan: &Plan, point: &Point, status: &Status) -> Row {
     let typed = |text: &String| match serde_json::from_str(text) {
         Ok(value @ (Value::Number(_) | Value::String(_))) => value,
         _ => json!(text),
@@ -78,7 +88,7 @@ fn row(plan: &Plan, point: &Point, status: &Status) -> Map<String, Value> {
 }
 
 /// Names each plain value as `--set` would: by its keys and positions, joined by dots.
-fn flatten(name: &str, value: Value, row: &mut Map<String, Value>) {
+fn flatten(name: &str, value: Value, row: &mut Row) {
     let part = |part: &str| if name.is_empty() { part.to_owned() } else { format!("{name}.{part}") };
     match value {
         Value::Object(fields) => fields.into_iter().for_each(|(key, value)| flatten(&part(&key), value, row)),

@@ -1,5 +1,6 @@
 //! Sweeps on one machine.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 
 use parquet::file::reader::SerializedFileReader;
@@ -59,6 +60,10 @@ fn one_bad_combination_is_named_and_nothing_is_run() {
         ("--vary seed=1,2 --vary routing.kind=ugal,psychic", "seed=1 routing.kind=psychic"),
         ("--vary traffic.0.load=0.5,0.50", "the same scenario"),
         ("--vary seed=1,2 --set seed=3", "also given"),
+        ("--vary seed=1,2 --seeds 2", "also given"),
+        ("--vary seed=5:1:1", "FIRST:LAST:STEP"),
+        ("--vary seed=1:9999999999:1", "combinations"),
+        ("--designs nowhere.toml", "nowhere.toml"),
         ("--vary seed=1,2 --checkpoint-every often", "often"),
         ("--vary seed=1,2 -- --until 1us", "--until"),
     ] {
@@ -67,6 +72,46 @@ fn one_bad_combination_is_named_and_nothing_is_run() {
         assert_eq!(output.status.code(), Some(2), "{flags}");
         assert!(String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
         assert!(!workdir.path("out").exists());
+    }
+}
+
+#[test]
+fn a_range_with_seeds_gives_each_points_mean_and_interval() {
+    let workdir = Workdir::new();
+    let (status, lines) = workdir.start("sweep", "--vary traffic.0.load=0.1:0.3:0.2 --seeds 3").finish();
+    assert_eq!(status, Some(0));
+    workdir.assert_runs_match_sequential(6);
+    let (name, runs) = ("network.message_latency_ps.mean", &of_type(&lines, "table")[0]["rows"]);
+    assert_eq!([3, 4, 5].map(|run| runs[run]["seed"].as_u64().unwrap()), [1, 2, 3]);
+    let samples = [3, 4, 5].map(|run| runs[run][name].as_f64().unwrap());
+    let mean = samples.iter().sum::<f64>() / 3.0;
+    let interval = 4.303 * (samples.iter().map(|sample| (sample - mean).powi(2)).sum::<f64>() / 6.0).sqrt();
+
+    let mut csv = csv::Reader::from_path(workdir.path("out/summary.csv")).unwrap();
+    let rows: Vec<HashMap<String, f64>> = csv.deserialize().map(Result::unwrap).collect();
+    assert_eq!((rows.len(), rows[1]["traffic.0.load"], rows[1]["done"]), (2, 0.3, 3.0));
+    assert!((rows[1][name] - mean).abs() < 1e-3 && interval > 0.0);
+    assert!((rows[1][&format!("{name}.ci95")] - interval).abs() < 1e-3);
+}
+
+#[test]
+fn a_design_replaces_tables_in_braces_and_changes_only_the_other_keys_that_it_names() {
+    let workdir = Workdir::new();
+    let tree = r#"topology={kind="fat-tree",radix=4,tiers=3}"#;
+    let designs = format!(
+        "[tree]\n{tree}\nrouting.kind='spray'\n[deep]\nrouter.buffer='1MiB'\ntraffic.0.load=0.2\n[as-is]"
+    );
+    fs::write(workdir.path("designs.toml"), designs).unwrap();
+    let (status, lines) = workdir.start("sweep", "--designs designs.toml").finish();
+    assert_eq!(status, Some(0));
+    let tree = format!("--set {tree} --set routing.kind=spray");
+    let expected =
+        [("tree", &*tree), ("deep", "--set router.buffer=1MiB --set traffic.0.load=0.2"), ("as-is", "")];
+    for (place, (name, flags)) in expected.into_iter().enumerate() {
+        let row = &of_type(&lines, "table")[0]["rows"][place];
+        assert_eq!(row["design"], name);
+        let result = workdir.read(&format!("out/{}/result.json", row["folder"].as_str().unwrap()));
+        assert_eq!(result, Workdir::reference(flags));
     }
 }
 

@@ -1,0 +1,120 @@
+// Means over seeds with their confidence intervals, and a chart of any result against any varied key.
+
+const USUAL_RESULT = "network.message_latency_ps.p99";
+const SCALES = [
+  ["Linear", "linear"],
+  ["Log", "log"],
+];
+
+/** "seed" in a list, if these runs are to be averaged over it; or an empty list. */
+const seedKeys = (runs) => (runs.some((run) => run.is_sample) ? ["seed"] : []);
+
+const isSaturated = (run) => warningsOf(run).some(({ code }) => code === "saturated");
+
+const hollowNote = (runs) =>
+  runs.some(isSaturated) && "A hollow point is saturated: its latency grows with the run's length.";
+
+function groupBy(items, identify) {
+  const groups = new Map();
+  for (const item of items) {
+    const identity = JSON.stringify(identify(item));
+    groups.set(identity, [...(groups.get(identity) ?? []), item]);
+  }
+  return [...groups.values()];
+}
+
+/** Groups the runs that are samples of one point. Any other run is a point of its own. */
+const pointsOf = (runs) =>
+  groupBy(runs, (run) => (run.is_sample ? [run.name, { ...run.values, seed: 0 }] : runs.indexOf(run)));
+
+/** The mean of the values that were measured, and half the width of its 95% interval, as in `summary.csv`. */
+function estimate(values) {
+  const samples = values.filter(Number.isFinite);
+  const [first, size, freedom] = [samples[0], samples.length, samples.length - 1];
+  const mean = size ? first + sum(samples.map((sample) => sample - first)) / size : null;
+  if (size < 2) return { mean, error: null };
+  const series = [1.5895, 2.5558, 2.8225, 2.3723, 1.96].reduce((total, term) => total / freedom + term);
+  const student = [12.706, 4.303, 3.182, 2.776][freedom - 1] ?? series;
+  const variance = sum(samples.map((sample) => (sample - mean) ** 2)) / freedom;
+  return { mean, error: student * Math.sqrt(variance / size) };
+}
+
+/** A line with error bars through some points, each an [x, runs]. A point with no completed run leaves a gap. */
+function meansLine(label, look, points, measure, format, more) {
+  const means = points.map(([x, runs]) => {
+    const { mean, error } = estimate(runs.filter(succeeded).map(measure));
+    return [x, mean, error];
+  });
+  const describe = (_, mean, error) => format(mean) + (error ? ` ± ${format(error)}` : "");
+  const errors = means.map(([, , error]) => error);
+  return line(label, look.colour, means, describe, {
+    mode: "lines+markers",
+    line: { dash: look.dash },
+    marker: { symbol: points.map(([, runs]) => look.symbol + (runs.some(isSaturated) ? "-open" : "")) },
+    error_y: { array: errors, visible: errors.some(Boolean), color: look.colour, thickness: 1.2 },
+    ...more,
+  });
+}
+
+/** Every number in a result, as [name, value] pairs with the names of `results.csv`. */
+function numbersIn(value, name) {
+  if (typeof value !== "object") return typeof value === "number" ? [[name, value]] : [];
+  return Object.entries(value ?? {}).flatMap(([key, part]) => numbersIn(part, name ? `${name}.${key}` : key));
+}
+
+/** Draws `measure` of the result `name` against the varied `key`, with a line for each value of the other keys. */
+function drawSweep(box, runs, key, name, measure, scale) {
+  const isOwn = ([part]) => part === key || part.startsWith(`${key}.`);
+  const isNumeric = runs.every((run) => Number.isFinite(Number(run.values[key])));
+  const place = (run) => {
+    const own = run.varied.filter(isOwn);
+    return isNumeric ? Number(run.values[key]) : plain(own.length === 1 ? own[0][1] : describeSettings(own));
+  };
+  const pooled = seedKeys(runs);
+  const others = (run) => run.varied.filter((setting) => !isOwn(setting) && !pooled.includes(setting[0]));
+  const isTime = /_ps\b/.test(name);
+  const largest = greatest(runs.map((run) => measure(run) ?? 0));
+  const unit = isTime && scale === "linear" ? unitFor(largest, TIME_UNITS) : { size: 1 };
+  const format = (value) => (isTime ? time(value * unit.size) : figure(value));
+  // Names have no order, so no line joins them.
+  const mode = runs.every((run) => /^\d/.test(run.values[key])) ? "lines+markers" : "markers";
+  const groups = groupBy(pointsOf(runs), ([run]) => [run.name, others(run)]);
+  const lines = groups.map((group, number) => {
+    const points = group.map((samples) => [place(samples[0]), samples]);
+    if (isNumeric) points.sort(([a], [b]) => a - b);
+    const [[first]] = group;
+    const label = first.name || others(first).length ? labelOf(first.name, others(first)) : "";
+    const scaled = (run) => measure(run) / unit.size;
+    return meansLine(label, lineStyle(number, groups.length), points, scaled, format, { mode });
+  });
+  const xaxis = axis(plain(key), { type: isNumeric ? "linear" : "category" });
+  const usual = axis(plain(name), { type: scale, ticksuffix: isTime ? ` ${unit.name}` : "" });
+  const yaxis = isTime && scale === "log" ? logTimeAxis(plain(name), lines) : usual;
+  draw(box, lines, { height: 380, xaxis, yaxis });
+}
+
+function sweepCard(runs) {
+  const isCommon = (key) => runs.every((run) => key in run.values) && !seedKeys(runs).includes(key);
+  const keys = Object.keys(runs[0].values).filter(isCommon);
+  const results = new Map(runs.filter(succeeded).map((run) => [run, new Map(numbersIn(run.result))]));
+  const names = [...new Set([...results.values()].flatMap((numbers) => [...numbers.keys()]))];
+  if (!keys.length || !names.length) return null;
+
+  const box = chartBox();
+  const picked = {
+    name: names.includes(USUAL_RESULT) ? USUAL_RESULT : "events.real",
+    key: keys.findLast((key) => Number.isFinite(Number(runs[0].values[key]))) ?? keys.at(-1),
+  };
+  const pick = (what) => (value) => {
+    const { key, name, scale } = Object.assign(picked, { [what]: value });
+    drawSweep(box, runs, key, name, (run) => results.get(run)?.get(name), scale);
+  };
+  const controls = [
+    menu("result", names, picked.name, pick("name")),
+    menu("against", keys, picked.key, pick("key")),
+    choice(SCALES, pick("scale")),
+  ];
+  const pooling = seedKeys(runs).length > 0 && "Means over seeds, with 95% confidence intervals. ";
+  const caption = [pooling, hollowNote(runs)];
+  return card({ title: "Any result against any key", caption, controls, wide: true }, box);
+}
