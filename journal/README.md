@@ -54,3 +54,4 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Runs that share machines: ports, strangers and secrets](shared-machines.md)
 - [Jobs, servers and planes, and how far real machines can be predicted](jobs.md)
 - [Random scenarios](random-scenarios.md)
+- [Finding a network's limit with short runs](saturation.md)

@@ -34,6 +34,7 @@ mod meter;
 mod model;
 mod network;
 mod numbering;
+mod pace;
 mod packet;
 mod placement;
 mod port;

@@ -6,13 +6,18 @@ use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::{Network, shortest_path};
 
-/// It tries two destinations only: the last is far in a mesh or a tree, and the middle one in a torus.
-pub fn check(network: &Network, inputs: &mut dyn Inputs) {
-    let (endpoints, rto) = (network.topology.shape().endpoints, network.transport.rto(0));
+/// About the longest round trip, and its two ends. It tries two destinations only: the last is far in a mesh or a tree,
+/// and the middle one in a torus.
+pub fn longest(network: &Network) -> Option<(Time, EndpointId, EndpointId)> {
+    let endpoints = network.topology.shape().endpoints;
     let [from, middle, last] =
         [0, endpoints / 2, endpoints - 1].map(|nth| network.placement.numbering.nth(nth));
-    let trips = [middle, last].into_iter();
-    if let Some((time, to)) = trips.filter_map(|to| Some((idle(from, to, network)?.time, to))).max()
+    [middle, last].into_iter().filter_map(|to| Some((idle(from, to, network)?.time, from, to))).max()
+}
+
+pub fn check(network: &Network, inputs: &mut dyn Inputs) {
+    let rto = network.transport.rto(0);
+    if let Some((time, from, to)) = longest(network)
         && rto < time
     {
         let problem = format!(

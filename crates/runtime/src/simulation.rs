@@ -1,5 +1,6 @@
 //! A model with its types erased, so that nothing above the engines need be generic.
 
+use std::any::Any;
 use std::io;
 
 use rayon::prelude::*;
@@ -15,7 +16,7 @@ use crate::Template;
 use crate::shared::SharedHeap;
 
 /// What the runtime and the program need of a model.
-pub trait Simulation: Send + Sync {
+pub trait Simulation: Any + Send + Sync {
     /// See [`Model::layout`].
     fn layout(&self) -> Vec<Segment>;
 

@@ -45,6 +45,8 @@ pub(crate) enum Command {
     ///
     /// Run it again, with more values if you like, and it does only what is left.
     Sweep(crate::sweep::Flags),
+    /// Find the load at which the first traffic entry saturates the network
+    Saturate(crate::sweep::saturate::Flags),
     /// Replay a run sequentially, and compare every checkpoint's digest, the result and the tables
     Verify(Verify),
     /// Validate a scenario and print its size, without running it

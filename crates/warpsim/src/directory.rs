@@ -34,7 +34,9 @@ const OUTPUT: &[&str] = &[
     "results.csv",
     "results.parquet",
     "summary.csv",
+    "saturation.json",
     ".table",
+    ".claim",
 ];
 const DIFFERENCES_SHOWN: usize = 8;
 

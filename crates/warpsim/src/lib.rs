@@ -54,6 +54,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Run(arguments) => run::run(&arguments, models),
         Command::Host(arguments) => host::command(&arguments, models),
         Command::Sweep(flags) => sweep::command(&flags, models),
+        Command::Saturate(flags) => sweep::saturate::command(&flags, models),
         Command::Verify(arguments) => verify::verify(&arguments, models),
         Command::Check(arguments) => check::command(&arguments, models),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),

@@ -10,7 +10,9 @@ mod flags;
 mod formats;
 mod overview;
 mod plan;
+mod probe;
 mod progress;
+pub(crate) mod saturate;
 mod scheduler;
 mod status;
 mod summary;
@@ -60,9 +62,8 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let signals = StopSignals::for_whole_run()?;
     signals.catch_interrupt()?;
 
-    let cores = thread::available_parallelism().map_or(1, usize::from);
     let all = Resources {
-        cores: flags.workers.map_or(cores.min(slurm::cores_here().unwrap_or(cores)), usize::from),
+        cores: flags.workers.map_or_else(scheduler::cores, usize::from),
         memory: flags.total_memory.unwrap_or_else(scheduler::free_memory),
     };
     let is_open = |&index: &usize| !Status::of(&plan.path(&plan.points[index])).is_final();

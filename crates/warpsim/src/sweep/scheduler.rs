@@ -51,6 +51,12 @@ impl Scheduler {
     }
 }
 
+/// The machine's cores, or a job's if those are fewer.
+pub(super) fn cores() -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    cores.min(crate::slurm::cores_here().unwrap_or(cores))
+}
+
 /// What the machine can give without swapping, or a container's or a job's limit if that is less.
 pub(super) fn free_memory() -> Bytes {
     let number_after = |file, label| {

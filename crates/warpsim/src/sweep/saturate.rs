@@ -1,0 +1,150 @@
+//! `warpsim saturate`: a bisection for the load at which the first traffic entry saturates the network.
+//!
+//! The loads that were carried are left as a sweep, so that `warpsim report` draws their latencies.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use clap::Args;
+use miette::miette;
+use serde_json::json;
+
+use super::plan::{Plan, Point};
+use super::probe::{LOAD, Probe, Stream};
+use super::scheduler::{self, Resources, Scheduler};
+use super::status;
+use super::table::Table;
+use crate::arguments::Source;
+use crate::directory;
+use crate::display::print;
+use crate::failure::{Failure, While};
+use crate::scenario::ModelKind;
+
+const FILE: &str = "saturation.json";
+/// The search ends when its bounds are this close, and within this share of the upper one too.
+const PRECISION: (f64, f64) = (0.01, 0.05);
+/// No load below this is tried.
+const LEAST_LOAD: f64 = 0.001;
+/// A bisection tries few light loads, so these shares of the highest that was carried fill in the curve.
+const LIGHT_LOADS: [f64; 3] = [0.25, 0.5, 0.75];
+
+#[derive(Args)]
+pub(crate) struct Flags {
+    #[command(flatten)]
+    source: Source,
+
+    /// The folder for the runs and saturation.json [default: the scenario's name, and -saturation]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+
+    /// The most worker processes that a run may have [default: one for each core]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+
+    /// The messages of each endpoint in a run; four times as many halve the error [default: 400, or more if
+    /// endpoints are few or sizes vary]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(16..))]
+    messages: Option<u32>,
+
+    /// Print each load that is tried, and the answer, as JSON lines
+    #[arg(long)]
+    json: bool,
+}
+
+struct Search<'a> {
+    stream: Stream<'a>,
+    scheduler: Scheduler,
+    plan: Plan,
+    tried: Vec<(Probe, Point)>,
+    json: bool,
+}
+
+pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
+    let Flags { source, json, .. } = flags;
+    let stream = Stream::new(source, flags.messages, models)?;
+    let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
+    let plan = Plan::empty(source, out, vec![LOAD.into()]);
+    plan.publish()?;
+    let claim = status::claim(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
+    let _claim =
+        claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
+    _ = std::fs::remove_file(plan.out.join(FILE));
+    let cores = flags.workers.map_or_else(scheduler::cores, usize::from);
+    let all = Resources { cores, memory: scheduler::free_memory() };
+    let scheduler = Scheduler { all, workers_per_run: None, tasks: 1 };
+    let mut search = Search { stream, scheduler, plan, tried: Vec::new(), json: *json };
+
+    let (mut low, mut high) = (0.0, 1.0);
+    while high - low > PRECISION.0.min(PRECISION.1 * high) && high > 2.0 * LEAST_LOAD {
+        let middle = rounded((low + high) / 2.0);
+        *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
+    }
+    for load in LIGHT_LOADS.map(|share| rounded(share * low)).into_iter().filter(|&load| load >= LEAST_LOAD) {
+        search.is_saturated(load)?;
+    }
+    search.conclude(low, high)
+}
+
+impl Search<'_> {
+    fn is_saturated(&mut self, load: f64) -> Result<bool, Failure> {
+        if let Some((probe, _)) = self.tried.iter().find(|(probe, _)| probe.load == load) {
+            return Ok(probe.saturated);
+        }
+        let point = self.stream.at(load)?;
+        let resources =
+            self.scheduler.fit(point.lps, point.footprint, 1, &[]).expect("a lone run always fits");
+        let probe = self.stream.probe(load, &point, &self.plan.path(&point), resources)?;
+        print(&if self.json {
+            json!({ "type": "probe", "probe": probe }).to_string()
+        } else {
+            describe(&probe)
+        });
+        let saturated = probe.saturated;
+        self.tried.push((probe, point));
+        Ok(saturated)
+    }
+
+    fn conclude(mut self, low: f64, high: f64) -> Result<(), Failure> {
+        self.tried.sort_by(|one, other| one.0.load.total_cmp(&other.0.load));
+        let (load, curve) =
+            (rounded((low + high) / 2.0), Vec::from_iter(self.tried.iter().map(|(probe, _)| probe)));
+        let mut answer = json!({ "load": load, "low": low, "high": high, "curve": curve });
+        self.plan
+            .points
+            .extend(self.tried.into_iter().filter(|(probe, _)| !probe.saturated).map(|(_, point)| point));
+        self.plan.publish()?;
+        Table::publish(&self.plan)?;
+        directory::write(&self.plan.out, FILE, directory::pretty(&answer))?;
+
+        answer["type"] = "saturation".into();
+        let finding = match (low, high) {
+            (0.0, _) => format!("It is saturated even at a load of {high}."),
+            (_, 1.0) => format!("It carries every load that was tried, up to {low}."),
+            _ => format!("It saturates at a load of about {load}: {low} was carried, and {high} was not."),
+        };
+        let text = format!("\n{finding}\nThe curve is in {}", self.plan.out.join(FILE).display());
+        print(&if self.json { answer.to_string() } else { text });
+        Ok(())
+    }
+}
+
+fn describe(probe: &Probe) -> String {
+    let microseconds = |statistic: &str| probe.message_latency_ps[statistic].as_f64().unwrap_or(0.0) / 1e6;
+    let finding = match probe.stopped_at_ps {
+        Some(stop) => format!(
+            "saturated  {:.0}% carried, cut short at {:.1} µs",
+            100.0 * probe.carried_share,
+            stop as f64 / 1e6
+        ),
+        None if probe.saturated => "saturated  in a part of the network, or deadlocked".into(),
+        None => {
+            format!("carried    latency {:.3} µs, p99 {:.3} µs", microseconds("mean"), microseconds("p99"))
+        }
+    };
+    format!("load {:<8}{finding}", probe.load)
+}
+
+/// To three significant digits, since people read loads and copy them.
+fn rounded(load: f64) -> f64 {
+    format!("{load:.2e}").parse().unwrap_or(load)
+}

@@ -1,0 +1,63 @@
+//! `warpsim saturate` finds the limits that theory gives.
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+use crate::session::{WARPSIM, Workdir};
+
+fn saturate(workdir: &Workdir, example: &str, flags: &str) -> Output {
+    let mut command = Command::new(WARPSIM);
+    command.args(["saturate", &format!("../../examples/{example}.toml"), "--workers=2", "--out"]);
+    command.arg(workdir.path("out")).args(flags.split_whitespace()).output().unwrap()
+}
+
+#[track_caller]
+fn assert_limit(example: &str, flags: &str, limit: f64) -> (Workdir, Vec<Value>) {
+    let workdir = Workdir::new();
+    let output = saturate(&workdir, example, flags);
+    assert!(output.status.success(), "{output:?}");
+    let answer: Value = serde_json::from_str(&workdir.read("out/saturation.json")).unwrap();
+    let [low, load, high] = ["low", "load", "high"].map(|key| answer[key].as_f64().unwrap());
+    assert!(low <= load && load <= high && high - low <= 0.01, "{answer}");
+    assert!((load - limit).abs() < 0.02_f64.min(0.15 * limit), "{answer}");
+    (workdir, answer["curve"].as_array().unwrap().clone())
+}
+
+#[test]
+fn a_fifo_switch_saturates_at_its_head_of_line_limit_and_overloads_are_cut_short() {
+    let (workdir, curve) = assert_limit("fifo-switch", "", 0.59);
+    let file = |probe: &Value, name| workdir.path("out").join(probe["folder"].as_str().unwrap()).join(name);
+    let (lightest, heaviest) = (&curve[0], curve.last().unwrap());
+    assert!(
+        lightest["message_latency_ps"]["p99"].as_u64() > Some(0) && file(lightest, "result.json").exists()
+    );
+    assert!(heaviest["stopped_at_ps"].is_u64() && !file(heaviest, "result.json").exists());
+    let carried = curve.iter().filter(|probe| probe["saturated"] == false).count();
+    assert_eq!(workdir.read("out/results.csv").lines().count(), 1 + carried);
+
+    // A search that was interrupted in one run does that one again, and comes to the same answer.
+    let answer = workdir.read("out/saturation.json");
+    std::fs::remove_file(file(heaviest, "probe.json")).unwrap();
+    assert!(saturate(&workdir, "fifo-switch", "").status.success());
+    assert_eq!(workdir.read("out/saturation.json"), answer);
+}
+
+#[test]
+fn under_minimal_routing_a_dragonflys_group_shares_one_link() {
+    let small = "--set topology.groups=9 --set topology.global_links_per_router=1";
+    assert_limit("dragonfly", &format!("{small} --set routing.kind=minimal --messages 400"), 1.0 / 32.0);
+}
+
+#[test]
+fn an_incast_saturates_its_receivers_link() {
+    let incast = "--set traffic.0.kind=incast --set traffic.0.to=[0] --set traffic.0.endpoints.count=5";
+    assert_limit("fifo-switch", &format!("{incast} --messages 4000"), 0.25);
+}
+
+#[test]
+fn traffic_that_has_no_load_is_refused() {
+    let workdir = Workdir::new();
+    let output = saturate(&workdir, "fifo-switch", "--set traffic.0.arrivals=together");
+    assert_eq!((output.status.code(), workdir.path("out").exists()), (Some(2), false));
+}
