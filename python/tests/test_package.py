@@ -1,0 +1,98 @@
+"""The Python package, as pip has installed it. `scripts/test-results` starts these tests."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy
+import pytest
+
+import warpsim
+
+ROOT = Path(__file__).resolve().parents[2]
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+@pytest.fixture
+def design(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("WARPSIM", raising=False)
+    return warpsim.Scenario.load(ROOT / "crates/report/tests/design.toml")
+
+
+def test_a_run_has_the_programs_result_and_its_tables_as_frames(design):
+    busy = design.set({"traffic.0.load": numpy.float64(0.4), "output": {"records": ["messages"]}})
+    run = warpsim.run(busy, out="day1", workers=2)
+    flags = ["--set=traffic.0.load=0.4", "--set=output={records=['messages']}", "--sequential", "--out=own"]
+    subprocess.run([Path(sys.executable).with_name("warpsim"), "run", design.path, *flags], check=True)
+    assert run.result == json.loads(Path("own/result.json").read_text())
+    assert len(run.messages) == run.result["network"]["messages"]["sent"] and run.account["workers"] == 2
+    assert warpsim.report(run).exists() and design.overrides == ()
+    with pytest.raises(AttributeError, match="output.records"):
+        run.events
+
+
+def test_each_scenario_has_a_folder_of_its_own_in_which_it_goes_on(design):
+    assert warpsim.run(design, until="5us", workers=1).result["until_ps"] == 5_000_000
+    one, other = (warpsim.run(scenario, workers=1) for scenario in (design, design.set({"seed": 2})))
+    assert "until_ps" not in one.result and one.result["digest"] != other.result["digest"]
+
+
+def test_errors_name_the_key(design):
+    for key, value in [("traffic.0.load", 7), ("router.bufer", "1KiB"), ("routing.kind", "psychic")]:
+        for command in warpsim.check, warpsim.run:
+            with pytest.raises(warpsim.BadInput) as caught:
+                command(design.set({key: value}))
+            assert caught.value.key == key, caught.value
+    with pytest.raises(warpsim.BadInput) as caught:
+        warpsim.sweep(design, vary={"traffic.0.load": [0.1, 7]})
+    assert caught.value.key == "traffic.0.load"
+
+
+def test_a_bug_is_an_exception_in_a_run_and_a_row_in_a_sweep(design):
+    bug = {"faults": [{"kind": "duplicate-credit", "at": "1us", "router": 3}]}
+    with pytest.raises(warpsim.ImpossibleState) as caught:
+        warpsim.run(design.set(bug), workers=1)
+    assert "credit" in caught.value.diagnostic["reason"]
+    table = warpsim.sweep(design, designs={"sound": {"faults": []}, "with a bug": bug}, workers=2)
+    assert list(zip(table.design, table.status)) == [("sound", "done"), ("with a bug", "bug")]
+
+
+def test_a_sweep_is_a_frame_of_runs_or_of_their_means(design, capsys):
+    study = {"vary": {"routing.kind": ["minimal", "ugal"]}, "seeds": 2, "workers": 2}
+    runs = warpsim.sweep(design, **study, progress=True)
+    assert (
+        list(runs["routing.kind"]) == ["minimal", "minimal", "ugal", "ugal"]
+        and "%|" in capsys.readouterr().err
+    )
+    means = warpsim.sweep(design, **study, summary=True)
+    assert means["network.mean_hops"][1] == pytest.approx(runs["network.mean_hops"][2:].mean())
+
+
+def test_the_results_warnings_are_pythons(design):
+    with pytest.warns(UserWarning, match="not_steady"):
+        warpsim.run(design, workers=1)
+
+
+def test_an_interrupted_run_stops_and_the_same_call_finishes_it(design, monkeypatch):
+    Path("leash").write_text("5us")
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("warpsim.program.json.loads", lambda _: signal.raise_signal(signal.SIGINT))
+        warpsim.run(design, out="out", workers=1, flags=["--leash=leash"])
+    assert not Path("out/result.json").exists()
+    assert "digest" in warpsim.run(design, out="out", workers=1).result
+
+
+def test_the_notebook_runs(design):
+    shutil.copy(ROOT / "examples/fifo-switch.toml", os.curdir)
+    names = {}
+    for cell in json.loads((ROOT / "examples/study.ipynb").read_text())["cells"]:
+        if cell["cell_type"] == "code":
+            exec("".join(cell["source"]), names)
+    # 8KiB holds only one packet, so a link idles for each credit's round trip.
+    assert names["least"] == "16KiB"
+    assert names["limit"]["load"] == pytest.approx(0.59, abs=0.02)

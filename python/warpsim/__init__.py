@@ -1,0 +1,18 @@
+"""warpsim from Python: a thin layer over the program. docs/python.md is the guide."""
+
+from .commands import Run, check, report, run, saturate, sweep
+from .errors import BadInput, Error, ImpossibleState
+from .scenario import Scenario
+
+__all__ = [
+    "BadInput",
+    "Error",
+    "ImpossibleState",
+    "Run",
+    "Scenario",
+    "check",
+    "report",
+    "run",
+    "saturate",
+    "sweep",
+]

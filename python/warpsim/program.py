@@ -1,0 +1,63 @@
+"""Runs the program, follows its JSON lines with a progress bar, and raises its failures."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import warnings
+from collections.abc import Sequence
+from importlib import metadata
+from typing import Any
+
+from tqdm.auto import tqdm
+
+from .errors import BadInput, Error, ImpossibleState
+
+BAR = "{desc} {percentage:3.0f}%|{bar}| {elapsed}<{remaining}"
+
+
+def locate() -> str:
+    """The program that WARPSIM names, or else the one that was installed with this package."""
+    if program := os.environ.get("WARPSIM"):
+        return program
+    return next(str(file.locate()) for file in metadata.files("warpsim") or () if file.name == "warpsim")
+
+
+def execute(command: str, arguments: Sequence[str], progress: bool | None = False) -> dict[str, Any]:
+    """Returns the last JSON line. With no word on `progress`, a notebook or a terminal gets a bar."""
+    if progress is None:
+        progress = "ipykernel" in sys.modules or sys.stderr.isatty()
+    line: dict[str, Any] = {}
+    with (
+        tempfile.TemporaryFile("w+", encoding="utf-8") as log,
+        tqdm(total=1, desc=command, bar_format=BAR, disable=not progress, leave=False) as bar,
+        subprocess.Popen(
+            [locate(), command, *arguments],
+            stdout=subprocess.PIPE,
+            stderr=log,
+            encoding="utf-8",
+            env={**os.environ, "NO_COLOR": "1"},
+        ) as process,
+    ):
+        try:
+            runs = 1
+            for line in (json.loads(text) for text in process.stdout or () if text.startswith("{")):
+                runs = line.get("runs", runs)
+                if line["type"] == "progress":
+                    bar.n = line.get("share_done") or line.get("ended", 0) / runs
+                bar.refresh()
+        except BaseException:
+            # It stops at a checkpoint, and the same call goes on from there.
+            process.terminate()
+            process.communicate()
+            raise
+        status = process.wait()
+        log.seek(0)
+        said = log.read().rstrip()
+    # A sweep in which some runs met a bug has its table all the same.
+    if status != 0 and (status, line.get("type")) != (3, "table"):
+        raise {2: BadInput, 3: ImpossibleState}.get(status, Error)(said or f"it ended with status {status}")
+    if said:
+        warnings.warn(said, stacklevel=3)
+    return line
