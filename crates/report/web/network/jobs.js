@@ -16,7 +16,7 @@ function rankState(digit) {
   return communicates ? 3 : waits ? 4 : 0;
 }
 
-function timelineCard({ traffic, from_ps, interval_ps, ranks }, settings) {
+function ranksCard({ traffic, from_ps, interval_ps, ranks }, settings) {
   const rows = Object.values(ranks).map((digits) => [...digits].map(rankState));
   const scale = clock(from_ps + interval_ps * rows[0].length);
   const band = ([, shade], place) => [place, place + 1].map((edge) => [edge / RANK_STATES.length, shade]);
@@ -62,6 +62,6 @@ function jobsSection({ result, settings, network }) {
   return section(
     "Jobs",
     rows.length > 0 && card({ title: "Iterations", caption, wide: true }, table(headings, rows)),
-    network.timelines.map((timeline) => timelineCard(timeline, settings)),
+    network.timelines.map((timeline) => ranksCard(timeline, settings)),
   );
 }
