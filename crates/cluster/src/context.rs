@@ -43,6 +43,8 @@ pub enum Status {
     Announcement(Announcement),
     /// From the workers.
     Progress(Progress),
+    /// This host has left its epoch, and the run goes on.
+    EpochOver,
     /// The files of a run that is over, for a launcher that can't see this host's disk.
     Files(Publication),
 }

@@ -235,7 +235,12 @@ impl Supervisor {
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }
-            Action::Stop => self.epoch = None,
+            Action::Stop => {
+                self.epoch = None;
+                if self.ending.is_none() {
+                    self.show(Status::EpochOver);
+                }
+            }
             Action::Checkpoint => self.epoch.iter().for_each(EpochTask::request_checkpoint),
             Action::Fetch(source, bytes) => {
                 let completion = Completion::from_bytes(&bytes).map_err(Error::other)?;

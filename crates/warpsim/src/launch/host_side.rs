@@ -117,7 +117,7 @@ fn serve(
 fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
     match status.status {
         Status::Files(_) => !is_local,
-        Status::Announcement(Announcement::Notice(_)) => true,
+        Status::Announcement(Announcement::Notice(_)) | Status::EpochOver => true,
         _ => status.source != Source::Follower,
     }
 }

@@ -16,6 +16,9 @@ use super::protocol::{self, HostMessage};
 /// How long a host that is done waits for a launcher to read each of its last lines, which hold the tables.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The place of the list of processes in [`State::replay`].
+const PROCESSES: usize = 1;
+
 #[derive(Default)]
 pub(super) struct Subscribers {
     state: Mutex<State>,
@@ -73,6 +76,8 @@ impl Subscribers {
     /// Broadcasts a status event. If it lists published files, their tables in `out` follow it.
     pub fn broadcast_status(&self, status: StatusEvent, out: &Path) {
         let tables = match &status.status {
+            // Its processes are gone, and another host may lead by the time that a launcher comes.
+            Status::EpochOver => return self.state().replay[PROCESSES] = None,
             Status::Files(files) => Some(Output::Tables(out.to_owned(), files.clone())),
             _ => None,
         };
@@ -91,7 +96,7 @@ impl Subscribers {
             HostMessage::Status(StatusEvent {
                 status: Status::Announcement(Announcement::Started { .. }),
                 ..
-            }) => 1,
+            }) => PROCESSES,
             HostMessage::Status(StatusEvent {
                 status: Status::Announcement(Announcement::Commit(_)),
                 ..
@@ -111,5 +116,30 @@ impl Subscribers {
             }
             thread::sleep(Duration::from_millis(1));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use warpsim_cluster::Source;
+    use warpsim_recovery::HostId;
+
+    use super::*;
+
+    #[test]
+    fn a_new_launcher_hears_of_an_epochs_processes_only_while_it_lasts() {
+        let subscribers = Subscribers::default();
+        let started = Announcement::Started { leader: HostId(0), roster: Arc::default() };
+        let lines = [Status::Announcement(started), Status::EpochOver].map(|status| {
+            subscribers.broadcast_status(StatusEvent { source: Source::Leader, status }, Path::new(""));
+            let ((mut reader, writer), mut text) = (io::pipe().unwrap(), String::new());
+            subscribers.add(writer);
+            subscribers.close();
+            reader.read_to_string(&mut text).unwrap();
+            text.lines().count()
+        });
+        assert_eq!(lines, [1, 0]);
     }
 }
