@@ -60,13 +60,16 @@ Large rings among hundreds of ranks take about twice as long as predicted on bot
 
 ## The benchmark
 
-`scenarios/jobs/training-4096.toml` is one iteration of 10.6 ms. The aim is two thirds of the packets a second of an Ethernet fabric of 131,072 GPUs. Each was run once, on 32 cores that other work was using too,
+`scenarios/jobs/training-4096.toml` is one iteration of 10.6 ms. The aim is two thirds of the packets a second of an Ethernet fabric of 131,072 GPUs. Each was run twice, on 32 cores that other work was using too,
 so the wall times are rough:
 
 | | packets | routers a packet | wall | M packets a second | worker-seconds in events | idle | rounds |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| the Ethernet fabric | 134 M | 3.0 | 19.2 s | 7.0 | 349 | 20% | 454 |
-| the training job | 206 M | 1.1 | 27.9 s | 7.4 | 143 | 82% | 13,770 |
+| the Ethernet fabric | 134 M | 3.0 | 19.2 and 16.8 s | 7.0 and 8.0 | 349 and 330 | 20 and 25% | 454 |
+| the training job | 206 M | 1.1 | 27.9 and 24.0 s | 7.4 and 8.6 | 143 and 144 | 82 and 79% | 13,800 |
 
 That meets the aim, but flatters it: on rails most packets cross one credit router, and not three Ethernet switches. The job is bound by its rounds and not by its events. Time in which ranks only compute
-takes no events, which a test checks. Optimism can have gained little: 1.1% of the events were speculative, and a quarter of those were undone. We have no time for a run without it.
+takes no events, which a test checks.
+
+**What optimism gains is not settled.** About 1% of the events were speculative, and a quarter of those were undone. A run that was held to the lookahead, by `--optimism 501ns`, had reached 8.7 ms when it was stopped after 35 s.
+So optimism seems to gain, but the machine's load varied too much to say how much. `--optimism 0ns` is no fair comparison, since it makes a round of every event.
