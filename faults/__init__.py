@@ -6,6 +6,7 @@
       injections  the faults;  moments: when they strike
       gate        holds each sync and rename, through shim.c;  disks: what a power cut would leave
       network     a namespace for each machine;  processes: who belongs to which machine
+      services    the site's etcd, and disks that can hang
     gathered    makes a record from the logs and folders of real machines
     promises    checks a record against the sequential reference
     campaign    many trials side by side

@@ -48,6 +48,15 @@ def parse():
     racked = commands.add_parser("racks", parents=[shared], help="lose one rack of three, with its disks")
     racked.add_argument("seeds", type=seeds, nargs="+")
 
+    sick = commands.add_parser("sick", parents=[shared], help="keep one host, mostly the leader, from doing its part")
+    sick.add_argument("seeds", type=seeds, nargs="+")
+
+    old = commands.add_parser("old-disks", parents=[shared], help="bring old disks back after a power cut")
+    old.add_argument("seeds", type=seeds, nargs="+")
+
+    ai = commands.add_parser("ai", parents=[shared], help="any faults, under Ethernet and training jobs")
+    ai.add_argument("seeds", type=seeds, nargs="+")
+
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
@@ -76,6 +85,7 @@ def main():
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)
     aimed = {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows, "racks": plan.with_racks}
+    aimed |= {"sick": plan.with_a_sick_host, "old-disks": plan.with_old_disks, "ai": plan.on_ai_fabrics}
     if draw := aimed.get(options.command):
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)

@@ -11,7 +11,8 @@ from .disks import Disks, has_checkpoint
 from .gate import Gate
 from .processes import LAUNCHER, Processes, reap
 from .promises import COPIES, TOO_LATE
-from .record import VERDICTS, published_in
+from .record import VERDICTS, partial_in, published_in
+from .services import SITE_ETCD, Services
 
 
 @dataclass
@@ -27,6 +28,7 @@ class Stream:
     excuses: list = field(default_factory=list)
     killed: bool = False
     read_up_to: int = 0
+    heard_up_to: int = 0  # In its standard error.
 
 
 class Cluster:
@@ -48,6 +50,7 @@ class Cluster:
         self.leash = scratch / "leash"
         self.until_ps = plan.until and int(plan.until * moments.last_time_ps)
         self._prepare_folders()
+        self.services = Services(self)
 
     @property
     def seats(self):
@@ -74,8 +77,10 @@ class Cluster:
         store = ["--store", self.root / "store"] if self.plan.store else []
         start += ["--leash", self.leash] if self.plan.leash else []
         start += [f"--until={self.until_ps}ps"] if self.until_ps else []
+        start += ["--etcd", SITE_ETCD] if self.plan.site_etcd else []
+        out = out or self.services.as_mounted(self.out(seat))
         place = network.enter(seat) if mode == "by-hand" else []
-        return [*place, *start, *shape, *store, "--workers", self.workers, "--out", out or self.out(seat), "--json"]
+        return [*place, *start, *shape, *store, "--workers", self.workers, "--out", out, "--json"]
 
     def spawn(self, command, log):
         environment = {"PATH": network.PATH, "HOME": self.scratch, **self.gate.environment}
@@ -91,6 +96,7 @@ class Cluster:
         self.read_streams()
         copies = 1 if self.plan.store else min(COPIES, self.hosts)
         shape = {"seat": seat, "copies": copies, "hosts": self.hosts, "store": self.plan.store, "racks": self.plan.racks}
+        shape["site_etcd"] = self.plan.site_etcd
         self.record.add("launched", stream=name, cold=self.cold and not excuses, **shape)
         process = self.spawn(self.command(seat), log)
         stream = Stream(name, None if excuses else seat, process, log, self.out(seat), self.until_ps, excuses or [])
@@ -119,6 +125,11 @@ class Cluster:
                     stream.read_up_to += len(line)
                     self.record.add_line(stream.name, line.decode(errors="replace"))
                     self.moments.printed(self.record.entries[-1])
+            with stream.log.with_suffix(".err").open("rb") as log:
+                log.seek(stream.heard_up_to)
+                for line in log.read().split(b"\n")[:-1]:
+                    stream.heard_up_to += len(line) + 1
+                    self.record.add("said", by=stream.name, text=line.decode(errors="replace"))
 
     def look_at_folders(self):
         for seat in self.seats:
@@ -136,6 +147,7 @@ class Cluster:
             said = stream.log.with_suffix(".err").read_text(errors="replace")
             details = {"killed": stream.killed, "said": said[-2000:], "excuses": stream.excuses + self.excuses}
             details |= {"has_checkpoint": has_checkpoint(stream.out), "until_ps": stream.until_ps}
+            details["partial"] = partial_in(stream.out)
             self.record.add("exited", stream=stream.name, status=status, files=published_in(stream.out), **details)
             came_too_late = self.finished and re.search(TOO_LATE, said)
             if status == 0 and stream.until_ps:

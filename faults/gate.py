@@ -15,6 +15,7 @@ class Gate:
     def __init__(self, cluster, shim):
         self.cluster = cluster
         self.sync_delay_s = defaultdict(float)
+        self.hung = set()  # The hosts whose syncs do not return.
         self.address = cluster.scratch / "gate"
         clocks = cluster.scratch / "clocks"
         clocks.write_bytes(bytes(CLOCKS_BYTES))
@@ -54,7 +55,9 @@ class Gate:
         file = Path(f"/proc/{pid}/fd/{descriptor}")
         await self.cluster.moments.writing(host, os.readlink(file))
         await asyncio.sleep(self.sync_delay_s[host])
+        while host in self.hung:
+            await asyncio.sleep(0.02)
         # Whatever was printed up to now must stand before this sync in the record.
         self.cluster.read_streams()
         self.cluster.look_at_folders()
-        self.cluster.disks.sync(file)
+        self.cluster.disks.sync(self.cluster.services.as_stored(file))

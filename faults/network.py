@@ -6,6 +6,7 @@ import subprocess
 from contextlib import contextmanager
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+SWITCH = "10.201.0.254"
 PATH = os.environ["PATH"] + ":/usr/sbin:/sbin"
 
 
@@ -45,7 +46,7 @@ def listeners():
 class Network:
     def __init__(self, hosts):
         self.rules = {host: [] for host in range(hosts)}
-        shell("ip link add name switch type bridge; ip addr add 10.201.0.254/24 dev switch; ip link set switch up")
+        shell(f"ip link add name switch type bridge; ip addr add {SWITCH}/24 dev switch; ip link set switch up")
         for host in range(hosts):
             shell(f"""ip netns add host{host}
                 ip link add name port{host} type veth peer name eth0 netns host{host}
@@ -54,11 +55,14 @@ class Network:
                 ip -n host{host} link set eth0 up
                 ip -n host{host} link set lo up""")
 
-    @contextmanager
     def dropping(self, pairs, percent=100):
         """Loses packets from the first host of each pair to the second."""
         chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        rules = [(to, f"ip saddr {address(source)} {chance} drop;") for source, to in pairs]
+        return self.filtering([(to, f"ip saddr {address(source)} {chance} drop;") for source, to in pairs])
+
+    @contextmanager
+    def filtering(self, rules):
+        """Each rule is a host, and a line of nftables for what it receives."""
         self._change(rules, list.append)
         try:
             yield

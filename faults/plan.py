@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 
-from .injections import FAULTS, LAUNCHED, MODES, NETWORKED, SEVERAL
+from .injections import FAULTS, LAUNCHED, MODES, NETWORKED, SEVERAL, SICKNESSES
 
 LOADS = Path(__file__).parent / "loads"
 BUG = 'faults.0={{kind="{}", at="{}us", {}=5}}'
@@ -25,11 +25,19 @@ LOAD = {
     "traces": ("traces.toml", [], 10, []),
     "confined": ("confined.toml", [], 0, []),
     "confined-bug": ("confined.toml", ['faults.0={kind="duplicate-credit", at="18ms", router=5}'], 0, []),
+    "uet": ("uet.toml", [], 4, []),
+    "uet-credit": ("uet.toml", ["transport.congestion_control=rccc", "transport.load_balancing=oblivious"], 4, []),
+    "uet-storm": ("uet.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
+    "uet-every-event": ("uet.toml", ['output.records=["messages", "events"]'], 8, []),
+    "roce": ("roce.toml", [], 4, []),
+    "roce-storm": ("roce.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
+    "roce-stale-hello": ("roce.toml", [BUG.format("stale-hello", 200, "router")], 10, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
 LATER_LOADS = ["traces", "confined", "confined-bug"]
+AI_LOADS = [load for load in LOAD if load.startswith(("uet", "roce", "training"))]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
-DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", *LATER_LOADS)]
+DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", *LATER_LOADS, *AI_LOADS)]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
@@ -55,6 +63,7 @@ class Plan:
     leash: float | None = None  # The share of its virtual time at which the run is held, until it has shown commits.
     until: float | None = None  # The share at which `--until` stops it, before it is launched to its end.
     racks: tuple = ()  # Each host's rack, if the hosts file names any.
+    site_etcd: bool = False
 
     @property
     def scenario(self):
@@ -82,6 +91,10 @@ class Plan:
         return any(fault == "full-disk" for fault, _ in self.steps)
 
     @property
+    def hangs_disks(self):
+        return any(fault == "disk-hangs" for fault, _ in self.steps)
+
+    @property
     def needs_root(self):
         return self.has_network or self.fills_disks
 
@@ -89,7 +102,7 @@ class Plan:
         faults = ", ".join(f"{fault} {moment}" for fault, moment in self.steps)
         options = " store" * self.store + f" every {self.checkpoint_every}" * (self.checkpoint_every != "200ms")
         options += f" racks {''.join(self.racks)}" * bool(self.racks)
-        options += " leashed" * bool(self.leash) + " until" * bool(self.until)
+        options += " site-etcd" * self.site_etcd + " leashed" * bool(self.leash) + " until" * bool(self.until)
         return f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"
 
 
@@ -199,6 +212,38 @@ def with_racks(seed):
     steps = (*before, loss)
     shape = {"store": random.random() < 0.1, "leash": 0.1, "racks": racks}
     return Plan(seed, random.choice(NETWORKED), len(racks), len(racks), random.choice(DRAWN_LOADS), steps, **shape)
+
+
+def on_ai_fabrics(seed):
+    """Ethernet and training jobs. Odd seeds draw the plan of an early seed, and even ones that of a later seed."""
+    random = Random(f"ai/{seed}")
+    return draw(seed if seed % 2 else FIRST_LATER_SEED + seed, random.choice(AI_LOADS))
+
+
+def with_a_sick_host(seed):
+    """One host stays sick until the others have finished. If they are enough to commit, they owe commits meanwhile."""
+    random = Random(f"sick/{seed}")
+    sickness, hosts = SICKNESSES[seed % len(SICKNESSES)], random.choice([3, 4, 5, 5, 6, 7])
+    moment = random.choice(["at-work", "under-way", "under-way", "mid-checkpoint", "last-stretch", "publishing"])
+    # A new epoch needs new connections, and every host's disk.
+    after = [("kill-worker", random.choice(["together", "mid-recovery"]))] * random.randint(0, 1)
+    steps = (sickness, moment), *after * (moment != "publishing")
+    mode, site_etcd = random.choice(FAULTS[sickness].sick_modes), random.random() < 0.3
+    site_etcd &= mode in NETWORKED
+    # A run of four founds its own etcd only if all are sound, as they are known to have been once it has committed.
+    can_commit = hosts > 4 or (hosts == 4 and (site_etcd or moment == "under-way"))
+    leash = 0.1 if can_commit and moment not in ("last-stretch", "publishing") else None
+    load = random.choice(DRAWN_LOADS + AI_LOADS)
+    return Plan(seed, mode, hosts, hosts + 1, load, steps, random.random() < 0.1, leash=leash, site_etcd=site_etcd)
+
+
+def with_old_disks(seed):
+    """After a power cut some disks are old, and those that know the last commit come back late."""
+    random = Random(f"old-disks/{seed}")
+    hosts, load = random.choice([5, 6, 7, 7, 8]), random.choice(DRAWN_LOADS + AI_LOADS)
+    site_etcd = seed % 4 == 0
+    steps = (("every-disk-old" if site_etcd else "old-disks-after-a-power-cut", "under-way"),)
+    return Plan(seed, random.choice(NETWORKED), hosts, hosts, load, steps, leash=0.1, site_etcd=site_etcd)
 
 
 SHORT_SET = [

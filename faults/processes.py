@@ -28,6 +28,7 @@ class Processes:
         # Orphans come to us, so that none can hide.
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
         self.hosts = {}
+        self.services = set()  # Children that belong to no machine of the run.
 
     def alive(self):
         return list(self._below(os.getpid(), LAUNCHER))
@@ -48,7 +49,7 @@ class Processes:
                 time.sleep(0.002)
 
     def _below(self, parent, host):
-        for pid in children(parent):
+        for pid in [pid for pid in children(parent) if pid not in self.services]:
             arguments = tuple(read(f"/proc/{pid}/cmdline").split("\0")[:-1])
             if "--index" in arguments:
                 self.hosts[pid] = int(arguments[arguments.index("--index") + 1])

@@ -14,6 +14,7 @@ COMMIT_RECORD = re.compile(r"(?P<disk>hosts/\d+|store)/.*commits/(?P<time>\d+)-\
 TOO_LATE = r"only \d+ of the \d+ hosts could be reached"
 WAIT_FOR_A_MAJORITY_S = 120
 PREEMPTION_LIMIT_S = 59  # The documented minute, less what the harness may be late in reading a line.
+NOTICE_LIMIT_S = 15  # The documented 5 s, a second until the next probe, and room for a loaded machine.
 COMMITS_AFTER_A_WARNING = 3  # One that was being announced, one that was being written, and the one asked for.
 FRESH_COMMITS = 3  # Two may have been on their way before the last fault was mended.
 CHECKS = []
@@ -90,6 +91,15 @@ def until_stops_at_its_commit(record, _):
             yield f"{end['stream']} stopped at {commits[-1:]}, not {end['until_ps']} ps, or left {list(end['files'])}"
 
 
+@check
+def a_partial_result_is_the_sequential_one_and_gives_way_to_the_verdict(record, reference):
+    for end in record.of("exited"):
+        if stopped_at_until(end) and end["partial"] != reference.partial(end["until_ps"]):
+            yield f"{end['stream']} stopped at {end['until_ps']} ps with the partial result {end['partial']}"
+        elif end["status"] in VERDICTS and end["partial"] and end["files"].keys() & VERDICTS.values():
+            yield f"{end['stream']} left a partial result beside its verdict"
+
+
 def stopped_at_until(end):
     """Every plan's `--until` is earlier than its run's end."""
     return end["status"] == 0 and end["until_ps"]
@@ -129,7 +139,7 @@ def no_rack_holds_all_copies(record, _):
 
 @check
 def a_commits_record_is_synced_before_it_is_announced(record, _):
-    """By every host of its epoch; and to the store, or by three hosts at least."""
+    """By every host of its epoch; to the store, or by three hosts at least; and, but for a site's etcd, by most hosts."""
     if not record.of("watching-disks"):
         return
     launches, members, holders = {}, {}, defaultdict(set)
@@ -143,8 +153,7 @@ def a_commits_record_is_synced_before_it_is_announced(record, _):
             holders[int(file["time"])].add(file["disk"])
         elif entry["kind"] == "commit":
             launch, disks = launches[entry["stream"]], holders[entry["time_ps"]]
-            epoch = members.get(entry["stream"], range(launch["hosts"]))
-            needed = max(launch["copies"], min(launch["hosts"] // 2 + 1, len(epoch)))
+            needed = max(launch["copies"], 0 if launch["site_etcd"] else launch["hosts"] // 2 + 1)
             # A host prints the commit at `--until` even if it had no part in that epoch.
             lacking = entry["time_ps"] not in stops and members.get(entry["stream"], set()) - disks
             if lacking or len(disks - {"store"}) < needed or (launch["store"] and "store" not in disks):
@@ -349,6 +358,17 @@ def a_move_says_why_and_relieves_few(record, _):
 def nothing_hangs(record, _):
     for hang in record.of("hang"):
         yield f"still running {hang['limit_s']} s after the last fault: {hang['streams']}"
+
+
+@check
+def a_hung_disk_is_named(record, _):
+    """Some process says whose disk it is, if the run goes on for long enough. The host must have started."""
+    for hang in record.of("disk-hung"):
+        later = Record(record.entries[record.entries.index(hang) :])
+        end = (later.of("disk-answers", "hang") or later.entries[-1:])[0]
+        is_named = any(re.search(rf"disk of host {hang['host']}\b", line["text"]) for line in later.of("said"))
+        if end["at"] - hang["at"] > NOTICE_LIMIT_S and not is_named:
+            yield f"the disk of host {hang['host']} hung for {end['at'] - hang['at']:.0f} s, and nothing said so"
 
 
 @check

@@ -47,6 +47,10 @@ def fingerprints(folder, paths):
     return found
 
 
+def partial_in(folder):
+    return fingerprints(folder, [folder / "partial.json"]).get("partial.json")
+
+
 def published_in(folder):
     """The verdict in an output folder, and its tables. The verdict is read first, as a user's script would."""
     verdict = fingerprints(folder, [folder / name for name in VERDICTS.values()])

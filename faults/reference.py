@@ -7,7 +7,7 @@ import tempfile
 from functools import cached_property
 from pathlib import Path
 
-from .record import VERDICTS, published_in
+from .record import VERDICTS, partial_in, published_in
 
 
 class Reference:
@@ -33,6 +33,10 @@ class Reference:
         """The last line of a sequential run of the events earlier than this time."""
         return self._run(f"--until={time_ps}ps")["last"]
 
+    def partial(self, time_ps):
+        """The hash of that run's `partial.json`."""
+        return self._run(f"--until={time_ps}ps")["partial"]
+
     def _run(self, *options):
         kept = self.cache / f"sequential{''.join(options)}.json"
         if not kept.exists():
@@ -51,6 +55,7 @@ class Reference:
         return {
             "status": run.returncode,
             "files": published_in(out),
+            "partial": partial_in(out),
             "table_bytes": sum(table.stat().st_size for table in out.glob("tables/*")),
             "verdict": json.loads(verdict.read_text()) if verdict.exists() else None,
             "last": json.loads(run.stdout.splitlines()[-1]),

@@ -23,6 +23,7 @@ BUGGY = fixed(102, "single", 1, "duplicate-ack")
 SYNCS_NOTHING = dataclasses.replace(fixed(103, "single", 1, "keep-alives"), leash=0.1)
 SHARDS_UNSYNCED = "commits_are_synced_before_they_are_announced"
 RECORD_UNSYNCED = "a_commits_record_is_synced_before_it_is_announced"
+WRONG_PARTIAL = "a_partial_result_is_the_sequential_one_and_gives_way_to_the_verdict"
 GAVE_UP = {"recovery_needs_no_person"}
 
 
@@ -88,7 +89,26 @@ class Checker(unittest.TestCase):
         for later, files, caught in (0, {}, set()), (1, {}, wrong), (0, {"result.json": "any"}, wrong):
             commit = self.given(CRASHED).of("commit")[-1]
             stop = {"stream": commit["stream"], "status": 0, "until_ps": commit["time_ps"] + later, "files": files}
+            stop["partial"] = None if files else self.reference.partial(stop["until_ps"])
             self.record.entries.append(self.record.of("exited")[-1] | stop)
+            self.assertEqual(self.caught(), caught | ({WRONG_PARTIAL} if files else set()))
+
+    def test_a_partial_result_beside_the_verdict_is_caught(self):
+        self.given(CRASHED).of("exited")[-1]["partial"] = "any"
+        self.assertEqual(self.caught(), {WRONG_PARTIAL})
+
+    def test_a_record_on_half_of_the_hosts_is_caught_unless_the_site_runs_etcd(self):
+        for site_etcd, caught in (False, {RECORD_UNSYNCED}), (True, set()):
+            for launch in self.given(CRASHED).of("launched"):
+                launch.update(hosts=6, site_etcd=site_etcd)
+            self.assertEqual(self.caught(), caught)
+
+    def test_a_disk_that_hangs_in_silence_is_caught(self):
+        for host, caught in (1, set()), (2, {"a_hung_disk_is_named"}):
+            record = self.given(CRASHED)
+            record.add("disk-hung", host=1, at=0)
+            record.add("said", text=f"the disk of host {host} does not answer")
+            record.add("disk-answers", host=1, at=16)
             self.assertEqual(self.caught(), caught)
 
     def test_a_wrong_digest_is_caught(self):

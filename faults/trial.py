@@ -39,6 +39,7 @@ class Trial:
         try:
             asyncio.run(self._run())
         finally:
+            self.cluster.services.stop()
             self.cluster.processes.kill(lambda _: True)
         if not self.record.of("hang"):
             self._try_the_folder()
@@ -51,7 +52,7 @@ class Trial:
             aiming.cancel()
             if not self.record.of("hang"):
                 await self._await_left_overs()
-            for task in [aiming, *self.striking]:
+            for task in [aiming, *self.striking, *self.cluster.lasting_faults]:
                 if task.done() and not task.cancelled():
                     task.result()
 
