@@ -57,6 +57,9 @@ def parse():
     ai = commands.add_parser("ai", parents=[shared], help="any faults, under Ethernet and training jobs")
     ai.add_argument("seeds", type=seeds, nargs="+")
 
+    thin = commands.add_parser("resizing", parents=[shared], help="any faults, while a run gives up hosts by itself")
+    thin.add_argument("seeds", type=seeds, nargs="+")
+
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
@@ -86,6 +89,7 @@ def main():
         return campaign.run(tools, plans, options.jobs)
     aimed = {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows, "racks": plan.with_racks}
     aimed |= {"sick": plan.with_a_sick_host, "old-disks": plan.with_old_disks, "ai": plan.on_ai_fabrics}
+    aimed |= {"resizing": plan.resizing}
     if draw := aimed.get(options.command):
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)

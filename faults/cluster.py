@@ -79,8 +79,9 @@ class Cluster:
         start += [f"--until={self.until_ps}ps"] if self.until_ps else []
         start += ["--etcd", SITE_ETCD] if self.plan.site_etcd else []
         out = out or self.services.as_mounted(self.out(seat))
+        workers = ["--workers", self.workers] if self.plan.workers else []
         place = network.enter(seat) if mode == "by-hand" else []
-        return [*place, *start, *shape, *store, "--workers", self.workers, "--out", out, "--json"]
+        return [*place, *start, *shape, *store, *workers, "--out", out, "--json"]
 
     def spawn(self, command, log):
         environment = {"PATH": network.PATH, "HOME": self.scratch, **self.gate.environment}

@@ -11,6 +11,7 @@ from .injections import FAULTS, LAUNCHED, MODES, NETWORKED, SEVERAL, SICKNESSES
 
 LOADS = Path(__file__).parent / "loads"
 BUG = 'faults.0={{kind="{}", at="{}us", {}=5}}'
+ON_UET = ['router={kind="ethernet", delay="300ns", ecn={}, trimming=true}', 'transport={kind="uet"}']
 
 # Each load is a scenario, its settings, a delay in ms, and options. Delayed messages stretch a small run over seconds.
 LOAD = {
@@ -32,12 +33,16 @@ LOAD = {
     "roce": ("roce.toml", [], 4, []),
     "roce-storm": ("roce.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
     "roce-stale-hello": ("roce.toml", [BUG.format("stale-hello", 200, "router")], 10, []),
+    "training": ("training.toml", [], 4, []),
+    "training-storm": ("training.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
+    "training-on-uet": ("training.toml", ON_UET, 4, []),
+    "thin": ("keep-alives.toml", ["traffic.0.messages=100"], 0, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
 LATER_LOADS = ["traces", "confined", "confined-bug"]
 AI_LOADS = [load for load in LOAD if load.startswith(("uet", "roce", "training"))]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
-DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", *LATER_LOADS, *AI_LOADS)]
+DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", "thin", *LATER_LOADS, *AI_LOADS)]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
@@ -55,7 +60,7 @@ class Plan:
     seed: int
     mode: str
     hosts: int
-    workers: int
+    workers: int  # 0 leaves it to the run.
     load: str
     steps: tuple  # Pairs of a fault and a moment.
     store: bool = False
@@ -215,9 +220,19 @@ def with_racks(seed):
 
 
 def on_ai_fabrics(seed):
-    """Ethernet and training jobs. Odd seeds draw the plan of an early seed, and even ones that of a later seed."""
+    """Any faults, under Ethernet or a training job. Some hosts have several workers, which share their blocks."""
     random = Random(f"ai/{seed}")
-    return draw(seed if seed % 2 else FIRST_LATER_SEED + seed, random.choice(AI_LOADS))
+    drawn = draw(seed, random.choice(AI_LOADS))
+    return replace(drawn, workers=max(drawn.workers, drawn.hosts * random.choice([1, 1, 2, 3])))
+
+
+def resizing(seed):
+    """With no `--workers`, a run with thin rounds gives up hosts by itself. Faults strike as it does."""
+    random, spent = Random(f"resizing/{seed}"), set()
+    mode, hosts = random.choice(SEVERAL), random.choice([2, 3, 4, 5])
+    moments = ["mid-move", *random.sample(["mid-move", *LATER_MOMENTS[:-1]], random.randint(0, 2))]
+    steps = tuple((draw_fault(sorted(FAULTS), mode, spent, random), moment) for moment in moments)
+    return Plan(seed, mode, hosts, 0, "thin", steps, checkpoint_every="1s")
 
 
 def with_a_sick_host(seed):
@@ -263,4 +278,7 @@ SHORT_SET = [
     replace(fixed(14, "local", 3, "uneven", "kill-supervisor under-way"), leash=0.1),
     replace(fixed(15, "local", 4, "keep-alives"), until=0.5),
     replace(fixed(16, "by-hand", 6, "uneven", "lose-rack under-way"), leash=0.1, racks=tuple("aabbcc")),
+    replace(fixed(17, "by-hand", 5, "uet", "reach-peers-but-not-etcd under-way"), leash=0.1, site_etcd=True),
+    fixed(18, "launch", 4, "training", "syncs-hang at-work"),
+    fixed(19, "single", 1, "roce", "blackout mid-checkpoint", "kill-worker mid-recovery"),
 ]

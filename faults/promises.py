@@ -348,7 +348,7 @@ def a_warning_is_heeded(record, _):
 def a_move_says_why_and_relieves_few(record, _):
     for move in record.of("moving"):
         hosts = max((entry.get("hosts", 0) for entry in record.of("launched")), default=0)
-        if move["reason"] not in ("slow", "retry", "uneven"):
+        if move["reason"] not in ("slow", "retry", "uneven", "resize"):
             yield f"{move['stream']} moved work for the reason {move['reason']!r}"
         elif move["reason"] == "slow" and hosts and not 1 <= len(move["hosts"]) <= max(1, hosts // 4):
             yield f"{move['stream']} relieved {move['hosts']} of {hosts} hosts"

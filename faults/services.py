@@ -60,7 +60,8 @@ class Services:
             self.mounts.rmdir()
 
     def _start(self, command, is_ready):
-        server = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        # In the harness's own process group, a stopped server could be sent SIGHUP.
+        server = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True)
         self.servers.append(server)
         self.cluster.processes.services.add(server.pid)
         deadline = time.monotonic() + START_LIMIT_S
