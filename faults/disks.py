@@ -73,6 +73,7 @@ class Disks:
                 self.synced[self._inode(path)] = path.read_bytes()
         except OSError:
             pass  # It was removed meanwhile, or its writer was killed.
+        self.synced.pop(None, None)  # Likewise: a path that is gone has no inode.
 
     def _inode(self, path):
         try:

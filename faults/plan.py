@@ -36,17 +36,19 @@ LOAD = {
     "training": ("training.toml", [], 4, []),
     "training-storm": ("training.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
     "training-on-uet": ("training.toml", ON_UET, 4, []),
-    "thin": ("keep-alives.toml", ["traffic.0.messages=100"], 0, []),
+    "thin": ("keep-alives.toml", ["traffic.0.messages=300"], 0, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
 LATER_LOADS = ["traces", "confined", "confined-bug"]
-AI_LOADS = [load for load in LOAD if load.startswith(("uet", "roce", "training"))]
+ETHERNET_LOADS = [load for load in LOAD if load.startswith(("uet", "roce"))]
+AI_LOADS = ETHERNET_LOADS + [load for load in LOAD if load.startswith("training")]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
 DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", "thin", *LATER_LOADS, *AI_LOADS)]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
 FIRST_LATER_SEED = 2001
+FIRST_TRAINING_SEED = 101  # Likewise, among the seeds of sick hosts and of old disks.
 STARVING = ["starve-host", "starve-host", "starve-leader", "starve-leader", "stutter"]
 PREEMPTING = ["preempt", "preempt", "preempt-every-process", "preempt-hosts", "preempt-and-cut-short"]
 PASSING = [
@@ -229,7 +231,7 @@ def on_ai_fabrics(seed):
 def resizing(seed):
     """With no `--workers`, a run with thin rounds gives up hosts by itself. Faults strike as it does."""
     random, spent = Random(f"resizing/{seed}"), set()
-    mode, hosts = random.choice(SEVERAL), random.choice([2, 3, 4, 5])
+    mode, hosts = random.choice(SEVERAL), random.choice([3, 4, 5])
     moments = ["mid-move", *random.sample(["mid-move", *LATER_MOMENTS[:-1]], random.randint(0, 2))]
     steps = tuple((draw_fault(sorted(FAULTS), mode, spent, random), moment) for moment in moments)
     return Plan(seed, mode, hosts, 0, "thin", steps, checkpoint_every="1s")
@@ -248,14 +250,15 @@ def with_a_sick_host(seed):
     # A run of four founds its own etcd only if all are sound, as they are known to have been once it has committed.
     can_commit = hosts > 4 or (hosts == 4 and (site_etcd or moment == "under-way"))
     leash = 0.1 if can_commit and moment not in ("last-stretch", "publishing") else None
-    load = random.choice(DRAWN_LOADS + AI_LOADS)
+    load = random.choice(DRAWN_LOADS + (AI_LOADS if seed >= FIRST_TRAINING_SEED else ETHERNET_LOADS))
     return Plan(seed, mode, hosts, hosts + 1, load, steps, random.random() < 0.1, leash=leash, site_etcd=site_etcd)
 
 
 def with_old_disks(seed):
     """After a power cut some disks are old, and those that know the last commit come back late."""
     random = Random(f"old-disks/{seed}")
-    hosts, load = random.choice([5, 6, 7, 7, 8]), random.choice(DRAWN_LOADS + AI_LOADS)
+    hosts = random.choice([5, 6, 7, 7, 8])
+    load = random.choice(DRAWN_LOADS + (AI_LOADS if seed >= FIRST_TRAINING_SEED else ETHERNET_LOADS))
     site_etcd = seed % 4 == 0
     steps = (("every-disk-old" if site_etcd else "old-disks-after-a-power-cut", "under-way"),)
     return Plan(seed, random.choice(NETWORKED), hosts, hosts, load, steps, leash=0.1, site_etcd=site_etcd)

@@ -28,6 +28,10 @@ class Trial:
         self.plan, self.tools, self.record = plan, tools, Record()
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        if not plan.workers:
+            # With many cores on each host, so small a run would start on one host.
+            cores = sorted(os.sched_getaffinity(0))
+            os.sched_setaffinity(0, Random(plan.seed).sample(cores, min(2, len(cores))))
         if tools.can_isolate:
             network.isolate()
         self.record.add("watching-disks", lps=count_lps(tools.program, plan))
