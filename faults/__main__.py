@@ -51,6 +51,9 @@ def parse():
     sick = commands.add_parser("sick", parents=[shared], help="keep one host, mostly the leader, from doing its part")
     sick.add_argument("seeds", type=seeds, nargs="+")
 
+    late = commands.add_parser("sick-late", parents=[shared], help="likewise, once it holds many pieces of rows")
+    late.add_argument("seeds", type=seeds, nargs="+")
+
     old = commands.add_parser("old-disks", parents=[shared], help="bring old disks back after a power cut")
     old.add_argument("seeds", type=seeds, nargs="+")
 
@@ -89,7 +92,7 @@ def main():
         return campaign.run(tools, plans, options.jobs)
     aimed = {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows, "racks": plan.with_racks}
     aimed |= {"sick": plan.with_a_sick_host, "old-disks": plan.with_old_disks, "ai": plan.on_ai_fabrics}
-    aimed |= {"resizing": plan.resizing}
+    aimed |= {"sick-late": plan.sick_among_many_pieces, "resizing": plan.resizing}
     if draw := aimed.get(options.command):
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)

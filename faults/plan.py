@@ -36,14 +36,15 @@ LOAD = {
     "training": ("training.toml", [], 4, []),
     "training-storm": ("training.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
     "training-on-uet": ("training.toml", ON_UET, 4, []),
-    "thin": ("keep-alives.toml", ["traffic.0.messages=300"], 0, []),
+    "many-pieces": ("uneven.toml", [], 30, []),
+    "thin": ("keep-alives.toml", ["traffic.0.messages=300", "faults.1.at=1s"], 0, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
 LATER_LOADS = ["traces", "confined", "confined-bug"]
 ETHERNET_LOADS = [load for load in LOAD if load.startswith(("uet", "roce"))]
 AI_LOADS = ETHERNET_LOADS + [load for load in LOAD if load.startswith("training")]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
-DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", "thin", *LATER_LOADS, *AI_LOADS)]
+DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", "many-pieces", "thin", *LATER_LOADS, *AI_LOADS)]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
@@ -252,6 +253,12 @@ def with_a_sick_host(seed):
     leash = 0.1 if can_commit and moment not in ("last-stretch", "publishing") else None
     load = random.choice(DRAWN_LOADS + (AI_LOADS if seed >= FIRST_TRAINING_SEED else ETHERNET_LOADS))
     return Plan(seed, mode, hosts, hosts + 1, load, steps, random.random() < 0.1, leash=leash, site_etcd=site_etcd)
+
+
+def sick_among_many_pieces(seed):
+    """A host falls sick late in a run that has stored rows at scores of checkpoints, and the tables must be collected."""
+    sickness = SICKNESSES[seed % len(SICKNESSES)]
+    return Plan(seed, "by-hand", 5, 5, "many-pieces", ((sickness, "last-stretch"),))
 
 
 def with_old_disks(seed):
