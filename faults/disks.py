@@ -119,7 +119,7 @@ def empty(folder):
 
 
 def has_checkpoint(folder):
-    """Whether a checkpoint file or a commit's record lies below it. A name with `#` is that of a file still being written."""
+    """Whether a checkpoint file or a commit's record lies below it. A file still being written has `#` in its name."""
     for parent, _, names in os.walk(folder):
         if Path(parent).name in ("checkpoints", "commits") and any("#" not in name for name in names):
             return True
