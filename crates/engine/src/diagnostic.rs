@@ -33,6 +33,10 @@ impl Diagnostic {
         self.reason == Time::OVERFLOW
     }
 
+    pub(crate) fn is_outside_events(&self) -> bool {
+        self.sender == NONE
+    }
+
     pub(crate) fn of_event<M: Model>(
         model: &M,
         envelope: &Envelope<M::Event>,
@@ -84,6 +88,6 @@ impl Diagnostic {
 }
 
 /// A handler may leave a state half changed, so that even printing it panics.
-fn show(print: impl FnOnce() -> String) -> String {
+pub(crate) fn show(print: impl FnOnce() -> String) -> String {
     attempt(|| Some(print())).unwrap_or_else(|| "(it can't be shown, because printing it panics)".into())
 }

@@ -2,6 +2,7 @@
 //! seeded test can drive the code that ships through any interleaving.
 //!
 //! - [`sequential`] is the reference, and [`check`] runs it while testing the model's handlers.
+//! - [`retrace`] runs it while someone watches every event.
 //! - [`partition`] deals the LPs out to hosts, workers and blocks.
 //! - [`worker`] shares a host's blocks out among its workers, round by round.
 //! - `block` is Time Warp: running ahead, rollback, suspension and fossil collection.
@@ -23,6 +24,7 @@ mod owners;
 mod panics;
 pub mod partition;
 mod profile;
+pub mod retrace;
 mod round;
 mod scaling;
 pub mod sequential;

@@ -124,6 +124,12 @@ impl<'m, M: Model> Sequential<'m, M> {
         (&self.lps, &self.lookaheads)
     }
 
+    /// The events that are yet to happen, in no particular order.
+    pub(crate) fn pending(&self) -> impl Iterator<Item = &Envelope<M::Event>> {
+        let Queue { sorted, since, later, .. } = &self.queue;
+        sorted.iter().chain(since.values()).chain(later.values().flatten())
+    }
+
     /// The events that have happened so far.
     pub fn totals(&self) -> Totals {
         self.ledger.totals

@@ -19,6 +19,7 @@ mod divisor;
 mod endpoint;
 mod ethernet;
 mod event;
+pub mod explain;
 mod faults;
 mod footprint;
 mod host_costs;

@@ -9,16 +9,18 @@ use warpsim_model::Time;
 use crate::event::Event;
 use crate::packet::Packet;
 use crate::placement::Node;
-use crate::report::Observation;
+use crate::report::{DropSite, Observation, Transmission};
 use crate::{Context, Network};
 
 /// Records that this LP drops a packet at `time`, which is now or when the packet's turn comes.
 #[cold]
-pub fn drop_packet(packet: Packet, time: Time, network: &Network, cx: &mut Context) {
+pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network, cx: &mut Context) {
     if packet.is_ack() {
         return;
     }
+    let Packet { source, sequence, transmission: sent, .. } = packet;
     cx.observe(Observation::Dropped(time));
+    cx.observe(Observation::Lost { packet: Transmission { source, sequence, sent }, time, site });
     if network.transport.has_few_retries() {
         let (placement, to) = (&network.placement, packet.destination);
         let here = match placement.node(cx.me()) {
@@ -27,10 +29,6 @@ pub fn drop_packet(packet: Packet, time: Time, network: &Network, cx: &mut Conte
         };
         // That is just too long for it to come before the message's manifest.
         let delay = network.router.delay + placement.separation(here, placement.home(to).0) + Time(1);
-        cx.send(
-            placement.endpoint_lp(to),
-            delay,
-            Event::Loss { source: packet.source, sequence: packet.sequence },
-        );
+        cx.send(placement.endpoint_lp(to), delay, Event::Loss { source, sequence });
     }
 }

@@ -15,6 +15,7 @@ use crate::link::{LinkKind, Tier};
 use crate::loss::drop_packet;
 use crate::meter::{Booked, Meter};
 use crate::packet::Packet;
+use crate::report::DropSite;
 use crate::{Context, Network};
 
 /// What is at the other end of a port's link.
@@ -200,7 +201,7 @@ impl Port {
     /// Counts the packet that was just booked as lost. Its credit comes back as if it had been forwarded at once.
     #[cold]
     fn lose(&self, packet: &Packet, hop: Hop, start: Time, network: &Network, cx: &mut Context) {
-        drop_packet(*packet, start, network, cx);
+        drop_packet(*packet, start, DropSite::Link(self.peer.lp(), self.peer_port), network, cx);
         if self.far == Far::Router {
             let credit = Event::Credit { port: hop.output, channel: hop.channel, bytes: hop.bytes };
             cx.schedule(

@@ -62,6 +62,8 @@ pub struct Run {
     result: Option<Value>,
     summary: Option<String>,
     diagnostic: Option<Value>,
+    /// What `warpsim explain` found, if it has been asked.
+    explanation: Option<Value>,
     /// `run.json`.
     account: Option<Value>,
     /// Only of a run that is not over.
@@ -94,6 +96,7 @@ impl Run {
             settings: settings::flatten(&job.model, &scenario, &job.files),
             summary: fs::read_to_string(files.join("summary.txt")).ok(),
             diagnostic: read_json(&folder.join(DIAGNOSTIC))?,
+            explanation: read_json(&folder.join("explanation.json"))?,
             account: read_json(&folder.join("run.json"))?,
             last_commit_ps: snapshot.as_ref().map(|snapshot| snapshot.time.0),
             obstacle: snapshot.as_ref().and_then(|snapshot| snapshot.files.clone().err()),

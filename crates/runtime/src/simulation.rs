@@ -6,6 +6,7 @@ use std::io;
 use rayon::prelude::*;
 use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::current_event::Call;
+use warpsim_engine::retrace::{self, OnProgress, PastEvent};
 use warpsim_engine::sequential::{Pause, Sequential};
 use warpsim_engine::worker::Shard;
 use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
@@ -36,6 +37,9 @@ pub trait Simulation: Any + Send + Sync {
 
     /// Starts a sequential run, in the check mode if `checked`.
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_>;
+
+    /// See [`retrace::events_before`].
+    fn events_before(&self, bug: &Diagnostic, progress: OnProgress) -> Option<Vec<PastEvent>>;
 
     /// See [`Call::describe`].
     fn describe_call(&self, call: Call) -> String;
@@ -135,6 +139,10 @@ impl<M: Model> Simulation for M {
         let checker = Checker::new(self).watch_memory(SharedHeap::private_frees);
         let run = heap.within(0, || Sequential::new(self));
         Box::new(Reference { model: self, run, checker: Some((checker, heap)) })
+    }
+
+    fn events_before(&self, bug: &Diagnostic, progress: OnProgress) -> Option<Vec<PastEvent>> {
+        retrace::events_before(self, bug, progress)
     }
 
     fn describe_call(&self, call: Call) -> String {

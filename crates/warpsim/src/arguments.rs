@@ -49,6 +49,8 @@ pub(crate) enum Command {
     Saturate(crate::sweep::saturate::Flags),
     /// Replay a run sequentially, and compare every checkpoint's digest, the result and the tables
     Verify(Verify),
+    /// Replay a run, and say which links held its messages up, or which events led to its impossible state
+    Explain(crate::explain::Arguments),
     /// Validate a scenario and print its size, without running it
     Check(crate::check::Arguments),
     /// Print the keys that a scenario may have, as a JSON Schema for editors or as a page to read

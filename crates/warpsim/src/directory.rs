@@ -28,6 +28,8 @@ const OUTPUT: &[&str] = &[
     "run.json",
     "summary.txt",
     "report.html",
+    "explanation.json",
+    "explanation.trace.json",
     "hosts",
     "launcher",
     "runs",

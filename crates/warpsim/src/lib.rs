@@ -4,6 +4,7 @@ mod arguments;
 mod check;
 mod directory;
 mod display;
+mod explain;
 mod failure;
 mod forecast;
 mod host;
@@ -56,6 +57,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Sweep(flags) => sweep::command(&flags, models),
         Command::Saturate(flags) => sweep::saturate::command(&flags, models),
         Command::Verify(arguments) => verify::verify(&arguments, models),
+        Command::Explain(arguments) => explain::command(&arguments, models),
         Command::Check(arguments) => check::command(&arguments, models),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders, models),

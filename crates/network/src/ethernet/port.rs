@@ -14,7 +14,7 @@ use crate::event::Event;
 use crate::ids::PortId;
 use crate::link::LinkKind;
 use crate::port::Far;
-use crate::report::Observation;
+use crate::report::{DropSite, Observation, Transmission};
 use crate::router::hello::Greeted;
 use crate::{Context, Network};
 
@@ -123,7 +123,7 @@ impl Port {
     fn send(&mut self, frame: &Frame, bytes: u32, network: &Network, cx: &mut Context) {
         let start = self.book(bytes, cx.now(), network);
         if self.fragile && self.loses(start, network, cx) {
-            return drop_frame(frame, start, cx);
+            return drop_frame(frame, start, DropSite::Link(self.peer.lp(), self.peer_port), cx);
         }
         let mut due = self.free_at + network.links[self.link].latency;
         if self.far == Far::Router {
@@ -202,6 +202,12 @@ impl Port {
         self.measured.saturating_sub(network.links[self.link].bytes_in(ahead))
     }
 
+    /// Drops a frame for which its queue has no room.
+    #[cold]
+    pub fn refuse(&self, frame: &Frame, cx: &mut Context) {
+        drop_frame(frame, cx.now(), DropSite::Queue(self.peer.lp(), self.peer_port), cx);
+    }
+
     #[inline(never)]
     fn loses(&self, start: Time, network: &Network, cx: &mut Context) -> bool {
         let loss = network.links.given.loss;
@@ -225,9 +231,11 @@ impl Greeted for Port {
 
 /// Records that a frame is lost at `time`.
 #[cold]
-pub fn drop_frame(frame: &Frame, time: Time, cx: &mut Context) {
+pub fn drop_frame(frame: &Frame, time: Time, site: DropSite, cx: &mut Context) {
     if frame.is_counted() {
+        let packet = Transmission { source: frame.source(), sequence: frame.sequence, sent: frame.sent() };
         cx.observe(Observation::Dropped(time));
+        cx.observe(Observation::Lost { packet, time, site });
     }
 }
 

@@ -21,11 +21,12 @@ mod window_stalls;
 
 use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
+pub use self::bottleneck::LinkName;
 use self::quarters::Quarters;
 pub use self::stall::{SenderStalls, WindowStall};
 use self::window::Window;
 use crate::event::Manifest;
-use crate::ids::{EndpointId, EntryId};
+use crate::ids::{EndpointId, EntryId, PortId};
 use crate::keys::Keys;
 use crate::packet::Leg;
 use crate::scenario::{self, Measure, NamedWindow, Record};
@@ -91,6 +92,12 @@ pub enum Observation {
         retry: bool,
     },
     Dropped(Time),
+    /// Which packet that was, if it did not reach its receiver, and where. It counts for nothing in the results.
+    Lost {
+        packet: Transmission,
+        time: Time,
+        site: DropSite,
+    },
     /// A packet arrived for the first time.
     Delivered(Delivery),
     /// It arrived again.
@@ -144,6 +151,23 @@ pub enum Observation {
         bytes: u32,
         ends: Option<[EndpointId; 2]>,
     },
+}
+
+/// One sending of a data packet. A retry is another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Portable)]
+pub struct Transmission {
+    pub source: EndpointId,
+    pub sequence: u32,
+    pub sent: Time,
+}
+
+/// Where a device dropped a packet. A link is named by its far end.
+#[derive(Clone, Copy, Debug, Portable)]
+pub enum DropSite {
+    Link(LpId, PortId),
+    /// The queue for that link.
+    Queue(LpId, PortId),
+    NoPath,
 }
 
 #[derive(Clone, Copy, Debug, Portable)]

@@ -112,6 +112,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Sent { time, retry: false } => totals.sample(time, network).sent += 1,
         Observation::Sent { time, retry: true } => totals.sample(time, network).retransmitted += 1,
         Observation::Dropped(time) => totals.sample(time, network).dropped += 1,
+        Observation::Lost { .. } => {}
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
         Observation::Marked(time) => totals.sample(time, network).marked += 1,

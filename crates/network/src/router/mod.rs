@@ -28,6 +28,7 @@ use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
 use crate::packet::{Leg, Packet};
 use crate::port::{Far, Hop, Port, PortCounters};
+use crate::report::DropSite;
 use crate::state::AnyState;
 use crate::topology::Previous;
 use crate::{Context, Network};
@@ -228,7 +229,7 @@ impl Router {
     /// Drops a packet that has no path, as it comes in.
     #[cold]
     fn discard(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
-        drop_packet(*packet, cx.now(), network, cx);
+        drop_packet(*packet, cx.now(), DropSite::NoPath, network, cx);
         let bytes = network.transport.wire_bytes(packet.payload());
         let gone_at = cx.now() + network.links[self.ports[packet.input].link].time_for(bytes);
         self.ports.return_credit(packet, bytes, gone_at, network, cx);

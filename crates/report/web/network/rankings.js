@@ -1,4 +1,4 @@
-// The most congested links and the slowest endpoints, by name.
+// The causes of delay, the most congested links and the slowest endpoints, by name.
 
 /** A table that can be ranked in several ways, each a [label, rows]. Empty rankings are not offered. */
 function rankingCard(heading, rankings, headings, describe) {
@@ -7,6 +7,25 @@ function rankingCard(heading, rankings, headings, describe) {
   const box = element("div");
   const controls = choice(offered, (rows) => box.replaceChildren(table(headings, rows.map(describe))));
   return card({ ...heading, controls }, box);
+}
+
+function causesSection({ explanation }) {
+  if (!explanation?.causes?.length) return null;
+  const describe = (cause) => [
+    cause.link,
+    cause.reason,
+    `${time(cause.from_ps)} to ${time(cause.to_ps)}`,
+    cause.shares.map(({ name, share }) => `${name} (${percent(share)})`).join(", "),
+    count(cause.messages),
+    time(cause.delay_ps),
+  ];
+  const headings = ["link", "reason", "when", "traffic", "messages delayed", "delay in all"];
+  const heading = {
+    title: "Links at the root of the delay",
+    caption: "Found by warpsim explain. A wait under back-pressure counts against the link that it spread from.",
+    wide: true,
+  };
+  return section("Causes", card(heading, table(headings, explanation.causes.map(describe), { words: true })));
 }
 
 function congestedLinksCard({ by_queue, by_stalls, by_utilisation }) {

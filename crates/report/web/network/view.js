@@ -68,6 +68,7 @@ const networkView = {
     const hasLinks = links.maps.length > 0;
     return [
       overviewSection(run),
+      causesSection(run),
       jobsSection(run),
       latencySection(run),
       sizesSection(run),

@@ -25,7 +25,7 @@ use super::port::{Port, PortCounters, drop_frame};
 use crate::event::{Event, Greeting};
 use crate::ids::{PortId, RouterId};
 use crate::port::Far;
-use crate::report::Observation;
+use crate::report::{DropSite, Observation};
 use crate::router::hello::HelloState;
 use crate::state::AnyState;
 use crate::{Context, Network};
@@ -115,7 +115,7 @@ impl Switch {
     #[inline(always)]
     fn on_frame(&mut self, mut frame: Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let Some(output) = self.route(&mut frame, network, cx) else {
-            drop_frame(&frame, cx.now(), cx);
+            drop_frame(&frame, cx.now(), DropSite::NoPath, cx);
             return Ok(());
         };
         frame.hops = frame.hops.saturating_add(1);
@@ -136,7 +136,7 @@ impl Switch {
         if port.control_backlog(cx.now()) < network.ethernet().switch.limits(port.link).control_backlog {
             port.send_control(frame, network, cx);
         } else {
-            drop_frame(frame, cx.now(), cx);
+            port.refuse(frame, cx);
         }
     }
 
@@ -193,7 +193,7 @@ impl Switch {
     ) {
         if !network.ethernet().switch.trims {
             counters(&mut self.counters, output).dropped += 1;
-            return drop_frame(frame, cx.now(), cx);
+            return self.ports[output.index()].refuse(frame, cx);
         }
         let (port, mut victim) = (&mut self.ports[output.index()], *frame);
         // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.

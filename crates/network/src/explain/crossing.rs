@@ -1,0 +1,111 @@
+//! Reading from a packet's arrival which link it crossed, and when. It undoes what the two kinds of port do.
+
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{LpId, Time};
+
+use crate::Network;
+use crate::ethernet::frame::Kind;
+use crate::event::Event;
+use crate::ids::PortId;
+use crate::link::LinkKind;
+use crate::placement::Node;
+use crate::report::{LinkName, Transmission};
+
+/// One direction of a link, by the LP and the port that send on it.
+pub type LinkId = (LpId, PortId);
+
+/// A link with all that is fixed about it.
+#[derive(Clone, Copy)]
+pub struct Wiring {
+    pub id: LinkId,
+    pub name: LinkName,
+    pub kind: LinkKind,
+}
+
+impl Wiring {
+    /// The link from `sender` that ends at a port of `receiver`.
+    pub fn between(sender: LpId, (receiver, input): (LpId, PortId), network: &Network) -> Self {
+        let Network { placement, topology, .. } = network;
+        let (from, to) = (placement.node(sender), placement.node(receiver));
+        let (port, kind) = match (from, to) {
+            (Node::Router(from), Node::Router(to)) => {
+                let wire = |router, port| topology.wire(router, port).expect("links go both ways");
+                let port = wire(to, input).port;
+                (port, wire(from, port).link)
+            }
+            (Node::Endpoint(endpoint), Node::Router(router)) => {
+                (PortId(placement.plane_of(router).into()), topology.endpoint_link_at(router, endpoint))
+            }
+            (_, Node::Endpoint(endpoint)) => {
+                let (_, port, kind) = placement.attachment(endpoint, input.0 as u8, &**topology);
+                (port, kind)
+            }
+        };
+        Self { id: (sender, port), name: LinkName { from, port, to }, kind }
+    }
+}
+
+/// What an event carries over a link.
+pub struct Cargo {
+    /// There is none in an acknowledgement or any other control packet.
+    pub data: Option<Transmission>,
+    pub is_trimmed: bool,
+    pub bytes: u32,
+    input: PortId,
+}
+
+impl Cargo {
+    pub fn of(event: &Event, network: &Network) -> Option<Self> {
+        match *event {
+            Event::Arrival(packet) => Some(Self {
+                data: (!packet.is_ack()).then_some(Transmission {
+                    source: packet.source,
+                    sequence: packet.sequence,
+                    sent: packet.transmission,
+                }),
+                is_trimmed: false,
+                bytes: network.transport.wire_bytes(packet.payload()),
+                input: packet.input,
+            }),
+            Event::Frame(frame) => Some(Self {
+                data: frame.is_counted().then_some(Transmission {
+                    source: frame.source(),
+                    sequence: frame.sequence,
+                    sent: frame.sent(),
+                }),
+                is_trimmed: frame.kind() == Kind::Trimmed,
+                bytes: network.ethernet().wire_bytes(&frame),
+                input: frame.input,
+            }),
+            _ => None,
+        }
+    }
+}
+
+/// A packet's time on a link.
+pub struct Crossing {
+    pub cargo: Cargo,
+    pub link: Wiring,
+    /// When its first bit and its last bit left.
+    pub start: Time,
+    pub end: Time,
+}
+
+impl Crossing {
+    /// A packet that a router sends to itself, to let its tail catch up, crosses no link.
+    pub fn of(Envelope { key, to, event }: &Envelope<Event>, network: &Network) -> Option<Self> {
+        let cargo = Cargo::of(event, network).filter(|_| key.sender() != *to)?;
+        let link = Wiring::between(key.sender(), (*to, cargo.input), network);
+        let (length, delay) = (network.links[link.kind].time_for(cargo.bytes), network.router.delay);
+        let after_head = match (link.name.to, &network.ethernet) {
+            (Node::Endpoint(_), _) => length,
+            (Node::Router(_), None) => delay,
+            (Node::Router(_), Some(fabric)) => {
+                let saved = fabric.switch.cuts_through_to.map(|fastest| fastest.time_for(cargo.bytes));
+                length + delay - saved.unwrap_or_default()
+            }
+        };
+        let start = key.time() - network.links[link.kind].latency - after_head;
+        Some(Self { cargo, link, start, end: start + length })
+    }
+}

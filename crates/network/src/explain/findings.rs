@@ -1,0 +1,213 @@
+//! What a replay has shown, in the form of `explanation.json`.
+
+use std::cmp::Reverse;
+
+use serde::Serialize;
+use warpsim_model::Time;
+
+use super::back_pressure::{Reason, Root};
+use super::crossing::{LinkId, Wiring};
+use super::tracer::{Journey, Tracer};
+use crate::ids::EndpointId;
+use crate::link::Tier;
+use crate::placement::Node;
+
+/// So many causes are listed at most, and none that is so many times smaller than the worst.
+const MOST_CAUSES: usize = 10;
+const NEGLIGIBLE: u64 = 100;
+
+/// The links to blame for a run's delays, and the way that its slowest messages took.
+#[derive(Serialize)]
+pub struct Findings {
+    /// The worst first.
+    pub(super) causes: Vec<Cause>,
+    /// The messages that began to leave and never arrived whole.
+    pub(super) undelivered: usize,
+    pub(super) slowest: Vec<Message>,
+}
+
+/// One direction of a link, as in the `links` table. That has none that an endpoint sends on. Here those have the
+/// `kind` `injection`, and an `endpoint` in place of a `router`.
+#[derive(Serialize, PartialEq)]
+pub struct Link {
+    router: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    endpoint: Option<u32>,
+    port: u16,
+    kind: &'static str,
+    to: u32,
+    /// The same in words.
+    #[serde(rename = "link")]
+    pub name: String,
+}
+
+#[derive(Serialize)]
+pub struct Cause {
+    #[serde(flatten)]
+    pub link: Link,
+    pub reason: &'static str,
+    pub from_ps: u64,
+    pub to_ps: u64,
+    /// The entry with the largest of the `shares`.
+    traffic: Option<u16>,
+    pub shares: Vec<Share>,
+    pub delay_ps: u64,
+    /// Its part of the delay that all causes are charged with.
+    pub delay_share: f64,
+    pub messages: u64,
+    pub undelivered: u64,
+    pub packets_lost: u64,
+    pub longest_wait_ps: u64,
+    pub links_held_back: usize,
+}
+
+/// A traffic entry's part of the bytes that waited for a link, or were lost there.
+#[derive(Serialize)]
+pub struct Share {
+    traffic: u16,
+    pub name: String,
+    pub share: f64,
+}
+
+#[derive(Serialize)]
+pub struct Message {
+    pub source: u32,
+    pub destination: u32,
+    traffic: u16,
+    pub name: String,
+    pub bytes: u64,
+    pub created_ps: u64,
+    pub latency_ps: u64,
+    pub packets_lost: u64,
+    /// What is charged with most of its delay.
+    pub cause: Option<Culprit>,
+    /// Those of the packet that completed it.
+    pub hops: Vec<Hop>,
+}
+
+#[derive(Serialize)]
+pub struct Hop {
+    #[serde(flatten)]
+    pub link: Link,
+    /// When the packet was ready for the link. At the source, it is when its message was created.
+    pub ready_ps: u64,
+    pub wait_ps: u64,
+    pub behind: Option<Culprit>,
+}
+
+/// A cause in brief. It need not be among those that are listed.
+#[derive(Serialize)]
+pub struct Culprit {
+    #[serde(flatten)]
+    pub link: Link,
+    pub reason: &'static str,
+    traffic: Option<u16>,
+    pub name: Option<String>,
+}
+
+impl Tracer<'_> {
+    /// Sums up a run whose last event was at `end`.
+    pub fn finish(mut self, end: Time) -> Findings {
+        let undelivered = self.close(end);
+        let delays = self.accounts.iter().map(|(&root, account)| (Reverse(account.delay.0), root));
+        let mut ranking = Vec::from_iter(delays.filter(|&(Reverse(delay), _)| delay > 0));
+        ranking.sort_unstable();
+        let all = ranking.iter().map(|(delay, _)| delay.0 as f64).sum();
+        let worst =
+            ranking.iter().take(MOST_CAUSES).filter(|(delay, _)| delay.0 >= ranking[0].0.0 / NEGLIGIBLE);
+        let slowest = self.slowest.iter();
+        Findings {
+            causes: worst.map(|&(_, root)| self.cause(root, all)).collect(),
+            undelivered,
+            slowest: slowest.map(|(&(latency, (from, _)), it)| self.message(from, latency.0, it)).collect(),
+        }
+    }
+
+    fn link(&self, link: LinkId) -> Link {
+        let Wiring { name, kind, .. } = self.links.at(link).wiring;
+        let (router, endpoint, kind) = match name.from {
+            Node::Router(router) => {
+                (Some(router.0), None, Tier::NAMES[self.network.links[kind].tier as usize])
+            }
+            Node::Endpoint(endpoint) => (None, Some(endpoint.0), "injection"),
+        };
+        let to = match name.to {
+            Node::Router(router) => router.0,
+            Node::Endpoint(endpoint) => endpoint.0,
+        };
+        Link { router, endpoint, port: name.port.0, kind, to, name: name.to_string() }
+    }
+
+    fn reason(&self, Root { link, reason }: Root) -> &'static str {
+        match reason {
+            Reason::Congested
+                if self.network.links.shares()[self.links.at(link).wiring.kind.index()] < 1.0 =>
+            {
+                "slow"
+            }
+            Reason::Congested => "congested",
+            Reason::ShortOfCredit => "short of credit",
+            Reason::Down => "down",
+            Reason::Corrupting => "corrupting packets",
+            Reason::NoPath => "a dead end",
+        }
+    }
+
+    /// The largest first.
+    fn shares(&self, root: Root) -> Vec<Share> {
+        let mut bytes = self.accounts[&root].bytes.clone();
+        bytes.sort_unstable_by_key(|&(entry, bytes)| (Reverse(bytes), entry));
+        let all: f64 = bytes.iter().map(|&(_, bytes)| bytes as f64).sum();
+        let share = |(entry, bytes)| (entry, self.network.label(entry), bytes as f64 / all);
+        bytes
+            .into_iter()
+            .map(share)
+            .map(|(entry, name, share)| Share { traffic: entry.0, name, share })
+            .collect()
+    }
+
+    fn cause(&self, root: Root, all_delay: f64) -> Cause {
+        let (account, shares) = (&self.accounts[&root], self.shares(root));
+        Cause {
+            link: self.link(root.link),
+            reason: self.reason(root),
+            from_ps: account.from.0,
+            to_ps: account.to.0,
+            traffic: shares.first().map(|largest| largest.traffic),
+            shares,
+            delay_ps: account.delay.0,
+            delay_share: account.delay.0 as f64 / all_delay,
+            messages: account.messages,
+            undelivered: account.undelivered,
+            packets_lost: account.lost,
+            longest_wait_ps: account.longest_wait.0,
+            links_held_back: account.victims.len(),
+        }
+    }
+
+    fn culprit(&self, root: Root) -> Culprit {
+        let (traffic, name) = self.shares(root).into_iter().next().map(|it| (it.traffic, it.name)).unzip();
+        Culprit { link: self.link(root.link), reason: self.reason(root), traffic, name }
+    }
+
+    fn message(&self, source: EndpointId, latency: Time, journey: &Journey) -> Message {
+        let manifest = journey.manifest;
+        let hops = journey.hops.iter().enumerate().map(|(number, hop)| {
+            let ready = if number == 0 { manifest.created } else { hop.ready };
+            let behind = hop.root.map(|root| self.culprit(root));
+            Hop { link: self.link(hop.link), ready_ps: ready.0, wait_ps: (hop.start - ready).0, behind }
+        });
+        Message {
+            source: source.0,
+            destination: journey.destination.0,
+            traffic: manifest.entry.0,
+            name: self.network.label(manifest.entry),
+            bytes: manifest.size.0,
+            created_ps: manifest.created.0,
+            latency_ps: latency.0,
+            packets_lost: journey.lost,
+            cause: journey.root.map(|root| self.culprit(root)),
+            hops: hops.collect(),
+        }
+    }
+}

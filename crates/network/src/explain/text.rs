@@ -1,0 +1,104 @@
+//! The findings as the terminal shows them.
+
+use std::fmt::{self, Display, Formatter};
+
+use warpsim_model::{Bytes, Time};
+
+use super::findings::{Cause, Culprit, Findings, Hop, Message};
+use crate::rounding::roughly;
+
+/// The JSON has more.
+const CAUSES_SHOWN: usize = 5;
+
+fn time(picoseconds: u64) -> Time {
+    roughly(picoseconds as f64)
+}
+
+fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+impl Display for Findings {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        if self.undelivered > 0 {
+            writeln!(
+                f,
+                "{} began to leave and never arrived.\n",
+                counted(self.undelivered as u64, "message")
+            )?;
+        }
+        let heading =
+            if self.causes.is_empty() { "No link held a packet up." } else { "Causes, worst first:" };
+        writeln!(f, "{heading}")?;
+        for (number, cause) in (1..).zip(self.causes.iter().take(CAUSES_SHOWN)) {
+            write!(f, "{number}. {cause}")?;
+        }
+        if !self.slowest.is_empty() {
+            writeln!(f, "\nThe slowest messages, and where the last packet of each waited:")?;
+        }
+        (1..).zip(&self.slowest).try_for_each(|(number, message)| write!(f, "{number}. {message}"))
+    }
+}
+
+impl Display for Cause {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { link, reason, .. } = self;
+        let [from, to, delay, longest] =
+            [self.from_ps, self.to_ps, self.delay_ps, self.longest_wait_ps].map(time);
+        writeln!(f, "{} was {reason} from {from} to {to}", link.name)?;
+        let shares = self.shares.iter().map(|it| format!("{} ({:.0}%)", it.name, 100.0 * it.share));
+        writeln!(f, "     traffic  {}", Vec::from_iter(shares).join(", "))?;
+        let (messages, percent) = (counted(self.messages, "message"), 100.0 * self.delay_share);
+        writeln!(f, "     delay    {delay} over {messages}, {percent:.0}% of all")?;
+        let held_back = self.links_held_back as u64;
+        let signs = [
+            (self.longest_wait_ps, format!("waits of up to {longest}")),
+            (held_back, format!("back-pressure on {}", counted(held_back, "link"))),
+            (self.packets_lost, format!("{} dropped or trimmed", counted(self.packets_lost, "packet"))),
+            (self.undelivered, format!("{} undelivered", counted(self.undelivered, "message"))),
+        ];
+        let signs = signs.into_iter().filter(|&(amount, _)| amount > 0).map(|(_, sign)| sign);
+        writeln!(f, "     signs    {}", Vec::from_iter(signs).join(", "))
+    }
+}
+
+impl Display for Message {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { source, destination, name, .. } = self;
+        let (size, created, latency) = (Bytes(self.bytes), time(self.created_ps), time(self.latency_ps));
+        write!(
+            f,
+            "{size} of {name} from endpoint {source} to {destination}, created at {created}, took {latency}"
+        )?;
+        if self.packets_lost > 0 {
+            write!(f, " and lost {}", counted(self.packets_lost, "packet"))?;
+        }
+        writeln!(f)?;
+        self.cause.iter().try_for_each(|cause| writeln!(f, "   mostly because of {cause}"))?;
+        self.hops.iter().try_for_each(|hop| writeln!(f, "   {:>9}  {hop}", time(hop.wait_ps).to_string()))
+    }
+}
+
+impl Display for Hop {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "for {}", self.link.name)?;
+        match &self.behind {
+            Some(culprit) if culprit.link == self.link => write!(f, ", {}", culprit.state()),
+            Some(culprit) => write!(f, ", held back by {culprit}"),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Culprit {
+    fn state(&self) -> String {
+        let traffic = self.name.as_ref().map(|name| format!(" under {name}"));
+        format!("which was {}{}", self.reason, traffic.unwrap_or_default())
+    }
+}
+
+impl Display for Culprit {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{}, {}", self.link.name, self.state())
+    }
+}

@@ -1,0 +1,121 @@
+//! `warpsim explain`: replays a finished run, and says why it was slow or why it halted.
+
+use std::any::Any;
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use miette::miette;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use warpsim_engine::Diagnostic;
+use warpsim_engine::retrace::{self, OnProgress, PastEvent};
+use warpsim_model::Time;
+use warpsim_network::Network;
+use warpsim_network::explain::Tracer;
+use warpsim_runtime::{Progress, Simulation};
+
+use crate::directory;
+use crate::display::{self, Display};
+use crate::failure::{Failure, While};
+use crate::forecast::Forecast;
+use crate::scenario::{self, ModelKind};
+
+const EXPLANATION: &str = "explanation.json";
+const TRACE: &str = "explanation.trace.json";
+
+#[derive(Args)]
+pub(crate) struct Arguments {
+    /// The folder of a finished run. It gains explanation.json, and explanation.trace.json for Perfetto
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+
+    /// How many of the slowest messages to follow, hop by hop
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    slowest: usize,
+
+    /// Print explanation.json, in place of the text
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(), Failure> {
+    let out = arguments.folder.as_path();
+    let job = directory::job_in(out).map_err(|error| {
+        Failure::BadInput(miette!("{} holds no run that can be read: {error}", out.display()))
+    })?;
+    let simulation = scenario::rebuild(&job, models)?;
+    let mut bar = Display::new(false, Forecast::new(&*simulation, None));
+    let progress = &mut |time, events| {
+        bar.progress(Progress { time, committed: events, processed: events, rolled_back: 0 })
+    };
+    let (explanation, text) = match (read(out, "diagnostic.json")?, read(out, "result.json")?) {
+        (Some(bug), _) => explain_bug(&bug, &*simulation, progress)?,
+        (None, Some(result)) => explain_delay(&result, &*simulation, arguments, progress)?,
+        (None, None) => {
+            let help = "let it finish, or give the folder of the host that has its result";
+            return Err(Failure::BadInput(miette!(help = help, "the run in {} is not over", out.display())));
+        }
+    };
+    drop(bar);
+    save(out, EXPLANATION, &explanation);
+    display::print(if arguments.json { directory::pretty(&explanation) } else { text }.trim_end());
+    Ok(())
+}
+
+fn explain_delay(
+    result: &Value,
+    simulation: &dyn Simulation,
+    arguments: &Arguments,
+    progress: OnProgress,
+) -> Result<(Value, String), Failure> {
+    let network: &Network = (simulation as &dyn Any).downcast_ref().ok_or_else(|| {
+        Failure::BadInput(miette!("this run ended well, and only the network model has delays to explain"))
+    })?;
+    let mut tracer = Tracer::new(network, arguments.slowest);
+    let totals = retrace::watch_run(network, progress, |event, sends, seen| tracer.watch(event, sends, seen));
+    let totals = totals.ok().filter(|totals| result["digest"] == totals.digest.to_string());
+    let findings = tracer.finish(totals.ok_or_else(diverged)?.end);
+    save(&arguments.folder, TRACE, &findings.trace());
+    Ok((json!(findings), findings.to_string()))
+}
+
+fn explain_bug(
+    bug: &Diagnostic,
+    simulation: &dyn Simulation,
+    progress: OnProgress,
+) -> Result<(Value, String), Failure> {
+    let events = simulation.events_before(bug, progress).ok_or_else(diverged)?;
+    let Diagnostic { lp, time_ps, reason, event, .. } = bug;
+    let mut text = format!("At {}, {lp} reached an impossible state: {reason}\n\n", Time(*time_ps));
+    text += &match events.is_empty() {
+        true => format!("It happened outside any event {event}.\n"),
+        false => format!("Each event marked > sent the next one so marked. The rest are the last at {lp}.\n"),
+    };
+    for PastEvent { time_ps, lp, event, sender, in_chain, copies } in &events {
+        let (mark, time) = (if *in_chain { '>' } else { ' ' }, Time(*time_ps).to_string());
+        let copies = if *copies > 1 { format!(", which sent {copies} alike at once") } else { String::new() };
+        text += &format!("{mark} {time:>12}  {lp}: {event}, from {sender}{copies}\n");
+    }
+    Ok((json!({ "diagnostic": bug, "events": events }), text))
+}
+
+fn diverged() -> Failure {
+    Failure::Other(miette!(
+        help = "`warpsim verify` says more",
+        "the replay is not the run that was published"
+    ))
+}
+
+fn read<T: DeserializeOwned>(out: &Path, name: &str) -> Result<Option<T>, Failure> {
+    let file = out.join(name);
+    let contents = file.exists().then(|| directory::read_json(&file));
+    contents.transpose().while_(format_args!("reading {}", file.display()))
+}
+
+/// The answer is still worth printing if the folder is someone else's.
+fn save(out: &Path, name: &str, contents: &impl Serialize) {
+    if let Err(failure) = directory::write(out, name, directory::pretty(contents)) {
+        display::warn(&format!("warning: {failure}"));
+    }
+}

@@ -1,0 +1,124 @@
+//! `warpsim explain`, through the command line.
+
+#[path = "../random/dice.rs"]
+#[expect(dead_code, reason = "the random scenarios use the rest")]
+mod dice;
+mod planted;
+#[path = "../kernel/program.rs"]
+#[expect(dead_code, reason = "the kernel's tests use the rest")]
+mod program;
+
+use std::fs;
+use std::process::{Command, Output};
+
+use program::{Finished, Program};
+use serde_json::Value;
+
+fn run(scenario: &str) -> Finished {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, scenario).unwrap();
+    let run = Program::warpsim(file.path()).run("--sequential");
+    assert_eq!(run.status, Some(0), "{}", run.stderr);
+    run
+}
+
+fn example(name: &str, flags: &str) -> Finished {
+    Program::warpsim(format!("../../examples/{name}.toml").as_ref()).run(flags)
+}
+
+fn try_to_explain(run: &Finished, flags: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_warpsim"));
+    command.arg("explain").arg(run.folder()).args(flags.split_whitespace()).output().unwrap()
+}
+
+fn explain(run: &Finished, flags: &str) -> Value {
+    let output = try_to_explain(run, &format!("--json {flags}"));
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().unwrap()
+}
+
+#[test]
+fn a_parallel_run_is_explained_as_a_sequential_one_is_and_keeps_its_result() {
+    let [parallel, sequential] = ["--workers 3", "--sequential"].map(|way| example("ethernet", way));
+    let (result, explanation) = (parallel.result(), explain(&parallel, "--slowest 7"));
+    assert_eq!(explanation, explain(&sequential, "--slowest 7"));
+    assert_eq!((parallel.result(), &parallel.json("explanation.json")), (result, &explanation));
+    assert_eq!(list(&explanation["slowest"]).len(), 7);
+    let trace = parallel.json("explanation.trace.json");
+    assert!(list(&trace["traceEvents"]).iter().any(|event| event["args"] == explanation["causes"][0]));
+}
+
+#[test]
+fn the_slowest_message_is_the_results_and_its_hops_add_up_to_its_latency() {
+    // A packet takes 80ns to send, and a switch that `stores` it waits for all of it.
+    let ethernet = "kind = 'ethernet', shared_buffer = '256KiB', pfc = true";
+    for (router, transport, planes, stores) in [
+        ("buffer = '8KiB'", "reliable", 1, false),
+        ("buffer = '8KiB', queueing = 'fifo'", "reliable", 2, false),
+        (ethernet, "roce", 1, true),
+        (&format!("{ethernet}, forwarding = 'cut-through'"), "uet", 2, false),
+    ] {
+        let run = run(&format!(
+            "topology = {{ kind = 'fat-tree', radix = 4, tiers = 3, planes = {planes} }}
+            links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '10ns', local = '10ns', global = '10ns' }} }}
+            router = {{ delay = '30ns', {router} }}
+            transport = {{ kind = '{transport}', mtu = '960B', header = '40B' }}
+            traffic = [{{ kind = 'incast', to = [3], arrivals = 'together', messages = 2, size = '9600B' }}]"
+        ));
+        let slowest = &explain(&run, "")["slowest"][0];
+        assert_eq!(slowest["latency_ps"], run.json("result.json")["network"]["message_latency_ps"]["max"]);
+        let hops = list(&slowest["hops"]);
+        assert_eq!((&hops[0]["endpoint"], &hops[hops.len() - 1]["to"]), (&slowest["source"], &3.into()));
+        assert!(hops.windows(2).all(|pair| pair[0]["to"] == pair[1]["router"]), "{slowest}");
+        let links = hops.len() as u64;
+        let idle = 10 * links + 30 * (links - 1) + 80 * if stores { links } else { 1 };
+        let waits: u64 = hops.iter().map(|hop| hop["wait_ps"].as_u64().unwrap()).sum();
+        assert_eq!(slowest["latency_ps"], waits + 1000 * idle, "{router}: {slowest}");
+    }
+}
+
+#[test]
+fn a_bystander_is_held_back_by_a_link_that_it_never_crosses() {
+    let run = example("ethernet", "--sequential --set transport.kind=roce --set router.pfc=true");
+    let explanation = explain(&run, "--slowest 200");
+    let is_bystander = |message: &&Value| message["traffic"] == 1 && message["destination"] != 0;
+    let cause = &list(&explanation["slowest"]).iter().find(is_bystander).unwrap()["cause"];
+    assert_eq!((&cause["kind"], &cause["to"], &cause["traffic"]), (&"endpoint".into(), &0.into(), &0.into()));
+}
+
+#[test]
+fn buffers_that_are_too_small_for_a_round_trip_are_named() {
+    let run = run("topology = { kind = 'mesh', dimensions = [2], endpoints_per_router = 1 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '10ns', local = '1us' } }
+        router = { delay = '30ns', buffer = '10KiB' }
+        traffic = [{ kind = 'incast', to = [1], arrivals = 'together', messages = 4, size = '64KiB' }]");
+    let cause = &explain(&run, "")["causes"][0];
+    assert_eq!((&cause["reason"], &cause["kind"]), (&"short of credit".into(), &"local".into()));
+}
+
+#[test]
+fn after_an_impossible_state_the_chain_shows_who_sent_a_credit_twice() {
+    let run = example("protocol-bug", "--workers 2");
+    assert_eq!(run.status, Some(3));
+    let (explanation, bug) = (explain(&run, ""), run.json("diagnostic.json"));
+    let chain = Vec::from_iter(list(&explanation["events"]).iter().filter(|event| event["in_chain"] == true));
+    assert!(chain.len() > 2 && chain.windows(2).all(|pair| pair[0]["lp"] == pair[1]["sender"]));
+    assert!(["time_ps", "lp", "event", "sender"].iter().all(|&key| chain[chain.len() - 1][key] == bug[key]));
+    let is_doubled = |event: &Value| event["copies"] == 2 && event["sender"] == "router 5";
+    assert!(list(&explanation["events"]).iter().any(is_doubled), "{explanation:#}");
+}
+
+#[test]
+fn a_run_that_is_not_over_or_not_what_it_seems_is_refused() {
+    let status = |run: &Finished| try_to_explain(run, "").status.code();
+    assert_eq!(status(&example("failing-link", "--sequential --until 5us")), Some(2));
+    let run = example("failing-link", "--sequential");
+    let mut result = run.json("result.json");
+    result["digest"] = "0".into();
+    fs::write(run.folder().join("result.json"), result.to_string()).unwrap();
+    assert_eq!((status(&run), run.file("explanation.json")), (Some(1), None));
+}
