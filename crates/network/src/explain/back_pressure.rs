@@ -37,7 +37,7 @@ pub struct Root {
 pub struct LinkState {
     pub wiring: Wiring,
     /// It has been full from then until `free_at`, and may yet idle for `slack`.
-    pub full_since: Time,
+    full_since: Time,
     free_at: Time,
     slack: Time,
     /// When a credit or a resume last let a packet go.

@@ -7,9 +7,8 @@ use super::back_pressure::Root;
 use super::crossing::LinkId;
 use crate::ids::EntryId;
 
-/// Any link has short waits now and then. Those that are so many times shorter than its longest don't say when it was
-/// in trouble.
-const MINOR: u64 = 4;
+/// Any link has a queue now and then. It is in trouble while more than so many packets wait for it, on average.
+const USUAL_QUEUE: u64 = 2;
 
 #[derive(Default)]
 pub struct Account {
@@ -21,41 +20,56 @@ pub struct Account {
     pub lost: u64,
     /// The other links at which packets waited because of it.
     pub victims: HashSet<LinkId>,
-    /// When it was in trouble, and the bytes of each traffic entry that waited for it or were lost there then.
-    pub from: Time,
-    pub to: Time,
-    pub bytes: Vec<(EntryId, u64)>,
     pub longest_wait: Time,
-    /// The wait that set `from`.
-    first_wait: Time,
+    pub worst: Episode,
+    latest: Episode,
 }
 
 pub type Accounts = HashMap<Root, Account>;
 
+/// A stretch of time in which a link was in trouble.
+#[derive(Clone, Default)]
+pub struct Episode {
+    pub from: Time,
+    pub to: Time,
+    /// Those of each traffic entry that waited for the link, or were lost there.
+    pub bytes: Vec<(EntryId, u64)>,
+    /// The sum of their waits, less what a usual queue would have added up to. The episode is over when none is left.
+    excess: Time,
+}
+
 impl Account {
-    /// Notes a packet that left at `now`, after a `wait` at this very link, whose trouble began `since`.
-    pub fn note_wait(&mut self, (entry, bytes): (EntryId, u32), wait: Time, [since, now]: [Time; 2]) {
-        if wait > self.first_wait * MINOR && self.lost == 0 {
-            if since > self.to {
-                self.bytes.clear();
-            }
-            (self.from, self.first_wait) = (since, wait);
-        }
-        self.longest_wait = self.longest_wait.max(wait);
-        if wait * MINOR >= self.longest_wait {
-            self.to = self.to.max(now);
-        }
-        if now <= self.to + self.longest_wait {
-            add(&mut self.bytes, entry, bytes.into());
-        }
+    /// Notes a packet that waited at this very link from when it was `ready` until `now`.
+    pub fn note_wait(&mut self, packet: (EntryId, u32), [ready, now]: [Time; 2]) {
+        self.longest_wait = self.longest_wait.max(now - ready);
+        self.extend(packet, [ready, now], now - ready, USUAL_QUEUE);
     }
 
-    pub fn note_loss(&mut self, (entry, bytes): (EntryId, u32), time: Time) {
-        if self.bytes.is_empty() {
-            self.from = time;
+    /// A loss counts as the longest wait. A link at which no waits are counted, such as a dead one, has one episode.
+    pub fn note_loss(&mut self, packet: (EntryId, u32), time: Time) {
+        self.lost += 1;
+        let usual_queue = if self.longest_wait == Time::ZERO { 0 } else { USUAL_QUEUE };
+        self.extend(packet, [time; 2], self.longest_wait.max(Time(1)), usual_queue);
+    }
+
+    fn extend(
+        &mut self,
+        (entry, bytes): (EntryId, u32),
+        [from, to]: [Time; 2],
+        wait: Time,
+        usual_queue: u64,
+    ) {
+        let episode = &mut self.latest;
+        episode.excess = episode.excess.saturating_sub(to.saturating_sub(episode.to) * usual_queue);
+        if episode.excess == Time::ZERO {
+            episode.from = from;
+            episode.bytes.clear();
         }
-        (self.to, self.lost) = (self.to.max(time), self.lost + 1);
-        add(&mut self.bytes, entry, bytes.into());
+        (episode.to, episode.excess) = (episode.to.max(to), episode.excess.saturating_add(wait));
+        add(&mut episode.bytes, entry, bytes.into());
+        if episode.excess > self.worst.excess {
+            self.worst = episode.clone();
+        }
     }
 }
 

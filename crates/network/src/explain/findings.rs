@@ -32,7 +32,7 @@ pub struct Findings {
 pub struct Link {
     router: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    endpoint: Option<u32>,
+    pub endpoint: Option<u32>,
     port: u16,
     kind: &'static str,
     to: u32,
@@ -46,6 +46,7 @@ pub struct Cause {
     #[serde(flatten)]
     pub link: Link,
     pub reason: &'static str,
+    /// Its worst episode. The `shares` are those of that time, and the rest is of the whole run.
     pub from_ps: u64,
     pub to_ps: u64,
     /// The entry with the largest of the `shares`.
@@ -155,7 +156,7 @@ impl Tracer<'_> {
 
     /// The largest first.
     fn shares(&self, root: Root) -> Vec<Share> {
-        let mut bytes = self.accounts[&root].bytes.clone();
+        let mut bytes = self.accounts[&root].worst.bytes.clone();
         bytes.sort_unstable_by_key(|&(entry, bytes)| (Reverse(bytes), entry));
         let all: f64 = bytes.iter().map(|&(_, bytes)| bytes as f64).sum();
         let share = |(entry, bytes)| (entry, self.network.label(entry), bytes as f64 / all);
@@ -171,8 +172,8 @@ impl Tracer<'_> {
         Cause {
             link: self.link(root.link),
             reason: self.reason(root),
-            from_ps: account.from.0,
-            to_ps: account.to.0,
+            from_ps: account.worst.from.0,
+            to_ps: account.worst.to.0,
             traffic: shares.first().map(|largest| largest.traffic),
             shares,
             delay_ps: account.delay.0,

@@ -45,7 +45,8 @@ impl Display for Cause {
         let Self { link, reason, .. } = self;
         let [from, to, delay, longest] =
             [self.from_ps, self.to_ps, self.delay_ps, self.longest_wait_ps].map(time);
-        writeln!(f, "{} was {reason} from {from} to {to}", link.name)?;
+        writeln!(f, "{} was {reason}", link.name)?;
+        writeln!(f, "     worst    from {from} to {to}")?;
         let shares = self.shares.iter().map(|it| format!("{} ({:.0}%)", it.name, 100.0 * it.share));
         writeln!(f, "     traffic  {}", Vec::from_iter(shares).join(", "))?;
         let (messages, percent) = (counted(self.messages, "message"), 100.0 * self.delay_share);
@@ -85,6 +86,7 @@ impl Display for Hop {
         match &self.behind {
             Some(culprit) if culprit.link == self.link => write!(f, ", {}", culprit.state()),
             Some(culprit) => write!(f, ", held back by {culprit}"),
+            None if self.link.endpoint.is_some() && self.wait_ps > 0 => write!(f, ", held by its sender"),
             None => Ok(()),
         }
     }
@@ -92,7 +94,8 @@ impl Display for Hop {
 
 impl Culprit {
     fn state(&self) -> String {
-        let traffic = self.name.as_ref().map(|name| format!(" under {name}"));
+        let traffic =
+            self.name.as_ref().filter(|_| self.reason == "congested").map(|name| format!(" by {name}"));
         format!("which was {}{}", self.reason, traffic.unwrap_or_default())
     }
 }

@@ -168,8 +168,7 @@ impl<'a> Tracer<'a> {
         message.evidence.note_wait(root, start - ready);
         let account = self.accounts.entry(root).or_default();
         if root.link == link {
-            let since = self.links.at(link).full_since.min(ready);
-            account.note_wait((message.manifest.entry, cargo.bytes), start - ready, [since, start]);
+            account.note_wait((message.manifest.entry, cargo.bytes), [ready, start]);
         } else {
             account.victims.insert(link);
         }
