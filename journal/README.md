@@ -38,6 +38,7 @@ One entry for each key decision: the problem, what was tried, the numbers, and t
 - [Not misleading the user: ignored keys, failed runs and the progress bar](not-misleading.md)
 - [Verdicts that depend on the scenario alone, and mistakes that a model can't make](verdicts.md)
 - [Ethernet: few events a packet, and one case that missed](ethernet.md)
+- [Finding the root of a delay, from outside the model](explain.md)
 - [Replaying traces](traces.md)
 - [Events on the wire, and where a round's time goes](wire.md)
 - [Direct links, or relaying over a grid](relaying.md)

@@ -91,6 +91,13 @@ def test_an_ethernet_fabric_shows_its_queues_marks_and_pauses(run, report):
     assert page.locator("#message-sizes").count() == 0
 
 
+def test_what_explain_has_found_is_shown(run, warpsim, report):
+    folder = run("out", scenario=ROOT / "examples/ethernet.toml")
+    assert report(folder).locator("#causes").count() == 0
+    worst = json.loads(warpsim("explain", folder, "--json").stdout)["causes"][0]
+    assert worst["link"] in report(folder).locator("#causes tbody tr").first.inner_text()
+
+
 def test_recorded_messages_have_their_completion_time_and_slowdown_by_size(run, report):
     folder = run("out", "output.records=['messages']")
     page, messages = report(folder), table(folder, "messages")

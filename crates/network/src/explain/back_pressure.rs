@@ -9,6 +9,7 @@ use warpsim_model::Time;
 
 use super::crossing::{Crossing, LinkId, Wiring};
 use crate::Network;
+use crate::link::Tier;
 use crate::scenario::Queueing;
 
 /// A link still counts as full if it idles for one part in so many of the time, and never for longer than so many
@@ -131,8 +132,9 @@ impl Links {
         }
         // With too small a buffer, a link idles for this long in each round trip even if nothing waits beyond it.
         let design = &network.links[crossing.link.kind];
+        let pool = if design.tier == Tier::Endpoint { 0 } else { network.router.buffers.most_shared };
         let lacking =
-            if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(network.router.buffer) };
+            if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(design.buffer + pool) };
         match link.blocker.filter(|blocker| blocker.wait > design.time_for(lacking)) {
             Some(blocker) if lacking == 0 || blocker.left + blocker.wait >= ready => Some(blocker.root),
             _ => (lacking > 0).then(|| own(Reason::ShortOfCredit)),

@@ -205,7 +205,7 @@ impl<'a> Tracer<'a> {
         let (network, OpenMessage { manifest, packets, evidence, .. }) = (self.network, message);
         // In an idle network, its last packet would have waited only for its other packets.
         let before_last = Bytes((packets - 1) * u64::from(network.transport.largest_packet()));
-        let due = manifest.created + network.injection_bandwidth().time_for(before_last);
+        let due = manifest.created + network.injection_bandwidth.time_for(before_last);
         let waits = hops.iter().skip(1).map(|hop| hop.start - hop.ready);
         let delay = waits.fold(last.sent.saturating_sub(due), Time::saturating_add);
         let (lost, root) = (evidence.lost, evidence.charge(delay, now, true, &mut self.accounts));

@@ -23,9 +23,10 @@ const OTHERS: [(&str, u64); 2] = [
 const ENDPOINTS: u64 = 128;
 const MICROSECOND: u64 = 1_000_000;
 
-const CREDIT: [(&str, &str); 3] = [
+const CREDIT: [(&str, &str); 4] = [
     ("buffer = '32KiB'", "kind = 'reliable'"),
     ("buffer = '32KiB', queueing = 'fifo'", "kind = 'reliable'"),
+    ("buffer = '16KiB', shared_buffer = '32KiB', speedup = 2", "kind = 'reliable'"),
     ("buffer = '64KiB'", "window = '32KiB'"),
 ];
 const ETHERNET: [(&str, &str); 4] = [
