@@ -76,6 +76,28 @@ fn parallel_runs_equal_sequential_runs_and_nothing_is_lost_or_made_up() {
     }
 }
 
+#[test]
+fn every_run_can_be_explained() {
+    for_each_seed(|trial| {
+        let reference = trial.run("sequential", "--sequential");
+        let run = trial.explain("sequential");
+        assert_eq!(run.status, Some(0), "{}", run.stderr);
+        let explanation = run.json("explanation.json").unwrap();
+        if let Some(bug) = reference.json("diagnostic.json") {
+            assert_eq!(explanation["events"].as_array().unwrap().last().unwrap()["event"], bug["event"]);
+        }
+        for message in explanation["slowest"].as_array().into_iter().flatten() {
+            let hops = message["hops"].as_array().unwrap();
+            assert_eq!(hops[0]["endpoint"], message["source"]);
+            assert_eq!(hops[hops.len() - 1]["to"], message["destination"]);
+            assert!(hops.windows(2).all(|pair| pair[0]["to"] == pair[1]["router"]));
+            let waits = hops.iter().map(|hop| hop["wait_ps"].as_u64().unwrap());
+            assert!(waits.sum::<u64>() < message["latency_ps"].as_u64().unwrap());
+        }
+        explanation["causes"][0]["reason"].as_str().unwrap_or("no cause").into()
+    });
+}
+
 /// For work that is meant to change how the simulator computes, but not what.
 #[test]
 fn packets_do_what_they_do_in_another_build() {

@@ -65,6 +65,10 @@ impl Trial {
         self.finish(self.start(WARPSIM.as_ref(), &format!("verify {out}")), out, || false)
     }
 
+    pub fn explain(&self, out: &str) -> Run {
+        self.finish(self.start(WARPSIM.as_ref(), &format!("explain {out}")), out, || false)
+    }
+
     fn start(&self, program: &Path, arguments: &str) -> Child {
         let path = |name| self.folder.path().join(name);
         let mut log = File::options().create(true).append(true).open(path("commands")).unwrap();
