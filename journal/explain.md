@@ -1,0 +1,40 @@
+# Finding the root of a delay, from outside the model
+
+**The problem.** With an incast planted, the report's ten most congested links were all victims of back-pressure. The link that caused it has no stalls,
+because an endpoint needs no credits. Totals for each link can't say who waited for whom.
+
+**The design.** `explain` replays the run on the sequential engine, and a tracer reads each event and what its handler sent. A packet's arrival says when it left and by which link,
+so no handler had to change, except that the cold paths that drop a packet now say which one and where. One pass is enough: the packets that fill a buffer leave it before
+the credit or resume that frees the link behind it, so their roots are known by the time that they are asked for. [The guide](../docs/explain.md#how-the-blame-is-found) has the rules.
+
+The `events` table was considered and not used. It names no packet and no port, and the main job would write two thousand million rows.
+
+**Planted causes** (`crates/warpsim/tests/explain/planted.rs`). Each case is a random network of 128 endpoints under uniform traffic at a load of 0.15 to 0.3: one of four topologies with
+one of four credit routers, or a fat tree with one of four Ethernet designs. The first cause must be the planted link. Except for a slow router, it must also begin within 20 µs of the plant; and a flood must be named as its traffic.
+
+| planted | right, of 200 | the right link, of 200 | right if every wait is blamed on its own link, of 50 |
+| --- | --- | --- | --- |
+| incast | 199 | 200 | 26 |
+| a slow router, at 3% to 8% of its rate | 200 | 200 | 43 |
+| a failed link | 197 | 199 | 50 |
+| a PFC storm | 199 | 200 | 0 |
+
+The one wrong link was a sprayed dragonfly, in which ordinary queueing at an endpoint outranked the failure. The other misses were of the time: two failed links lost their first packet late, and two floods were
+dated from a burst of background traffic some 21 µs before them. Milder plants were not measured.
+
+**A wrong guess.** A cause was first dated from its first wait that was a quarter as long as its longest. Ultra Ethernet keeps queues so short that background bursts passed that test, and only 90 incasts of 100 were
+dated rightly. It is now dated by the stretch in which the sum of its waits most exceeds that of a queue of two packets, which gave 100 of the same 100. The first rule is in
+"Add `warpsim explain`: the links at the root of a run's delays, and the events before an impossible state".
+
+**What it costs other runs.** No digest changed. Under Cachegrind, sequential runs took 0.35% more instructions on `corvane-1k` (10.653 to 10.690 thousand million) and 1.0% fewer on `examples/ethernet.toml`.
+Parallel runs were not counted.
+
+**A miss.** The aim was at most three times the run's own time on the main job. The replay is on one core, and follows every packet. On a loaded machine, in one run each:
+
+| | the run | `explain` |
+| --- | --- | --- |
+| `corvane-1k`, 9 million events | 2.1 s, sequential | 4.1 s |
+| `corvane-19k`, 150 million events | 6.3 s on 8 workers (11.5 s of user time) | 160 s (145 s of user time), in 170 MB |
+
+The main job has 14 times as many events again, so it would take over half an hour; it was not tried. To meet the aim, the tracer's state would have to live in the LPs, with a root riding on each
+credit and resume, so that the parallel engine could run it from a checkpoint.
