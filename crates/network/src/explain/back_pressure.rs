@@ -106,10 +106,10 @@ impl Links {
         let Some(input) = input else { return self.root_at_output(crossing, ready, network) };
         // In a FIFO, it waits for its own output only once those ahead of it have gone.
         let is_fifo = network.ethernet.is_none() && network.router.queueing == Queueing::Fifo;
-        let at_head = if is_fifo { ready.max(self.at(input).drained_at) } else { ready };
+        let at_head = if is_fifo { self.at(input).drained_at.clamp(ready, crossing.start) } else { ready };
         let root = self.root_at_output(crossing, at_head, network);
         let (input, left) = (self.0.get_mut(&input)?, crossing.start);
-        let wait = left.saturating_sub(at_head);
+        let wait = left - at_head;
         input.drained_at = crossing.end;
         // An old blocker fades as time passes.
         if input.blocker.is_none_or(|old| left + wait >= old.left + old.wait) && root.is_some() {
