@@ -26,6 +26,9 @@ dated from a burst of background traffic some 21 µs before them. Milder plants 
 dated rightly. It is now dated by the stretch in which the sum of its waits most exceeds that of a queue of two packets, which gave 100 of the same 100. The first rule is in
 "Add `warpsim explain`: the links at the root of a run's delays, and the events before an impossible state".
 
+**Random scenarios.** The generator's first 550 were explained without a fault, but 5 of the next 3,000 divided by zero: in a FIFO, a packet that had not waited could be given a root.
+With that mended, all pass but seed 3219, whose own run is too long to have been tried.
+
 **What it costs other runs.** No digest changed. Under Cachegrind, sequential runs took 0.35% more instructions on `corvane-1k` (10.653 to 10.690 thousand million) and 1.0% fewer on `examples/ethernet.toml`.
 Parallel runs were not counted.
 

@@ -9,7 +9,8 @@ use crate::event::Event;
 use crate::ids::PortId;
 use crate::link::LinkKind;
 use crate::placement::Node;
-use crate::report::{LinkName, Transmission};
+use crate::report::Transmission;
+use crate::report::bottleneck::LinkName;
 
 /// One direction of a link, by the LP and the port that send on it.
 pub type LinkId = (LpId, PortId);

@@ -1,6 +1,6 @@
 //! What a run measures, and how that becomes `result.json`, the tables and the terminal's summary.
 
-mod bottleneck;
+pub mod bottleneck;
 mod deadlock;
 pub mod ethernet;
 mod late_faults;
@@ -21,7 +21,6 @@ mod window_stalls;
 
 use warpsim_model::{Bytes, Invalid, LpId, Portable, Time};
 
-pub use self::bottleneck::LinkName;
 use self::quarters::Quarters;
 pub use self::stall::{SenderStalls, WindowStall};
 use self::window::Window;
