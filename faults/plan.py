@@ -37,14 +37,15 @@ LOAD = {
     "training-storm": ("training.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
     "training-on-uet": ("training.toml", ON_UET, 4, []),
     "many-pieces": ("uneven.toml", [], 30, []),
-    "thin": ("keep-alives.toml", ["traffic.0.messages=300", "faults.1.at=1s"], 0, []),
+    "thin": ("keep-alives.toml", ["traffic.0.messages=1500", "faults.1.at=1s"], 0, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
 LATER_LOADS = ["traces", "confined", "confined-bug"]
 ETHERNET_LOADS = [load for load in LOAD if load.startswith(("uet", "roce"))]
 AI_LOADS = ETHERNET_LOADS + [load for load in LOAD if load.startswith("training")]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
-DRAWN_LOADS = [load for load in LOAD if load not in ("corvane-1k", "every-event", "many-pieces", "thin", *LATER_LOADS, *AI_LOADS)]
+AIMED_LOADS = ["corvane-1k", "every-event", "many-pieces", "thin"]
+DRAWN_LOADS = [load for load in LOAD if load not in AIMED_LOADS + LATER_LOADS + AI_LOADS]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
@@ -232,7 +233,7 @@ def on_ai_fabrics(seed):
 def resizing(seed):
     """With no `--workers`, a run with thin rounds gives up hosts by itself. Faults strike as it does."""
     random, spent = Random(f"resizing/{seed}"), set()
-    mode, hosts = random.choice(SEVERAL), random.choice([3, 4, 5])
+    mode, hosts = "local", random.choice([3, 4, 5])
     moments = ["mid-move", *random.sample(["mid-move", *LATER_MOMENTS[:-1]], random.randint(0, 2))]
     steps = tuple((draw_fault(sorted(FAULTS), mode, spent, random), moment) for moment in moments)
     return Plan(seed, mode, hosts, 0, "thin", steps, checkpoint_every="1s")

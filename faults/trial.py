@@ -31,7 +31,7 @@ class Trial:
         if not plan.workers:
             # With many cores on each host, so small a run would start on one host.
             cores = sorted(os.sched_getaffinity(0))
-            os.sched_setaffinity(0, Random(plan.seed).sample(cores, min(2, len(cores))))
+            os.sched_setaffinity(0, Random(plan.seed).sample(cores, min(4, len(cores))))
         if tools.can_isolate:
             network.isolate()
         self.record.add("watching-disks", lps=count_lps(tools.program, plan))
