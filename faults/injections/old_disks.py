@@ -27,6 +27,8 @@ async def old_disks_after_a_power_cut(strike):
     old_count, behind_count = random.choice([1, 2, 2]), min(random.choice([2, 2, 3, 4]), cluster.hosts - 3)
     old, behind = hosts[:old_count], hosts[old_count : old_count + behind_count]
     witnesses = hosts[old_count + behind_count :]
+    if 2 * len(witnesses) > cluster.hosts:
+        cluster.excuses.append("most hosts can't be started")
     backups = back_up(strike, old)
     await more_commits(cluster, 1)
     with ExitStack() as witnesses_away:
