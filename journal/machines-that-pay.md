@@ -6,9 +6,33 @@ set drifts by half within minutes, so most single figures show only large differ
 
 ## The outcome on 100 VMs
 
+[The figures](../docs/performance.md#eight-core-vms) are those of `3f578bc`. Against `8592cfd` the main job gained 1.29 times with 800 workers and 1.14 by default, `corvane-wide` 2.24, and the large
+workloads 1.32, 1.35 and 1.65. Of the aims for speed, only the last is met. The recovery and the launcher were mended after this trial, and those mends have not run on VMs.
+
+| where the time went | to 205 µs, s | its median round, ms | the rest, s | rounds from 250 µs | workers idle |
+| --- | --- | --- | --- | --- | --- |
+| the main job, 800 workers, first run | 7.6 | 17.1 | 3.3 | 95 | 93% |
+| … `8592cfd` | 11.4 | 24.7 | 4.4 | 254 | 95% |
+| the main job by default, first run | 4.6 | 10.1 | 1.8 | 122 | 72% |
+| … `8592cfd` | 5.1 | 11.1 | 2.6 | 333 | 75% |
+| `corvane-wide` on 100 | 22.9 | 49.4 | 7.7 | 194 | 76% |
+| `corvane-wide` on 25 | 36.6 | 86.1 | 3.3 | 428 | 50% |
+
+**The exchanges bound it.** The main job needs 410 dense rounds, and with 800 workers they spend about 1 ms of each on events. By default those rounds alone take 4.6 s, of the 5.6 that the aim allows for the whole run.
+`corvane-wide`'s dense rounds on 100 VMs take longer than the 19 s that its aim allows, and its tail is over twice as long there as on 25. The large workloads have 1,800 to 5,300 rounds, mostly of 5 to 18 ms, and their workers are idle for 85 to 93% of the time.
+We did not run a bare exchange beside these, so we can't say how much of a round is ours.
+
+- **The count of hosts held.** The three default runs chose 25, 23 and 24. The one of 10.1 s moved for uneven load after 6.6 s, and `8592cfd` had been as slow just before it.
+- **Each large workload needed a move**, after 8 to 21 s. It took the busiest host's time on safe events from 1.66, 2.16 and 6.2 times the mean to 1.47, 1.29 and 1.70.
+- **Evictions for starving remain.** One VM was evicted in five runs in a row, another in one run of the main job, and a third in `aurora-day`. The VM with 24 busy loops was kept, and cost little. `8592cfd` evicted hosts six times in its ten runs.
+- **The results agree.** Each build gave one `result.json` for the main job, and the new one gave the same for `corvane-wide` on 25 and on 100 VMs. The builds' digests differ from each other, as they do for any scenario with `[hello]`.
+  They commit equally many events of `aurora-day` and `llama-24k`, but the new one commits 48 more of `fugaku-faults`' 2.3 billion, which we have not traced.
+
+## An earlier trial on 100 VMs
+
 With the new window, and before blocks followed the load. Seconds from launch to published result.
 
-| | now | `8592cfd` | medians' ratio | aim |
+| | then | `8592cfd` | medians' ratio | aim |
 | --- | --- | --- | --- | --- |
 | the main job, 800 workers | 9.8, 10.8, 11.2 | 14.9, 13.3, 16.3 | 1.39 | 1.3: met |
 | … its rounds from 250 µs on | 71, 96 | 180 | | 100: met |
@@ -45,7 +69,7 @@ The count came from constants for one kind of VM. Now the kernel's round trip sc
 `thin-tail` starts on one of four VMs by itself, and takes 10.8 s against 10.4 on a lone one. As `--hosts 4` it moves to one host after 1.3 s, and takes 12.2 s against 8.2. It took 97.
 
 The first rule took the *median* round trip. On a leader that 99 hosts call at once that was 2 to 12 ms, where four of its followers saw 1.4 to 5. At 8.5 ms the main job was given **one host**, and stayed there.
-The rule now takes the quickest, because too many hosts are noticed and too few may not be. On 25 VMs it gave 1.1 to 1.4 ms in six starts. It has not been run on 100.
+The rule now takes the quickest, because too many hosts are noticed and too few may not be. On 25 VMs it gave 1.1 to 1.4 ms in six starts, and on 100 it gave 1.1 to 2.1 in four.
 
 ## Checkpoints
 

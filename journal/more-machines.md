@@ -1,7 +1,7 @@
 # Half the bytes, overlapping rounds and spares, and why clusters got no faster
 
 **The problem.** The main job took 10.6 s on 16 eight-core VMs and 13.7 s on 100. The aim was half of the baseline's time at every size.
-**It was missed at every size**: see [the figures](../docs/performance.md#eight-core-vms). This entry says what was built, and where the time goes.
+**It was missed at every size**: see [the figures](#the-figures). This entry says what was built, and where the time goes.
 
 **The wrong guess** was that bytes and messages bound a round. On most sets of VMs that we had this time the network was quicker than before, and a round waited for the slowest processor.
 
@@ -65,3 +65,37 @@ An explicit `--workers` is obeyed, and every host then works. Starting 800 worke
   That gave 1.5, in one run, and was not kept. Each worker still computes each map once, so the next thing to try is one cache for the host, or a search that stops early.
 - With 800 workers the window still opens too wide as traffic thins: 30 to 90 million events are rolled back, and single rounds take 100 ms.
 - A frame still passes through the gateway's thread and a socket task. Together they used under a third of a core on 16 VMs.
+
+## The figures
+
+These were measured on `edf6fc0`, in turn with the baseline `47b31c8` on the same VMs. Each VM ran `warpsim host scenarios/corvane.toml --out DIR --hosts FILE --index I`.
+The VMs' processors differ, and their traffic goes through tunnels that use their cores. Every run of the main job that ended gave the sequential digest.
+
+**On a cluster this version is no faster than the baseline, and with 800 workers it is slower.** Leave `--workers` out: the main job then gives work to 24 machines, and keeps the rest as spares.
+
+| VMs, and workers | median of three, s | baseline | ratio |
+| --- | --- | --- | --- |
+| 8, with 64 | 21.0 | 19.6 | 1.07 |
+| 16, with 128 | 10.2 | 10.0 | 1.02 |
+| 32, with 256 | 10.7 | 9.8 | 1.09 |
+| 32, by default 192 | 11.2 | 9.8 | 1.13 |
+| 100, with 800 | 13.0 | 12.4 | 1.04 |
+| 100, by default 192 | **8.8** | 12.4 | 0.70 |
+| a quieter 100, with 800; two runs against one | 9.6, 10.2 | 6.8 | 1.5 |
+| those, by default 192 | **6.4**, 6.4 | 6.8 | 0.94 |
+
+The sizes below 100 ran side by side on different VMs, so compare along a row only. The aim was a ratio of 0.5.
+
+| | | aim |
+| --- | --- | --- |
+| `corvane-wide` on 100 VMs | 79 and 83 s; the baseline 52 s | 25 s: missed |
+| `corvane-wide` on 16 | 102 s | twice the time on 100: missed |
+| `corvane-long` on 27, for a minute | 1.08 times the baseline's progress | 1.5: missed |
+| `--hosts 4` against one host, on one VM, to 60 µs | 16.8 s against 10.7 s | 15% more, on 32 cores: missed on 8 |
+| one of 100 VMs destroyed | 0.6 and 1.5 s more with 800 workers; 2.9 s by default | 2.5 s: missed by default |
+| 24 busy loops on one of 100 | no loss with 800 workers; 28% by default | 20%: missed by default |
+| a third of 100 cut off for 20 s | both sides got the sequential digest | met |
+| `--optimism unbounded` with 800 workers | stopped after 70 s, with half of the events done and 75% of those run rolled back | five times the default: missed |
+| `examples/queue-lock` likewise, with 800 nodes and one turn each | 8.1 s, 7,710 suspensions, 17,522 events rolled back | |
+
+Each figure in that table is from one run, but for `--hosts 4`, which is a median of four.
