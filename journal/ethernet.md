@@ -59,3 +59,8 @@ Wrong guesses on the way: the request that a waiting flow sends after a timeout,
 ## Not tried
 
 Letting a busy port send several packets at one wake-up. A packet must be sent a whole lookahead before it arrives, which leaves slack for only one.
+
+## A collapse that never ends
+
+Random scenario 3219 floods one endpoint under `uet` with trimming and no congestion control. From 200 µs on nothing more is delivered: the link carries 781 headers a microsecond, which is all of its 400 Gb/s,
+and each brings a retry that is trimmed again. That is what strict priority does, so the model was left as it is, and the pair of keys gets a warning. Ending such a run by itself would need a rule for progress, which was not built.
