@@ -25,8 +25,9 @@ We did not run a bare exchange beside these, so we can't say how much of a round
 - **The count of hosts held.** The three default runs chose 25, 23 and 24. The one of 10.1 s moved for uneven load after 6.6 s, and `8592cfd` had been as slow just before it.
 - **Each large workload needed a move**, after 8 to 21 s. It took the busiest host's time on safe events from 1.66, 2.16 and 6.2 times the mean to 1.47, 1.29 and 1.70.
 - **Evictions for starving remain.** One VM was evicted in five runs in a row, another in one run of the main job, and a third in `aurora-day`. The VM with 24 busy loops was kept, and cost little. `8592cfd` evicted hosts six times in its ten runs.
-- **The results agree.** Each build gave one `result.json` for the main job, and the new one gave the same for `corvane-wide` on 25 and on 100 VMs. The builds' digests differ from each other, as they do for any scenario with `[hello]`.
-  They commit equally many events of `aurora-day` and `llama-24k`, but the new one commits 48 more of `fugaku-faults`' 2.3 billion, which we have not traced.
+- **The results agree.** Each build gave one `result.json` for the main job, and the new one's has the SHA-256 of its sequential run's. It gave the same for `corvane-wide` on 25 and on 100 VMs,
+  and each large workload had the digest of a run on one machine. The builds' digests differ from each other, as they do for any scenario with `[hello]`.
+  They commit equally many events of `aurora-day` and `llama-24k`, but the new one commits 48 more of `fugaku-faults`' 2.3 billion, which we have not traced. To 55 µs, before its faults, the counts are equal.
 
 ## An earlier trial on 100 VMs
 
