@@ -71,5 +71,6 @@ so the wall times are rough:
 That meets the aim, but flatters it: on rails most packets cross one credit router, and not three Ethernet switches. The job is bound by its rounds and not by its events. Time in which ranks only compute
 takes no events, which a test checks.
 
-**What optimism gains is not settled.** About 1% of the events were speculative, and a quarter of those were undone. A run that was held to the lookahead, by `--optimism 501ns`, had reached 8.7 ms when it was stopped after 35 s.
-So optimism seems to gain, but the machine's load varied too much to say how much. `--optimism 0ns` is no fair comparison, since it makes a round of every event.
+On 32 idle cores the two took 12.3 and 5.4 s, which is 11 and 38 million packets a second.
+
+**Optimism gains nothing here.** In turn on 32 idle cores, the default took 6.8, 6.3 and 7.2 s, and `--optimism none` 7.0, 7.7 and 6.4, with one digest. The default runs 0.3% of the events on speculation, and saves 3% of the rounds.
