@@ -63,6 +63,9 @@ def parse():
     thin = commands.add_parser("resizing", parents=[shared], help="any faults, while a run gives up hosts by itself")
     thin.add_argument("seeds", type=seeds, nargs="+")
 
+    slow = commands.add_parser("slow-stop", parents=[shared], help="pre-empt a run whose disks are all slow")
+    slow.add_argument("seeds", type=seeds, nargs="+")
+
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
 
@@ -92,7 +95,7 @@ def main():
         return campaign.run(tools, plans, options.jobs)
     aimed = {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows, "racks": plan.with_racks}
     aimed |= {"sick": plan.with_a_sick_host, "old-disks": plan.with_old_disks, "ai": plan.on_ai_fabrics}
-    aimed |= {"sick-late": plan.sick_among_many_pieces, "resizing": plan.resizing}
+    aimed |= {"sick-late": plan.sick_among_many_pieces, "resizing": plan.resizing, "slow-stop": plan.stopping_slowly}
     if draw := aimed.get(options.command):
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)

@@ -272,6 +272,12 @@ def with_old_disks(seed):
     return Plan(seed, random.choice(NETWORKED), hosts, hosts, load, steps, leash=0.1, site_etcd=site_etcd)
 
 
+def stopping_slowly(seed):
+    """A run is pre-empted while its checkpoints follow each other with no pause."""
+    slow = ["slow-disks start-up", "slow-disks at-work"][seed % 2]
+    return fixed(3000 + seed, "local", 3, "traces", slow, "preempt at-work")
+
+
 SHORT_SET = [
     fixed(1, "single", 1, "uneven", "power-loss mid-checkpoint", "kill-worker mid-recovery", "blackout publishing"),
     fixed(2, "single", 1, "duplicate-ack", "flip-bit under-way", "power-loss last-stretch"),

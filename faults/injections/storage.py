@@ -88,5 +88,13 @@ async def slow_disk(strike):
     strike.cluster.gate.sync_delay_s[strike.host] = 0
 
 
+@fault(modes=())
+async def slow_disks(strike):
+    """Every machine's, so that a checkpoint takes longer than the interval, and no host is evicted for it."""
+    strike.cluster.gate.sync_delay_s.update(dict.fromkeys(strike.everyone, 0.15))
+    await asyncio.sleep(25)
+    strike.cluster.gate.sync_delay_s.clear()
+
+
 def copy(source, target):
     subprocess.run(["cp", "-a", "--sparse=always", f"{source}/.", target], capture_output=True)
