@@ -124,3 +124,26 @@ These tests were wrong, and were replaced. Each replacement was checked independ
 | the checker's test of records | On a busy machine its run could have no commit to spoil. | a85cd95 to 25c46aa |
 | two cluster tests, of copies and of tables | They took for granted that no host is relieved. | eb1745e, 9250e66 |
 | the cluster test of damaged records | It passed without the fix that it was for. | 58e9a7c |
+
+## On b5021c1, before recovery was rebuilt
+
+A shared 32-core machine, loaded several times over. A run has one to six hosts and a few workers, and lasts some seconds. Each had one try.
+A fault is counted when it is aimed; a few find nothing to hit.
+
+| `scripts/faults …` | runs | faults | commits checked | runs that failed |
+| --- | --- | --- | --- | --- |
+| `seeds 1-520`, as in every campaign | 520 | 1,044 | 2,629 | 0 |
+| `seeds 9001-9100`, never run before | 100 | 237 | 796 | 0 |
+| `seeds 3001-3100` | 100 | 231 | 677 | 0 |
+| `amnesia 1-18` | 18 | 18 | 63 | 0 |
+| `commits 1-100` | 100 | 102 | 514 | 0 |
+| `alone 1-12` | 12 | 12 | 0 | 0 |
+| `sweeps 1-16` | 16 | not counted | not counted | 0 |
+
+These passed too, with the same kernel and recovery protocol:
+
+```sh
+WARPSIM_SEEDS=1000000 cargo test -p warpsim-engine --test simulation
+WARPSIM_SEEDS=0..1000000 cargo test -p warpsim-recovery --test simulation
+scripts/fuzz 120    # ten fuzzers, two minutes each
+```
