@@ -225,7 +225,10 @@ impl Epoch {
             .max(self.began + interval.min(timeouts::FIRST_CHECKPOINT));
         let is_due = cx.now >= self.requested.map_or(first, |requested| requested.saturating_add(interval))
             || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));
-        if is_due && cx.me.storing.is_none() && self.recording == self.recorded {
+        // Where storing takes longer than the interval, checkpoints would queue up, and a stop would wait for them all.
+        let is_pending = |at: Duration| self.recorded_at <= at && cx.now - at < timeouts::CHECKPOINT_REQUEST;
+        let is_busy = self.requested.is_some_and(is_pending) || cx.me.storing.is_some();
+        if is_due && !is_busy && self.recording == self.recorded {
             self.requested = Some(cx.now);
             self.slowdown.begin();
             cx.out.act(Action::Checkpoint);
