@@ -4,17 +4,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_balance::{Balancer, Placement};
+use warpsim_balance::{Balancer, Placement, Sharing};
 use warpsim_catalog::{CheckpointId, Commit, Retention};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 
-use crate::eviction::SlowHostDetector;
-use crate::leader::Context;
+use crate::context::Context;
+use crate::followers::Followers;
 use crate::message::{Activity, Measurements, Work};
-use crate::migration::Migration;
+use crate::slow_hosts::SlowHostDetector;
 use crate::slowdown::SlowdownMeter;
-use crate::view_change::Followers;
 use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
 
 /// The interval between checkpoints is so many times the cost of one. A lone machine fails far less often.
@@ -51,6 +50,14 @@ pub(crate) struct Epoch {
     pub balancer: Balancer,
     /// Whether the user has been told that fewer hosts would be quicker.
     pub has_advised: bool,
+}
+
+/// A decision to end the epoch at its next checkpoint, or else at a deadline.
+pub(crate) struct Migration {
+    pub decided: Duration,
+    pub deadline: Duration,
+    /// How to share the work from then on, if that is the reason.
+    pub sharing: Option<Arc<Sharing>>,
 }
 
 impl Epoch {

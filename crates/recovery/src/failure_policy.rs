@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
-use crate::{Failure, HostId, Plan};
+use crate::{HostId, Plan};
 
 /// How many crashes with no checkpoint between them end the run. One host alone is quarantined before that.
 const CRASH_LIMIT: u32 = 5;
@@ -11,6 +11,30 @@ const CRASH_LIMIT: u32 = 5;
 const KILL_LIMIT: u32 = 100;
 /// A failure that any host may meet by chance is blamed on its host once so many epochs in a row have failed.
 const CHANCE_LIMIT: u32 = 10;
+
+/// Why an epoch can't go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// One that a new epoch cures, such as a missing file.
+    Transient(String),
+    /// A worker was killed or stopped from outside.
+    Killed(String),
+    /// One that may well recur on this host, such as a worker's crash outside any handler.
+    Crashed(String),
+    /// The link to this peer was closed.
+    Disconnected(HostId),
+    /// This peer does not answer.
+    Unreachable(HostId),
+    /// A handler looped or aborted.
+    Runaway {
+        /// The time of its event.
+        time: Time,
+        /// What to tell the user, if speculation is not to blame.
+        why: String,
+    },
+    /// One that every epoch would meet.
+    Fatal(String),
+}
 
 /// The failures since the last checkpoint. Heartbeats carry it, since a leader that is to blame is replaced.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

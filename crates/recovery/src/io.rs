@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, PieceRange, Retention};
-use warpsim_engine::{Load, Totals};
-use warpsim_model::Time;
+use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention};
+use warpsim_engine::Load;
 
-use crate::{EtcdCluster, EtcdMember, HostId, Message, Plan, Proposal, RunState};
+use crate::{
+    Announcement, Ending, EtcdCluster, EtcdMember, Failure, HostId, Message, Pids, Plan, Proposal, RunState,
+    Stored,
+};
 
 /// Something that happened. One that names a past epoch is ignored.
 #[derive(Clone, Debug)]
@@ -99,99 +100,4 @@ pub enum Action {
     End(Ending),
     /// Nothing is left to do.
     Exit,
-}
-
-/// One host's part of a checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stored {
-    /// The events of its LPs.
-    pub totals: Totals,
-    /// The table rows that it has stored in this epoch.
-    pub rows: PieceRange,
-    /// The wall time that saving and packing it has cost its workers.
-    pub cost: Duration,
-}
-
-/// The process ids of one host.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pids {
-    /// Its own.
-    pub host: u32,
-    /// Its workers'.
-    pub workers: Vec<u32>,
-}
-
-/// What the user is told.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Announcement {
-    /// An epoch's processes are running.
-    Started {
-        /// Who leads it.
-        leader: HostId,
-        /// Each member's processes.
-        roster: Arc<Vec<(HostId, Pids)>>,
-    },
-    /// Work goes on from the checkpoint of this time.
-    Resumed(Time),
-    /// The last commit's checkpoint is lost, and is being computed again.
-    Recomputing {
-        /// From the checkpoint of this time.
-        from: Time,
-        /// The time of the lost one.
-        to: Time,
-    },
-    /// A checkpoint is durable, and etcd has accepted it.
-    Commit(Commit),
-    /// Work is about to be divided afresh, though nothing has failed.
-    Moving(Move),
-    /// Something went wrong, and the run copes.
-    Notice(String),
-}
-
-/// Why work is moved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Move {
-    /// This host holds the others up, for this reason, and is left out.
-    Evict(HostId, String),
-    /// A host that was left out is tried again.
-    Retry,
-    /// Some hosts have far more work than others.
-    Uneven,
-    /// So many hosts would be quicker, for this reason.
-    Resize(usize, String),
-}
-
-/// Why an epoch can't go on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Failure {
-    /// One that a new epoch cures, such as a missing file.
-    Transient(String),
-    /// A worker was killed or stopped from outside.
-    Killed(String),
-    /// One that may well recur on this host, such as a worker's crash outside any handler.
-    Crashed(String),
-    /// The link to this peer was closed.
-    Disconnected(HostId),
-    /// This peer does not answer.
-    Unreachable(HostId),
-    /// A handler looped or aborted.
-    Runaway {
-        /// The time of its event.
-        time: Time,
-        /// What to tell the user, if speculation is not to blame.
-        why: String,
-    },
-    /// One that every epoch would meet.
-    Fatal(String),
-}
-
-/// How a run ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ending {
-    /// With a result or a diagnostic: the bytes of [`Input::Published`].
-    Published(Vec<u8>),
-    /// With this commit, at or past the time to stop at.
-    Reached(Commit),
-    /// It can't go on, for this reason.
-    Failed(String),
 }

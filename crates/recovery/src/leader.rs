@@ -6,14 +6,14 @@ use std::time::Duration;
 use warpsim_balance::Sharing;
 use warpsim_model::Time;
 
-use crate::epoch::Epoch;
+use crate::context::Context;
+use crate::epoch::{Epoch, Migration};
 use crate::etcd::Session;
 use crate::eviction::{Evictions, Penalty, few};
 use crate::failure_policy::{FailurePolicy, Tally};
-use crate::message::{Activity, Heartbeat, Orders, Outbox, Stage};
-use crate::migration::Migration;
-use crate::participant::Participant;
-use crate::view_change::{Followers, ViewChange};
+use crate::followers::Followers;
+use crate::message::{Activity, Heartbeat, Orders, Stage};
+use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
 
@@ -32,14 +32,6 @@ pub(crate) struct Leader {
 enum Phase {
     ViewChange(ViewChange),
     Epoch(Box<Epoch>),
-}
-
-/// What the leader's steps have in common.
-pub(crate) struct Context<'a> {
-    pub now: Duration,
-    pub me: &'a Participant,
-    pub config: &'a Config,
-    pub out: &'a mut Outbox,
 }
 
 impl Leader {
@@ -114,7 +106,7 @@ impl Leader {
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), Ending> {
         let suspicion = cx.me.suspicion(cx.config);
         self.followers.retain(|_, follower| cx.now - follower.heard < suspicion);
-        self.evictions.expire(cx.out.age, &self.followers);
+        self.evictions.expire(cx.out.age, |host| Some(self.followers.get(&host)?.incarnation));
         // A new etcd's members are chosen only once the hosts that are on their way have been waited for.
         let have_gathered = cx.me.plan.is_some() || self.followers.len() == cx.config.host_count();
         if matches!(cx.config.etcd, EtcdMode::Own(_)) && have_gathered {
@@ -163,7 +155,11 @@ impl Leader {
         };
         self.wait_notice.update(wait, cx);
         if self.etcd.fails_only_here(&self.followers) && !self.evictions.contains(me) {
-            self.evictions.evict((me, cx.config.incarnation), "it can't reach etcd", cx.out);
+            cx.out.announce(self.evictions.evict(
+                (me, cx.config.incarnation),
+                "it can't reach etcd",
+                cx.out.age,
+            ));
             self.change_view(true, cx);
         }
     }
@@ -175,7 +171,8 @@ impl Leader {
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
         for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
             if !self.evictions.contains(host) {
-                self.evictions.evict((host, follower.incarnation), "its disk does not answer", cx.out);
+                let offender = (host, follower.incarnation);
+                cx.out.announce(self.evictions.evict(offender, "its disk does not answer", cx.out.age));
             }
         }
         if let Some(Plan { epoch, members: last, .. }) = cx.me.plan.as_deref() {
@@ -183,7 +180,11 @@ impl Leader {
                 last.iter().filter(|it| plan.member(it.host).is_none() && !self.evictions.contains(it.host)),
             );
             for member in silent.iter().filter(|_| silent.len() <= few(last.len())) {
-                self.evictions.note_silence((member.host, member.incarnation), *epoch, last.len(), cx.out);
+                let offender = (member.host, member.incarnation);
+                if let Some(eviction) = self.evictions.note_silence(offender, *epoch, last.len(), cx.out.age)
+                {
+                    cx.out.announce(eviction);
+                }
             }
         }
         plan.sharing = self

@@ -10,28 +10,35 @@
 //! Messages carry the sender's state, not changes to it, and are repeated as heartbeats. So any of them
 //! may be lost.
 
+mod announcement;
 mod config;
+mod context;
 mod epoch;
 mod etcd;
 mod eviction;
 mod failure_policy;
+mod followers;
 mod io;
 mod leader;
 mod message;
 mod migration;
 mod node;
+mod outbox;
 mod participant;
 mod plan;
 mod shutdown;
+mod slow_hosts;
 mod slowdown;
 pub mod timeouts;
 mod view_change;
 mod waiting;
 
+pub use announcement::{Announcement, Ending, Move, Pids};
 pub use config::{Config, Location};
 pub use etcd::{EtcdCluster, EtcdMember, EtcdMode, Founders, Ports, Proposal, RunState};
-pub use io::{Action, Announcement, Ending, Failure, Input, Move, Pids, Stored};
-pub use message::Message;
+pub use failure_policy::Failure;
+pub use io::{Action, Input};
+pub use message::{Message, Stored};
 pub use node::Node;
 pub use plan::{Member, Origin, Plan};
 pub use warpsim_engine::HostId;

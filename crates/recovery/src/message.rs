@@ -1,19 +1,19 @@
 //! What hosts say to each other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, Retention};
-use warpsim_engine::Load;
+use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, PieceRange, Retention};
+use warpsim_engine::{Load, Totals};
 use warpsim_model::Time;
 
 use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
 use crate::failure_policy::Tally;
 use crate::plan::History;
-use crate::{Action, Announcement, Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan, Stored};
+use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +118,17 @@ pub(crate) struct Work {
     pub failure: Option<Failure>,
 }
 
+/// One host's part of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stored {
+    /// The events of its LPs.
+    pub totals: Totals,
+    /// The table rows that it has stored in this epoch.
+    pub rows: PieceRange,
+    /// The wall time that saving and packing it has cost its workers.
+    pub cost: Duration,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     pub starved: Option<Duration>,
@@ -132,7 +143,8 @@ impl Body {
     /// Whether it can be acted on. Hosts are trusted not to lie: this only keeps one host's garbage from
     /// crashing the rest.
     pub fn is_well_formed(&self, config: &Config) -> bool {
-        let is_sound = |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config));
+        let is_sound =
+            |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config.host_count()));
         match self {
             Self::Heartbeat(beat) => {
                 is_sound(&beat.orders.etcd) && beat.plan.iter().all(|plan| plan.is_well_formed(config))
@@ -140,40 +152,5 @@ impl Body {
             Self::Status(status) => is_sound(&status.etcd.remembered),
             _ => true,
         }
-    }
-}
-
-/// Collects a node's actions, and numbers its messages.
-#[derive(Default)]
-pub(crate) struct Outbox {
-    pub incarnation: u64,
-    pub count: u64,
-    pub age: Duration,
-    pub actions: VecDeque<Action>,
-}
-
-impl Outbox {
-    pub fn act(&mut self, action: Action) {
-        self.actions.push_back(action);
-    }
-
-    pub fn send(&mut self, to: HostId, body: Body) {
-        self.count += 1;
-        let Self { incarnation, count: number, age, .. } = *self;
-        self.act(Action::Send(to, Message { incarnation, number, age, body }));
-    }
-
-    pub fn announce(&mut self, announcement: Announcement) {
-        self.act(Action::Announce(announcement));
-    }
-
-    pub fn notice(&mut self, text: String) {
-        self.announce(Announcement::Notice(text));
-    }
-
-    /// A number that no host has used before, as surely as incarnations are random.
-    pub fn unique(&mut self) -> u64 {
-        self.count += 1;
-        self.incarnation.wrapping_add(self.count)
     }
 }

@@ -4,22 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_balance::{Resize, Sharing};
+use warpsim_balance::Resize;
 use warpsim_engine::Load;
 
-use crate::epoch::Epoch;
+use crate::context::Context;
+use crate::epoch::{Epoch, Migration};
 use crate::eviction::{Evictions, Penalty};
-use crate::leader::Context;
-use crate::view_change::Followers;
+use crate::followers::Followers;
 use crate::{Announcement, Move, timeouts};
-
-/// A decision to end the epoch at its next checkpoint, or else at a deadline.
-pub(crate) struct Migration {
-    pub decided: Duration,
-    pub deadline: Duration,
-    /// How to share the work from then on, if that is the reason.
-    pub sharing: Option<Arc<Sharing>>,
-}
 
 impl Epoch {
     /// Decides on a migration, if one is worth it. A slow host overrides one that is waiting for it.
@@ -28,7 +20,7 @@ impl Epoch {
         let slow = self.slow_hosts.find(&measured).filter(|(host, _)| !evictions.contains(*host));
         let (checkpoint_wait, sharing) =
             if let Some((host, why)) = slow.filter(|_| evictions.has_room(measured.len())) {
-                evictions.evict((host, followers[&host].incarnation), why, cx.out);
+                cx.out.announce(evictions.evict((host, followers[&host].incarnation), why, cx.out.age));
                 ((cx.now - self.recorded_at) / 4, None)
             } else if self.migration.is_some() {
                 return;

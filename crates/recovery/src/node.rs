@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use warpsim_catalog::EpochId;
 
+use crate::context::Context;
 use crate::etcd::{EtcdStatus, Term};
-use crate::leader::{Context, Leader};
-use crate::message::{Activity, Body, Heartbeat, Orders, Outbox, Stage, Status};
+use crate::followers::Follower;
+use crate::leader::Leader;
+use crate::message::{Activity, Body, Heartbeat, Orders, Stage, Status};
+use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
-use crate::view_change::Follower;
 use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, timeouts};
 
 /// One host's part in the protocol.

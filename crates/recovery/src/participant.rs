@@ -9,7 +9,8 @@ use warpsim_model::Time;
 use crate::etcd::LocalMember;
 use crate::eviction::Evictions;
 use crate::failure_policy::Tally;
-use crate::message::{Activity, Heartbeat, Measurements, Outbox, Report, Stage, Status, Work};
+use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, Work};
+use crate::outbox::Outbox;
 use crate::slowdown::Reading;
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::message::{Body, Outbox};
+use crate::message::Body;
+use crate::outbox::Outbox;
 use crate::{Ending, HostId, timeouts};
 
 pub(crate) struct Shutdown {

@@ -6,27 +6,13 @@ use std::time::Duration;
 use warpsim_catalog::{Commit, EpochId, Inventory};
 use warpsim_model::Time;
 
+use crate::context::Context;
 use crate::etcd::Session;
 use crate::eviction::{Evictions, Penalty};
-use crate::leader::Context;
-use crate::message::{Activity, Report, Status};
+use crate::followers::Followers;
+use crate::message::{Activity, Report};
 use crate::plan::History;
 use crate::{Action, Config, HostId, Member, Origin, Plan, timeouts};
-
-/// The hosts that follow a leader and are not suspected, itself included.
-pub(crate) type Followers = BTreeMap<HostId, Follower>;
-
-pub(crate) struct Follower {
-    pub incarnation: u64,
-    pub status: Status,
-    pub arrived: Duration,
-    pub heard: Duration,
-}
-
-/// The time of the last commit that any of them knows of.
-pub(crate) fn latest_floor(followers: &Followers) -> Time {
-    followers.values().filter_map(|follower| follower.status.floor).max().unwrap_or_default()
-}
 
 pub(crate) struct ViewChange {
     pub epoch: EpochId,

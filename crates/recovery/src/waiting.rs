@@ -5,10 +5,11 @@ use std::time::Duration;
 use warpsim_catalog::EpochId;
 use warpsim_model::Time;
 
+use crate::context::Context;
 use crate::epoch::Epoch;
-use crate::leader::Context;
+use crate::followers::Followers;
 use crate::message::{Activity, Work};
-use crate::view_change::{Followers, ViewChange};
+use crate::view_change::ViewChange;
 use crate::{HostId, timeouts};
 
 /// How many hosts are named.

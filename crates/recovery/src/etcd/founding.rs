@@ -7,26 +7,16 @@
 //! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
 //! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
 
-use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
 use super::membership::first_members;
-use crate::leader::Context;
+use crate::context::Context;
+use crate::followers::{Followers, latest_floor};
 use crate::message::Status;
-use crate::view_change::{Followers, latest_floor};
-use crate::{Config, EtcdCluster, HostId};
+use crate::{Config, EtcdCluster, Founders, HostId};
 
 /// How many disks may come back old or empty without taking a commit back.
 const LOST_DISKS: usize = 2;
-
-/// The hosts that must agree to a new etcd.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Founders {
-    /// How many they must be.
-    count: usize,
-    /// The hosts of the last etcd's voters. Half of them must be founders, so that it can't go on out of sight.
-    last_voters: Vec<HostId>,
-}
 
 impl Founders {
     fn succeeding(last: Option<&EtcdCluster>, followers: &Followers, config: &Config) -> Self {

@@ -2,22 +2,10 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::message::{Orders, Outbox};
+use super::EtcdStatus;
+use crate::message::Orders;
+use crate::outbox::Outbox;
 use crate::{Action, Config, EtcdCluster, EtcdMember, EtcdMode, Proposal, timeouts};
-
-/// What a host tells its leader about etcd.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct EtcdStatus {
-    /// The etcd that its disk names.
-    pub remembered: Option<EtcdCluster>,
-    /// A member that it could run. Each is started once at most, so none ever votes with an old or empty disk.
-    pub offered: Option<EtcdMember>,
-    pub running: Option<EtcdMember>,
-    /// Whether etcd has answered this host, while it does not answer the leader.
-    pub has_answered: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct LocalMember {

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::context::Context;
 use crate::eviction::Evictions;
-use crate::leader::Context;
-use crate::view_change::Followers;
+use crate::followers::Followers;
 use crate::{Config, EtcdCluster, EtcdMember, HostId, timeouts};
 
 #[derive(Default)]

@@ -5,15 +5,14 @@ mod local_member;
 mod membership;
 mod session;
 
-pub use founding::Founders;
-pub(crate) use local_member::{EtcdStatus, LocalMember};
+pub(crate) use local_member::LocalMember;
 pub(crate) use membership::Membership;
 use serde::{Deserialize, Serialize};
 pub(crate) use session::Session;
 use warpsim_catalog::{Commit, EpochId};
 use warpsim_model::Time;
 
-use crate::{Config, HostId};
+use crate::HostId;
 
 /// Which etcd a run has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,11 +78,32 @@ impl EtcdCluster {
         Some((self.generation, self.version)) > other.map(|other| (other.generation, other.version))
     }
 
-    pub(crate) fn is_well_formed(&self, config: &Config) -> bool {
-        self.members().all(|member| member.host.index() < config.host_count())
+    pub(crate) fn is_well_formed(&self, host_count: usize) -> bool {
+        self.members().all(|member| member.host.index() < host_count)
             && !self.voters.is_empty()
             && self.generation.max(self.version) < u32::MAX / 2
     }
+}
+
+/// The hosts that must agree to a new etcd.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founders {
+    /// How many they must be.
+    count: usize,
+    /// The hosts of the last etcd's voters. Half of them must be founders, so that it can't go on out of sight.
+    last_voters: Vec<HostId>,
+}
+
+/// What a host tells its leader about etcd.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EtcdStatus {
+    /// The etcd that its disk names.
+    pub remembered: Option<EtcdCluster>,
+    /// A member that it could run. Each is started once at most, so none ever votes with an old or empty disk.
+    pub offered: Option<EtcdMember>,
+    pub running: Option<EtcdMember>,
+    /// Whether etcd has answered this host, while it does not answer the leader.
+    pub has_answered: bool,
 }
 
 /// Orders the leaders of a run: etcd's generation, and then the epoch's number in that etcd.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::{Membership, Term, founding};
+use crate::context::Context;
 use crate::eviction::Evictions;
-use crate::leader::Context;
-use crate::view_change::Followers;
+use crate::followers::Followers;
 use crate::{Action, Config, EtcdCluster, EtcdMode, Proposal, RunState, timeouts};
 
 /// A leader is to blame once so many of its requests have failed after another host's has succeeded.

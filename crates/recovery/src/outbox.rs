@@ -1,0 +1,42 @@
+//! Where the protocol's steps put their actions, until the host polls for them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::message::Body;
+use crate::{Action, Announcement, HostId, Message};
+
+/// Collects a node's actions, and numbers its messages.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub incarnation: u64,
+    pub count: u64,
+    pub age: Duration,
+    pub actions: VecDeque<Action>,
+}
+
+impl Outbox {
+    pub fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn send(&mut self, to: HostId, body: Body) {
+        self.count += 1;
+        let Self { incarnation, count: number, age, .. } = *self;
+        self.act(Action::Send(to, Message { incarnation, number, age, body }));
+    }
+
+    pub fn announce(&mut self, announcement: Announcement) {
+        self.act(Action::Announce(announcement));
+    }
+
+    pub fn notice(&mut self, text: String) {
+        self.announce(Announcement::Notice(text));
+    }
+
+    /// A number that no host has used before, as surely as incarnations are random.
+    pub fn unique(&mut self) -> u64 {
+        self.count += 1;
+        self.incarnation.wrapping_add(self.count)
+    }
+}
