@@ -12,14 +12,12 @@ mod sharing;
 mod sizing;
 mod speeds;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use evening::Evening;
-pub use sharing::Sharing;
+pub use sharing::{Placement, Sharing};
 use sizing::Sizing;
-use warpsim_engine::{HostId, Load};
-use warpsim_model::Segment;
+use warpsim_engine::Load;
 
 /// What a checkpoint is taken to cost before one has been timed: in any case, and for each unit of a host's weight.
 const CHECKPOINT_GUESS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_nanos(300));
@@ -27,16 +25,6 @@ const CHECKPOINT_GUESS: (Duration, Duration) = (Duration::from_millis(200), Dura
 const MISFIT: f64 = 3.0;
 /// Each move doubles the price of the next, up to so many times. A load that has shifted once tends to go on.
 const MOST_DOUBLINGS: u32 = 3;
-
-/// Where an epoch's work is.
-pub struct Placement {
-    /// The model's LPs.
-    pub layout: Arc<[Segment]>,
-    /// The hosts that work, by rank, each with its number of workers.
-    pub working: Vec<(HostId, usize)>,
-    /// How they share it.
-    pub sharing: Arc<Sharing>,
-}
 
 /// A request for a new epoch.
 pub struct Migration {

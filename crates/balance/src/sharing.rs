@@ -1,6 +1,7 @@
 //! What a run has learnt about how to share its work. Each epoch passes it on to the next.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -55,3 +56,13 @@ impl Sharing {
 
 /// The least and the greatest speed that a host is taken to have.
 pub(crate) const SPEEDS: (usize, usize) = (USUAL_SPEED / 3, USUAL_SPEED * 3);
+
+/// Where an epoch's work is.
+pub struct Placement {
+    /// The model's LPs.
+    pub layout: Arc<[Segment]>,
+    /// The hosts that work, by rank, each with its number of workers.
+    pub working: Vec<(HostId, usize)>,
+    /// How they share it.
+    pub sharing: Arc<Sharing>,
+}

@@ -1,16 +1,14 @@
 //! The names of checkpoints and their files, which the recovery protocol and the store have in common.
 
+mod epoch;
 mod rows;
 
+pub use epoch::EpochId;
 pub use rows::{PieceId, PieceLocation, PieceRange, locate_rows};
 use serde::{Deserialize, Serialize};
 pub use warpsim_engine::Owners;
 use warpsim_engine::Totals;
 use warpsim_model::Time;
-
-/// Names an epoch. It is random, so it is unique even among hosts that can't reach each other.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EpochId(pub u64);
 
 /// Names a checkpoint. Two of the same time hold the same state, but may divide it differently among
 /// their files, so the files of different epochs are never mixed.

@@ -109,6 +109,7 @@ mod scenario;
 mod schema;
 mod snapshot;
 mod statistics;
+mod table;
 mod units;
 
 pub use context::{Context, Link};
@@ -117,7 +118,7 @@ use event::{Envelope, Key};
 pub use event::{Event, LpId};
 pub use impossible::Impossible;
 pub use model::{Model, Segment};
-pub use output::{Cell, Column, Output, Summary, Table, TableId};
+pub use output::{Output, Summary};
 pub use packed::Packed;
 pub use portable::Portable;
 pub use prefetch::{prefetch, prefetch_one, touch};
@@ -129,5 +130,6 @@ pub use snapshot::in_bulk;
 pub use statistics::{
     Distribution, Histogram, Intervals, Keyed, Max, Min, RealSum, Series, Set, Statistics, Sum, Total,
 };
+pub use table::{Cell, Column, Table, TableId};
 pub use units::{Bandwidth, Bytes, Time};
 pub use warpsim_derive::Portable;

@@ -19,42 +19,16 @@ mod run;
 mod settings;
 mod sweep;
 mod table;
+mod unreadable;
 
-use std::fmt::Display;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
-use warpsim_model::Time;
 
 use crate::run::{Run, Source};
+pub use crate::run::{Snapshot, TakeSnapshot};
 use crate::sweep::Sweep;
-
-/// A file or a folder that a report can't be made from.
-#[derive(Debug, thiserror::Error)]
-#[error("can't report on {}: {problem}", path.display())]
-pub struct Unreadable {
-    path: PathBuf,
-    problem: String,
-}
-
-impl Unreadable {
-    fn new(path: &Path, problem: impl Display) -> Self {
-        Self { path: path.to_owned(), problem: problem.to_string() }
-    }
-}
-
-/// A run that is not over, as it was at its last commit.
-pub struct Snapshot {
-    /// It covers the events earlier than this.
-    pub time: Time,
-    /// A folder with its `partial.json`, `summary.txt` and tables, or why those can't be made.
-    pub files: Result<PathBuf, String>,
-}
-
-/// Makes the snapshot of the unfinished run in a folder, if it has a commit.
-pub type TakeSnapshot<'a> = &'a dyn Fn(&Path) -> Option<Snapshot>;
+pub use crate::unreadable::Unreadable;
 
 /// All that the page shows.
 #[derive(Serialize)]
@@ -99,18 +73,4 @@ fn name_among(folder: &Path, all: &[PathBuf]) -> String {
     let name = own(folder);
     let is_unique = all.iter().filter(|other| own(other) == name).count() == 1;
     name.filter(|_| is_unique).unwrap_or_else(|| folder.display().to_string())
-}
-
-/// Reads a JSON file, if it is there.
-fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Unreadable> {
-    match fs::read(path) {
-        Ok(bytes) => serde_json::from_slice(&bytes).map(Some).map_err(|error| Unreadable::new(path, error)),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(Unreadable::new(path, error)),
-    }
-}
-
-/// To four significant digits, which is all that a chart shows, and a quarter of the text.
-fn rounded(value: f64) -> f64 {
-    format!("{value:.3e}").parse().unwrap_or(value)
 }

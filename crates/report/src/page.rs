@@ -1,6 +1,6 @@
 //! Puts the style, the scripts and the data into one HTML file.
 
-use crate::Study;
+use serde::Serialize;
 
 const TEMPLATE: &str = include_str!("../web/page.html");
 const STYLE: &str = include_str!("../web/style.css");
@@ -35,7 +35,7 @@ const SCRIPTS: &[&str] = &[
 
 /// Input reaches the page only as JSON in which no `<` is left to end its element. It goes in
 /// last, so that nothing in it can be taken for a placeholder.
-pub fn assemble(study: &Study) -> String {
+pub fn assemble(study: &impl Serialize) -> String {
     let data = serde_json::to_string(study).expect("all keys are strings").replace('<', "\\u003c");
     TEMPLATE
         .replacen("/* style */", STYLE, 1)

@@ -2,17 +2,30 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
+use warpsim_model::Time;
 
 use crate::inventory::{self, Entry};
-use crate::{TakeSnapshot, Unreadable, network, read_json, settings};
+use crate::unreadable::read_json;
+use crate::{Unreadable, network, settings};
 
 const RESULT: &str = "result.json";
 const PARTIAL: &str = "partial.json";
 const DIAGNOSTIC: &str = "diagnostic.json";
+
+/// A run that is not over, as it was at its last commit.
+pub struct Snapshot {
+    /// It covers the events earlier than this.
+    pub time: Time,
+    /// A folder with its `partial.json`, `summary.txt` and tables, or why those can't be made.
+    pub files: Result<PathBuf, String>,
+}
+
+/// Makes the snapshot of the unfinished run in a folder, if it has a commit.
+pub type TakeSnapshot<'a> = &'a dyn Fn(&Path) -> Option<Snapshot>;
 
 /// Where a run is, and what to call it.
 #[derive(Serialize)]

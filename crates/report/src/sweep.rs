@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use crate::run::Source;
-use crate::{Unreadable, read_json};
+use crate::unreadable::{Unreadable, read_json};
 
 #[derive(Deserialize)]
 pub struct Sweep {

@@ -2,8 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -46,16 +45,6 @@ pub enum DialError {
     /// The connection was accepted, and then fell silent or broke.
     #[error("{0}")]
     Other(#[from] io::Error),
-}
-
-/// Where a peer was last found.
-#[derive(Default)]
-pub(crate) struct PeerLocation {
-    pub address: OnceLock<IpAddr>,
-    /// An index into the peer's ports.
-    choice: AtomicUsize,
-    /// When all its ports were last tried in vain.
-    failed_scan: Mutex<Option<Instant>>,
 }
 
 impl Network {

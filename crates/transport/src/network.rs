@@ -1,8 +1,10 @@
 //! What a host needs both to dial (`dial.rs`) and to listen (`listen.rs`).
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Instant;
 
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -10,7 +12,6 @@ use tokio::net::TcpSocket;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use warpsim_engine::HostId;
 
-use crate::dial::PeerLocation;
 use crate::handshake::Hello;
 use crate::link::Counters;
 use crate::{Channel, Credentials, Hosts, Identity, Interface};
@@ -27,6 +28,16 @@ pub struct Network {
     pub(crate) round_trip_us: AtomicU64,
     interface: Interface,
     identity: Identity,
+}
+
+/// Where a peer was last found.
+#[derive(Default)]
+pub(crate) struct PeerLocation {
+    pub address: OnceLock<IpAddr>,
+    /// An index into the peer's ports.
+    pub choice: AtomicUsize,
+    /// When all its ports were last tried in vain.
+    pub failed_scan: Mutex<Option<Instant>>,
 }
 
 impl Network {

@@ -16,11 +16,12 @@ pub use crate::context::{Call, context, has_tally_panicked};
 pub use crate::credits::{count_early, deliver, recall};
 pub use crate::event::copy_fresh;
 pub use crate::event::{Envelope, Key};
-pub use crate::output::{ColumnKind, Shares};
+pub use crate::output::Shares;
 pub use crate::prefetch::prefetch_end;
 pub use crate::prefetch::prefetch_head;
 pub use crate::rows::{Rows, TableSize};
 pub use crate::statistics::Sealed;
+pub use crate::table::ColumnKind;
 
 /// Saving an LP's state for a rollback.
 pub mod snapshot {

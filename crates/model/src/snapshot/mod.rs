@@ -3,42 +3,17 @@
 //! A snapshot never leaves its machine, so it is made for speed. Numbers have a fixed width, and a list that the
 //! model marks with [`in_bulk`] is copied as it lies in memory.
 
+mod error;
 mod reader;
 mod writer;
 
 use std::cell::Cell;
-use std::fmt;
 
+pub use error::Error;
 use reader::Reader;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use writer::Writer;
-
-/// Why a state can't be saved, or does not come back.
-#[derive(Debug)]
-#[expect(clippy::box_collection, reason = "a result of one word is returned in a register")]
-pub struct Error(Box<String>);
-
-impl fmt::Display for Error {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl std::error::Error for Error {}
-
-impl serde::ser::Error for Error {
-    #[cold]
-    fn custom<T: fmt::Display>(message: T) -> Self {
-        Self(Box::new(message.to_string()))
-    }
-}
-
-impl serde::de::Error for Error {
-    fn custom<T: fmt::Display>(message: T) -> Self {
-        serde::ser::Error::custom(message)
-    }
-}
 
 thread_local! {
     /// Whether serde is at work on a snapshot. It has no way to tell one binary format from another.

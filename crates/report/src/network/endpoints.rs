@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::ranking;
+use super::figures::ranking;
 use crate::Unreadable;
 use crate::table::Table;
 

@@ -3,11 +3,25 @@
 
 use serde::Serialize;
 
-use super::links::Link;
-use crate::rounded;
+use super::figures::rounded;
 
 /// The most cells across and down, so that each is a few pixels on a laptop.
 const MOST: [usize; 2] = [256, 96];
+
+/// One direction of a link, out of a router.
+#[derive(Clone, Default, Serialize)]
+pub struct Link {
+    pub router: usize,
+    pub port: usize,
+    pub kind: &'static str,
+    /// A router, or an endpoint if that is the kind.
+    pub to: usize,
+    pub utilisation: f64,
+    pub stalls: f64,
+    pub peak_queue_bytes: f64,
+    /// Whether it was ever down.
+    pub failed: bool,
+}
 
 /// What a map's axes mean.
 #[derive(Clone, Default, Serialize)]

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::figures::rounded;
+use crate::Unreadable;
 use crate::table::Table;
-use crate::{Unreadable, rounded};
 
 /// The most bars in a body, and the narrowest: several of the table's bins, or they would show through.
 const BARS: f64 = 64.0;

@@ -4,30 +4,15 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
+use super::figures::{ranking, rounded};
 use super::floor_plan::FloorPlan;
-use super::heat_map::{HeatMap, Layout};
-use super::ranking;
+use super::heat_map::{HeatMap, Layout, Link};
+use crate::Unreadable;
 use crate::table::Table;
-use crate::{Unreadable, rounded};
 
 const KINDS: [&str; 3] = ["endpoint", "local", "global"];
 /// The points of a spread.
 const POINTS: usize = 200;
-
-/// One direction of a link, out of a router.
-#[derive(Clone, Default, Serialize)]
-pub struct Link {
-    pub router: usize,
-    pub port: usize,
-    pub kind: &'static str,
-    /// A router, or an endpoint if that is the kind.
-    pub to: usize,
-    pub utilisation: f64,
-    pub stalls: f64,
-    pub peak_queue_bytes: f64,
-    /// Whether it was ever down.
-    pub failed: bool,
-}
 
 pub fn read(links: &Table, outages: &Table) -> Result<Vec<Link>, Unreadable> {
     let outages = outages.numbers(["router", "port"])?;

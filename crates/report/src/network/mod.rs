@@ -2,6 +2,7 @@
 
 mod defaults;
 mod endpoints;
+mod figures;
 mod floor_plan;
 mod heat_map;
 mod latency;
@@ -21,9 +22,6 @@ use crate::Unreadable;
 use crate::table::Table;
 
 pub const MODEL: &str = "network";
-
-/// How many rows a ranking has.
-const RANKED: usize = 10;
 
 /// The cells of each heat map and the points of each time series: for three runs or fewer, and the
 /// least that more runs are cut down to.
@@ -67,14 +65,4 @@ impl Charts {
             endpoints: endpoints::read(&table("endpoints")?)?,
         })
     }
-}
-
-/// The items with the highest scores above zero, highest first. Of equals, the earlier comes first.
-fn ranking<T: Clone>(items: &[T], score: impl Fn(&T) -> f64) -> Vec<T> {
-    let mut best: Vec<&T> = Vec::new();
-    for item in items.iter().filter(|item| score(item) > 0.0) {
-        best.insert(best.partition_point(|other| score(other) >= score(item)), item);
-        best.truncate(RANKED);
-    }
-    best.into_iter().cloned().collect()
 }

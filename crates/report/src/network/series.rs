@@ -3,8 +3,9 @@
 use serde::Serialize;
 use warpsim_model::Time;
 
+use super::figures::rounded;
+use crate::Unreadable;
 use crate::table::Table;
-use crate::{Unreadable, rounded};
 
 /// Equal intervals, from time zero.
 #[derive(Default, Serialize)]

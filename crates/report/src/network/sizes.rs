@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::figures::rounded;
+use crate::Unreadable;
 use crate::table::Table;
-use crate::{Unreadable, rounded};
 
 /// The messages whose sizes round up to one power of two.
 #[derive(Debug, PartialEq, Serialize)]

@@ -1,0 +1,30 @@
+//! The error of a report's input, and the reading of JSON files.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::de::DeserializeOwned;
+
+/// A file or a folder that a report can't be made from.
+#[derive(Debug, thiserror::Error)]
+#[error("can't report on {}: {problem}", path.display())]
+pub struct Unreadable {
+    path: PathBuf,
+    problem: String,
+}
+
+impl Unreadable {
+    pub(crate) fn new(path: &Path, problem: impl Display) -> Self {
+        Self { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+/// Reads a JSON file, if it is there.
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Unreadable> {
+    match fs::read(path) {
+        Ok(bytes) => serde_json::from_slice(&bytes).map(Some).map_err(|error| Unreadable::new(path, error)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Unreadable::new(path, error)),
+    }
+}
