@@ -13,7 +13,7 @@ use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::Store;
 use warpsim_transport::{Network, PendingLinks};
 
-use crate::results::{HostResult, Outcome};
+use crate::outcome::{HostResult, Outcome};
 use crate::{Error, Publication, Settings};
 
 /// Something for the user to see.

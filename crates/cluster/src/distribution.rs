@@ -6,29 +6,18 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use warpsim_recovery::{HostId, Input, Plan};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
 use crate::transfer::{self, Failure};
-use crate::{Error, Installation, Publication, Status};
+use crate::{Completion, Error, Installation, Publication, Status};
 
 /// How many hosts get the files, however large.
 const KEEPERS: usize = 3;
 /// As many more get them as can for this many bytes.
 const TABLE_BUDGET: u64 = 8 << 20;
-
-/// What every host is told of a run that is over.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Completion {
-    /// The hosts that have all the files, or are fetching them. The first has them.
-    pub keepers: Vec<HostId>,
-    /// All the files but the tables.
-    pub summary: Publication,
-    table_bytes: u64,
-}
 
 /// Publishes here with `write`, and then lets the protocol tell all hosts.
 pub(crate) async fn publish(
@@ -69,15 +58,6 @@ pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) -
 }
 
 impl Completion {
-    /// Reads the bytes of an [`Ending::Published`](warpsim_recovery::Ending::Published).
-    pub fn from_bytes(bytes: &[u8]) -> std::io::Result<Self> {
-        postcard::from_bytes(bytes).map_err(std::io::Error::other)
-    }
-
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("it is plain data")
-    }
-
     /// How many hosts are to have the files. They are the first, since users look on host 0.
     fn quota(&self) -> usize {
         KEEPERS + (TABLE_BUDGET / self.table_bytes.max(1)) as usize

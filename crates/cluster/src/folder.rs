@@ -20,10 +20,11 @@ use warpsim_recovery::HostId;
 use warpsim_store::Store;
 use warpsim_transport::Hosts;
 
-use crate::{Completion, Error, etcd, write_atomically};
+use crate::{Completion, Error, write_atomically};
 
 const MACHINE: &str = "machine";
 const COMPLETION: &str = "completion";
+pub(crate) const ETCD_DATA: &str = "etcd";
 
 /// How long a lock's holder gets to die, since a run may be started right after one was killed.
 const DYING_TIME: Duration = Duration::from_secs(3);
@@ -123,7 +124,7 @@ impl Folder {
                 && idle.try_lock().is_ok()
             {
                 _ = Store::move_files(&folder.join(job), &mine);
-                _ = fs::remove_dir_all(folder.join(etcd::DATA));
+                _ = fs::remove_dir_all(folder.join(ETCD_DATA));
             }
         }
         _ = fs::write(self.path.join(MACHINE), name_of(me).unwrap_or(""));

@@ -17,7 +17,7 @@ use crate::results::Collector;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
 };
-use crate::{completion, disk_probe, disk_queue};
+use crate::{disk_probe, disk_queue, distribution};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -123,7 +123,7 @@ impl Host {
             events,
         });
         let published =
-            Publication::is_in(&settings.out).then(|| completion::show_published(&context)).transpose()?;
+            Publication::is_in(&settings.out).then(|| distribution::show_published(&context)).transpose()?;
         let remembered = listener.as_ref().and_then(|listener| listener.etcd.recall());
         Ok(Supervisor {
             node: match published.clone() {
@@ -176,7 +176,7 @@ impl Supervisor {
                 && look.as_ref().is_none_or(JoinHandle::is_finished)
             {
                 looked = Instant::now();
-                look = Some(completion::look_for_result(
+                look = Some(distribution::look_for_result(
                     self.context.clone(),
                     self.host.place.completion.clone(),
                 ));
@@ -212,7 +212,7 @@ impl Supervisor {
                 if let Some(statistics) = self.collector.take(epoch).filter(|_| !self.is_publishing) {
                     let (plan, publisher) = (statistics.plan.clone(), self.host.publisher.clone());
                     let write = move || publisher(outcome, statistics);
-                    self.context.spawn(completion::publish(self.context.clone(), plan, write));
+                    self.context.spawn(distribution::publish(self.context.clone(), plan, write));
                     self.is_publishing = true;
                 }
             }

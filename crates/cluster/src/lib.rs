@@ -5,15 +5,18 @@
 //! that heartbeats keep going whatever else is stuck.
 
 mod bulk;
+mod bulk_server;
 mod completion;
 mod context;
 mod disk_probe;
 mod disk_queue;
+mod distribution;
 mod epoch_task;
 mod etcd;
 mod folder;
 mod host;
 mod installation;
+mod outcome;
 mod peers;
 mod publication;
 mod replication;
@@ -29,8 +32,8 @@ pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
 pub use host::{Host, StopHandle};
 pub use installation::{Installation, TableChunks};
+pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use publication::{Publication, draft_of, write_atomically, write_atomically_with};
-pub use results::{Outcome, Publisher, RunStatistics};
 pub use settings::{Place, Settings};
 pub use tether::tether;
 

@@ -11,7 +11,7 @@ use warpsim_transport::{BindError, Channel, Credentials, Delivery, DialError, Me
 
 use crate::context::{Context, Event};
 use crate::etcd::Etcd;
-use crate::{Error, Place, Settings, bulk};
+use crate::{Error, Place, Settings, bulk_server};
 
 pub(crate) struct Peers {
     messenger: Arc<Messenger<Message>>,
@@ -67,7 +67,7 @@ impl Listener {
         tokio::spawn(network.serve(port, move |from, channel, link| match channel {
             Channel::Control => messages.accept(from, link),
             Channel::Events(epoch) => context.pending_links.accept(epoch, from, link),
-            Channel::Bulk => _ = tokio::spawn(bulk::serve(context.clone(), from, link)),
+            Channel::Bulk => _ = tokio::spawn(bulk_server::serve(context.clone(), from, link)),
         }));
         Peers { messenger, etcd }
     }

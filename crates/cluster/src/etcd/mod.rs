@@ -18,10 +18,10 @@ use warpsim_recovery::{Action, EtcdCluster, EtcdMode, Input, timeouts};
 use warpsim_transport::{Credentials, Hosts};
 
 use crate::context::Context;
+use crate::folder::ETCD_DATA;
 use crate::{Error, Settings, write_atomically};
 
-/// In a host's folder: its member's data; the etcd that the run has; and the hosts for which both are meant.
-pub(crate) const DATA: &str = "etcd";
+/// In a host's folder: the etcd that the run has, and a hash of the hosts file for which that holds.
 const CLUSTER: &str = "etcd.json";
 const HOSTS: &str = "etcd.hosts";
 
@@ -54,11 +54,11 @@ impl Etcd {
             _ = write_atomically(folder, HOSTS, fingerprint.as_bytes());
         }
         // No member starts twice, so the data of one that was killed with its host are of no use.
-        _ = fs::remove_dir_all(folder.join(DATA));
+        _ = fs::remove_dir_all(folder.join(ETCD_DATA));
         let client = Arc::new(Client::new(settings, hosts, &credentials)?);
         let runner = site
             .is_empty()
-            .then(|| MemberRunner::new(hosts, address, credentials, folder.join(DATA)))
+            .then(|| MemberRunner::new(hosts, address, credentials, folder.join(ETCD_DATA)))
             .transpose()?;
         let mode = runner.as_ref().map_or(EtcdMode::Site, |runner| EtcdMode::Own(runner.ports));
         Ok(Self { mode, client, folder: folder.into(), runner })

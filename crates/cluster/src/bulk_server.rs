@@ -1,0 +1,46 @@
+//! Answers the [bulk requests](crate::bulk) of other hosts.
+
+use std::io;
+use std::sync::Arc;
+
+use warpsim_recovery::{Failure, HostId};
+use warpsim_store::DataFile;
+use warpsim_transport::Link;
+
+use crate::bulk::Request;
+use crate::context::{Context, Event, offload};
+use crate::{replication, transfer};
+
+pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
+    let garbled = |error: &dyn ToString| {
+        Failure::Transient(format!("what it was sent is garbled: {}", error.to_string()))
+    };
+    let (request, payload) = match link.receive_value().await? {
+        Request::Publication => return transfer::send(link, &context.settings.out).await,
+        request => (request, link.receive().await?),
+    };
+    let answer = async {
+        match request {
+            Request::Put(id) => {
+                let file = offload(move || DataFile::check(id, payload.into()))
+                    .await
+                    .map_err(|error| garbled(&error))?;
+                replication::put(&context, &context.disk, &file).await.map(|()| None)
+            }
+            Request::Get(id, lps) => {
+                let file = replication::get(&context, &context.disk, id).await?;
+                let excerpt = offload(move || lps.map_or(Ok(file.clone()), |lps| file.excerpt(&lps)));
+                excerpt.await.map(Some).map_err(|error| garbled(&error))
+            }
+            Request::HostResult(epoch) => {
+                let result = postcard::from_bytes(&payload).map_err(|error| garbled(&error))?;
+                context.raise(Event::HostResult(epoch, from, result));
+                Ok(None)
+            }
+            Request::Publication => unreachable!("it has no payload"),
+        }
+    };
+    let answer: Result<Option<DataFile>, _> = answer.await;
+    link.send_value(&answer.as_ref().map(drop)).await?;
+    link.send(answer.iter().flatten().next().map_or(&[], |file| file.bytes())).await
+}
