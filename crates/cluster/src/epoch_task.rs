@@ -326,7 +326,7 @@ async fn store_checkpoints(
 }
 
 fn diagnose(context: &Context, plan: &Plan, failure: ProcessFailure) -> Failure {
-    let why = failure.explain(&*context.simulation);
+    let why = failure.explain(|call| context.simulation.describe_call(call));
     match failure {
         ProcessFailure::Interfered(_) => Failure::Killed(why),
         ProcessFailure::OutOfMemory(Some(call)) if plan.cautious_until.is_none() => {

@@ -16,6 +16,10 @@ use warpsim_model::kernel::Rows;
 use crate::waiting::CorePolicy;
 use crate::{Job, PausePoint, Progress, WorkerResult, WorkerStats};
 
+/// The argument with which the program is started to make a host's workers. It should then call
+/// [`Template::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
+pub const WORKER_COMMAND: &str = "worker";
+
 const LARGEST_BUFFER: usize = 256 << 10;
 
 /// What all of a host's workers are told when they start. Each is then sent its part of the checkpoint, if any.

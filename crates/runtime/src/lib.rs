@@ -32,6 +32,7 @@ mod worker;
 mod worker_stats;
 
 pub use compiled::{CompiledFiles, Location as CompiledLocation};
+pub use control::WORKER_COMMAND;
 pub use job::Job;
 pub use memory::{
     Allocator, MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, catch_failed_threads, on_out_of_memory,
@@ -47,5 +48,5 @@ pub use starvation::Starvation;
 pub use time_breakdown::TimeBreakdown;
 pub use usage::Usage;
 pub use watchdog::{Watchdog, WatchdogLimits};
-pub use worker::{Template, WORKER_COMMAND};
+pub use worker::Template;
 pub use worker_stats::WorkerStats;

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::{fs, io, panic};
 
+use crate::procfs::field;
 use crate::shared::heap::SharedOrSystem;
 
 /// What a user is told to do when memory has run out.
@@ -151,13 +152,6 @@ fn headroom_in_groups(groups: &str, root: &Path) -> Option<u64> {
         Path::new(group).ancestors().filter_map(of_group).min()
     };
     groups.lines().filter_map(of_line).min()
-}
-
-/// The number after `name`, in a file that has a name and a number on each line.
-pub(crate) fn field(file: impl AsRef<Path>, name: &str) -> Option<u64> {
-    let text = fs::read_to_string(file).ok()?;
-    let line = text.lines().find(|line| line.split_whitespace().next() == Some(name))?;
-    line.split_whitespace().nth(1)?.parse().ok()
 }
 
 #[cfg(test)]

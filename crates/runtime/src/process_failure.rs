@@ -11,7 +11,7 @@ use warpsim_engine::Diagnostic;
 use warpsim_engine::current_event::Call;
 use warpsim_model::Time;
 
-use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, Simulation};
+use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
 
 /// What is wrong with a worker, or with a sequential run.
 #[derive(Debug)]
@@ -51,9 +51,9 @@ impl ProcessFailure {
         }
     }
 
-    /// What the user is told, should the run stop for this reason.
-    pub fn explain(&self, simulation: &dyn Simulation) -> String {
-        let name = |call: &Call| simulation.describe_call(*call);
+    /// What the user is told, should the run stop for this reason. `describe` names a call of a handler.
+    pub fn explain(&self, describe: impl Fn(Call) -> String) -> String {
+        let name = |call: &Call| describe(*call);
         match self {
             Self::Interfered(why) | Self::Crashed(why) => why.clone(),
             Self::OutOfMemory(call) => {

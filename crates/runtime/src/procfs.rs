@@ -1,6 +1,7 @@
 //! Reading the kernel's accounts of a process.
 
 use std::fmt::Display;
+use std::path::Path;
 use std::time::Duration;
 
 /// A process's `stat` file, from its third field on.
@@ -65,4 +66,11 @@ pub(crate) fn ran_and_waited(pids: &[u32]) -> Option<(Duration, Duration)> {
             parse_schedstat(&std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?)?;
         Some((sums.0 + ran, sums.1 + waited))
     })
+}
+
+/// The number after `name`, in a file that has a name and a number on each line.
+pub(crate) fn field(file: impl AsRef<Path>, name: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(file).ok()?;
+    let line = text.lines().find(|line| line.split_whitespace().next() == Some(name))?;
+    line.split_whitespace().nth(1)?.parse().ok()
 }

@@ -24,10 +24,6 @@ use crate::{
     threads,
 };
 
-/// The argument with which the program is started to make a host's workers. It should then call
-/// [`Template::receive`], build the job's model, and call [`Simulation::work`](crate::Simulation::work).
-pub const WORKER_COMMAND: &str = "worker";
-
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 const CHECK_PAUSE_POINT_EVERY: Duration = Duration::from_millis(2);
 /// Rows go to the host once they have this many cells. Such a batch fits in the socket's buffer, so the

@@ -1,11 +1,11 @@
-//! The commands and their flags.
+//! The flags of `run`, `host` and `verify`.
 
 use std::path::{self, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, Parser};
 use warpsim_cluster::Settings;
 use warpsim_engine::worker::{Optimism, Options};
 use warpsim_model::{Bytes, Time};
@@ -14,87 +14,11 @@ use warpsim_runtime::{PausePoint, WatchdogLimits};
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
-use crate::scenario::{Override, Scenario};
+use crate::scenario::{Scenario, Source};
 
 const HANDLER_LIMIT: &str = "10s";
-const FIRST_STEPS: &str =
-    "To begin, `run` a scenario from the examples folder. `schema --markdown` lists every key.";
 
-/// An optimistic parallel discrete-event simulator for interconnects.
-///
-/// Exit status: 0 a result was published, or --until was reached; 2 bad input; 3 the model reached an
-/// impossible state; 1 anything else.
 #[derive(Parser)]
-#[command(version, after_help = FIRST_STEPS)]
-pub(crate) struct Arguments {
-    #[command(subcommand)]
-    pub command: Command,
-}
-
-#[derive(Subcommand)]
-pub(crate) enum Command {
-    /// Run a scenario, or resume its run from the last checkpoint
-    Run(Run),
-    /// Be one machine's part of a run, for those who start hosts by their own means
-    ///
-    /// Start one for each line of the hosts file, in any order. They need the same secret: the text in
-    /// WARPSIM_SECRET (22 random characters or more), or else in FILE.secret, which is made on first use from
-    /// ~/.warpsim/secret.
-    Host(Host),
-    /// Run every combination of some values, side by side, and make one table of the results
-    ///
-    /// Run it again, with more values if you like, and it does only what is left.
-    Sweep(crate::sweep::Flags),
-    /// Find the load at which the first traffic entry saturates the network
-    Saturate(crate::sweep::saturate::Flags),
-    /// Replay a run sequentially, and compare every checkpoint's digest, the result and the tables
-    Verify(Verify),
-    /// Replay a run, and say which links held its messages up, or which events led to its impossible state
-    Explain(crate::explain::Arguments),
-    /// Validate a scenario and print its size, without running it
-    Check(crate::check::Arguments),
-    /// Print the keys that a scenario may have, as a JSON Schema for editors or as a page to read
-    Schema(crate::scenario::schema::Arguments),
-    /// Draw runs or sweeps, side by side, on one page that opens offline: report.html in the first DIR
-    Report {
-        /// The folders of runs, or of sweeps
-        #[arg(required = true, value_name = "DIR")]
-        folders: Vec<PathBuf>,
-    },
-    /// Be one of a run's worker processes
-    #[command(name = warpsim_runtime::WORKER_COMMAND, hide = true)]
-    Worker,
-}
-
-/// Where a scenario comes from.
-#[derive(Args)]
-pub(crate) struct Source {
-    /// The scenario's TOML file
-    pub scenario: PathBuf,
-
-    /// Override a scenario value: --set seed=7, --set traffic.0.load=0.6
-    #[arg(long = "set", value_name = "KEY=VALUE")]
-    pub overrides: Vec<Override>,
-
-    /// Only warn if --set names a key that does not apply to this scenario, as a sweep always does
-    #[arg(long)]
-    pub lenient: bool,
-}
-
-impl Source {
-    /// The file's name, without its extension.
-    pub fn name(&self) -> String {
-        self.scenario.file_stem().unwrap_or_default().to_string_lossy().into_owned()
-    }
-
-    /// The same with further overrides, which need not all apply.
-    pub fn with(&self, more: impl IntoIterator<Item = Override>) -> Self {
-        let overrides = self.overrides.iter().cloned().chain(more).collect();
-        Self { scenario: self.scenario.clone(), overrides, lenient: true }
-    }
-}
-
-#[derive(Args)]
 pub(crate) struct Run {
     #[command(flatten)]
     pub work: Work,

@@ -5,11 +5,10 @@ use serde_json::{Value, json};
 use warpsim_engine::{Scaling, count_lps};
 use warpsim_model::Time;
 
-use crate::arguments::Source;
 use crate::display;
 use crate::failure::Failure;
 use crate::outcome::Warning;
-use crate::scenario::{Finding, ModelKind, Scenario, memory};
+use crate::scenario::{Finding, ModelKind, Scenario, Source, memory};
 
 /// What an event of the main job costs one core of a recent server, with its share of waiting and checkpoints.
 const SECONDS_AN_EVENT: f64 = 95e-9;

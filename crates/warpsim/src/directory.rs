@@ -15,6 +15,7 @@ use crate::scenario::settings;
 
 const JOB: &str = "job.json";
 pub(crate) const TABLES: &str = "tables";
+pub(crate) const PARTIAL: &str = "partial.json";
 /// Lists the runs in a sweep's folder.
 pub(crate) const SWEEP: &str = "sweep.json";
 /// What runs and sweeps leave in their folders.
@@ -24,7 +25,7 @@ const OUTPUT: &[&str] = &[
     SWEEP,
     "result.json",
     "diagnostic.json",
-    "partial.json",
+    PARTIAL,
     "run.json",
     "summary.txt",
     "report.html",

@@ -35,6 +35,13 @@ pub(crate) fn warn(line: &str) {
     let _ = writeln!(io::stderr(), "{line}");
 }
 
+/// Tells the user of a failure, and returns the exit status.
+pub(crate) fn report(failure: Failure) -> u8 {
+    let (status, message) = failure.into_exit();
+    warn(&message);
+    status
+}
+
 /// A host or a worker, as the `started` line lists them.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct Process {

@@ -32,9 +32,9 @@ impl Failure {
         Self::Impossible(Box::new(diagnostic))
     }
 
-    /// Tells the user, and gives the exit status.
-    pub fn report(self) -> u8 {
-        let (status, message) = match self {
+    /// The exit status, and what to tell the user.
+    pub fn into_exit(self) -> (u8, String) {
+        match self {
             Self::BadInput(report) => (2, format!("{report:?}")),
             Self::Other(report) => (1, format!("{report:?}")),
             Self::Bugs(text) => (3, text),
@@ -45,9 +45,7 @@ impl Failure {
                 let heading = "The design reached an impossible state, and not through speculation. There is no result.";
                 (3, explain(heading, &diagnostic))
             }
-        };
-        crate::display::warn(&message);
-        status
+        }
     }
 }
 

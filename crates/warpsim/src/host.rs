@@ -21,16 +21,13 @@ use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
-use crate::{arguments, directory, launch, publish};
+use crate::{arguments, directory, publish};
 
 /// How often signals are looked for.
 const TICK: Duration = Duration::from_millis(20);
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, work) = (Instant::now(), HostId(arguments.index), &arguments.work);
-    if work.source.scenario == Path::new(launch::FROM_STDIN) {
-        return launch::run_host(me, models);
-    }
     let scenario = Scenario::load(&work.source, models)?;
     let hosts = read_hosts(&arguments.hosts)?;
     if me.index() >= hosts.0.len() {

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod check;
+mod commands;
 mod directory;
 mod display;
 mod explain;
@@ -28,12 +29,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use arguments::{Arguments, Command};
 use clap::Parser;
+use commands::{Arguments, Command};
 use failure::{Failure, While};
 pub use scenario::ModelKind;
 use scenario::Scenario;
 use warpsim_model::Bytes;
+use warpsim_recovery::HostId;
 use warpsim_runtime::{Simulation, Template};
 
 #[cfg(feature = "allocator")]
@@ -53,6 +55,9 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
 fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
     let outcome = match command {
         Command::Run(arguments) => run::run(&arguments, models),
+        Command::Host(arguments) if launch::has_launched(&arguments) => {
+            launch::run_host(HostId(arguments.index), models)
+        }
         Command::Host(arguments) => host::command(&arguments, models),
         Command::Sweep(flags) => sweep::command(&flags, models),
         Command::Saturate(flags) => sweep::saturate::command(&flags, models),
@@ -63,7 +68,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Report { folders } => report::report(&folders, models),
         Command::Worker => work(models),
     };
-    outcome.map_or_else(Failure::report, |()| 0).into()
+    outcome.map_or_else(display::report, |()| 0).into()
 }
 
 /// Reads what follows `warpsim check`, for those who drive a model themselves. Returns the model and

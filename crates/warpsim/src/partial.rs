@@ -16,11 +16,10 @@ use warpsim_model::kernel::Rows;
 use warpsim_runtime::{Conclusion, Simulation, Verdict};
 use warpsim_store::{DataFile, FileId};
 
+use crate::directory::{self, PARTIAL};
 use crate::display::Display;
+use crate::publish;
 use crate::records::Stores;
-use crate::{directory, publish};
-
-pub(crate) const PARTIAL: &str = "partial.json";
 
 /// The ledger of one of a checkpoint's files, with what its LPs know.
 #[derive(Serialize, Deserialize)]

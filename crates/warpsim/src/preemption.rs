@@ -85,6 +85,14 @@ impl StopSignals {
         self.interrupts.load(Relaxed) >= 2
     }
 
+    /// Puts a Slurm job back in the queue, if it has stopped because its time was nearly up. Slurm itself requeues a
+    /// job that it has pre-empted, and one that was cancelled must stay so.
+    pub fn requeue_if_warned(&self) {
+        if self.strongest() == Some(StopSignal::Warning) {
+            slurm::requeue();
+        }
+    }
+
     /// Counts a signal as received, because other processes of the run have received it.
     pub fn record(&self, signal: StopSignal) {
         self.received[signal as usize].store(true, Relaxed);

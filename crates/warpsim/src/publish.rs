@@ -13,9 +13,8 @@ use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
-use crate::directory::{TABLES, pretty, write};
+use crate::directory::{PARTIAL, TABLES, pretty, write};
 use crate::failure::{Failure, While};
-use crate::partial::PARTIAL;
 use crate::spending::Spending;
 use crate::tables;
 

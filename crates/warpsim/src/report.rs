@@ -11,9 +11,9 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::Simulation;
 use warpsim_store::FileId;
 
-use crate::directory::TABLES;
+use crate::directory::{PARTIAL, TABLES};
 use crate::failure::{Failure, While};
-use crate::partial::{self, PARTIAL, Part, Parts};
+use crate::partial::{self, Part, Parts};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
 use crate::{directory, display, tables};

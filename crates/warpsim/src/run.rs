@@ -10,7 +10,7 @@ use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::preemption::{StopSignals, explain_interrupt};
 use crate::scenario::{ModelKind, Scenario};
-use crate::slurm::{self, Allocation};
+use crate::slurm::Allocation;
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
@@ -23,7 +23,7 @@ pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<()
     };
     let outcome = run_in_folder(arguments, models, signals.clone());
     if arguments.requeue && matches!(outcome, Err(Failure::Other(_))) {
-        slurm::requeue_if_warned(&signals);
+        signals.requeue_if_warned();
     }
     outcome
 }

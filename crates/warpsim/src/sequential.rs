@@ -14,7 +14,7 @@ use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
-use crate::display::{Display, Process};
+use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::publish::{self, Account};
 use crate::scenario::Scenario;
@@ -77,8 +77,9 @@ pub(crate) fn run(
 
 /// Has the process exit with status 1 and advice, if a handler does not return or memory runs out.
 pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -> Result<(), Failure> {
-    let report =
-        move |failure: ProcessFailure| Failure::Other(miette!("{}", failure.explain(&*simulation))).report();
+    let report = move |failure: ProcessFailure| {
+        display::report(Failure::Other(miette!("{}", failure.explain(|call| simulation.describe_call(call)))))
+    };
     warpsim_runtime::watch_this_thread(limit, report).while_("starting to watch handlers")
 }
 

@@ -8,7 +8,6 @@ use warpsim_model::Bytes;
 
 use crate::display;
 use crate::failure::{Failure, While};
-use crate::preemption::{StopSignal, StopSignals};
 
 const NODE_LIST: &str = "SLURM_JOB_NODELIST";
 /// Step numbers from here on name the batch script, `salloc`'s shell and the like.
@@ -124,15 +123,12 @@ pub(crate) fn count_tasks() -> usize {
     ["SLURM_ARRAY_TASK_COUNT", "SLURM_STEP_NUM_TASKS"].map(|name| number(name).unwrap_or(1)).iter().product()
 }
 
-/// Puts the job back in the queue, if it has stopped because its time was nearly up. Slurm sees to a
-/// job that it has pre-empted, and one that was cancelled must stay so.
-pub(crate) fn requeue_if_warned(signals: &StopSignals) {
+/// Puts the job back in the queue.
+pub(crate) fn requeue() {
     // One task of an array has the whole array's number for its own.
     let task =
         env::var("SLURM_ARRAY_JOB_ID").and_then(|array| Ok(array + "_" + &env::var("SLURM_ARRAY_TASK_ID")?));
-    if let (Some(StopSignal::Warning), Ok(job)) =
-        (signals.strongest(), task.or_else(|_| env::var("SLURM_JOB_ID")))
-    {
+    if let Ok(job) = task.or_else(|_| env::var("SLURM_JOB_ID")) {
         display::warn(&format!("requeueing job {job}"));
         if let Err(why) = scontrol(&["requeue", &job]) {
             display::warn(&why);

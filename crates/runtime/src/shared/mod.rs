@@ -10,6 +10,7 @@ mod granules;
 pub(crate) mod heap;
 mod mapping;
 mod ring;
+mod word;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,9 +22,8 @@ pub(crate) use heap::SharedHeap;
 use mapping::Mapping;
 pub(crate) use ring::Ring;
 use warpsim_engine::current_event::CurrentEvent;
+use word::LINE;
 
-/// Words in a pair of cache lines, which is what processors fetch together.
-const LINE: usize = 16;
 /// What all of a host's rings may take.
 const RING_BUDGET: usize = 16 << 20;
 /// The longest message in a ring.
@@ -167,44 +167,6 @@ fn ring_words(channels: usize) -> usize {
     let bytes = (RING_BUDGET / (channels + 1)).clamp(8 * CHUNK_BYTES, 4 << 20);
     ring::HEADER + (1 << (bytes / 8).ilog2())
 }
-
-/// An atomic word. Rings are generic over it so that `loom` can test them.
-pub(crate) trait Word {
-    fn load(&self, order: Ordering) -> u64;
-    fn store(&self, value: u64, order: Ordering);
-    fn fetch_add(&self, value: u64, order: Ordering) -> u64;
-    fn fetch_or(&self, value: u64, order: Ordering) -> u64;
-}
-
-macro_rules! word {
-    ($atomic:ty) => {
-        impl Word for $atomic {
-            #[inline]
-            fn load(&self, order: Ordering) -> u64 {
-                self.load(order)
-            }
-
-            #[inline]
-            fn store(&self, value: u64, order: Ordering) {
-                self.store(value, order)
-            }
-
-            #[inline]
-            fn fetch_add(&self, value: u64, order: Ordering) -> u64 {
-                self.fetch_add(value, order)
-            }
-
-            #[inline]
-            fn fetch_or(&self, value: u64, order: Ordering) -> u64 {
-                self.fetch_or(value, order)
-            }
-        }
-    };
-}
-
-word!(AtomicU64);
-#[cfg(test)]
-word!(loom::sync::atomic::AtomicU64);
 
 /// Zeroed words for a `loom` test.
 #[cfg(test)]

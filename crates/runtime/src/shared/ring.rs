@@ -6,7 +6,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use super::{LINE, Word};
+use super::word::{LINE, Word};
 
 /// The words before the data.
 pub(super) const HEADER: usize = 2 * LINE;

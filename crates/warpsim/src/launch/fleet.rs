@@ -2,17 +2,19 @@
 
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 
 use miette::miette;
 use warpsim_recovery::HostId;
 use warpsim_transport::{Host, Hosts};
 
+use crate::arguments;
 use crate::failure::{Failure, While};
 use crate::slurm::Node;
 
 /// Given to `warpsim host` as its scenario, it means that a launcher sends everything through standard input.
-pub(crate) const FROM_STDIN: &str = "-";
+const FROM_STDIN: &str = "-";
 
 /// Hosts that no file gives a port listen here: below the ports that outgoing connections take.
 const PORTS: Range<u16> = 17_000..32_000;
@@ -89,6 +91,11 @@ impl Fleet {
         command.args(["host", FROM_STDIN, "--hosts", FROM_STDIN, "--index", &index]);
         Ok(command)
     }
+}
+
+/// Whether these are the arguments with which a launcher starts its hosts.
+pub(crate) fn has_launched(host: &arguments::Host) -> bool {
+    host.work.source.scenario == Path::new(FROM_STDIN)
 }
 
 /// Makes hosts of names and racks. Their ports start at random, so that they seldom meet another launch's.

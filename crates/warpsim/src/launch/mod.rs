@@ -25,7 +25,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-pub(crate) use fleet::{FROM_STDIN, Fleet};
+pub(crate) use fleet::{Fleet, has_launched};
 pub(crate) use host_side::run_host;
 use miette::miette;
 use outage::OutageTimer;

@@ -7,8 +7,7 @@ use toml::de::{DeTable, DeValue};
 use warpsim_model::Invalid;
 
 use super::ignored::is_within;
-use super::{Finding, Override};
-use crate::arguments::Source;
+use super::{Finding, Override, Source};
 use crate::failure::Failure;
 
 /// A scenario as the user wrote it.

@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use warpsim_model::Time;
 
-use super::plan::Point;
+use super::point::Point;
 use super::scheduler::Resources;
 use crate::directory;
 use crate::failure::{Failure, While};

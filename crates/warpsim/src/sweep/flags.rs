@@ -9,8 +9,9 @@ use miette::miette;
 use warpsim_model::Bytes;
 
 use super::axis::Axis;
-use crate::arguments::{Arguments, Command, Source};
+use crate::arguments::Run;
 use crate::failure::Failure;
+use crate::scenario::Source;
 
 #[derive(Args)]
 pub(crate) struct Flags {
@@ -72,10 +73,10 @@ impl Flags {
     pub fn run_flags(&self) -> Result<Vec<OsString>, Failure> {
         let pace = self.checkpoint_every.iter().map(|wall| format!("--checkpoint-every={wall}").into());
         let flags = Vec::from_iter(pace.chain(self.run_flags.iter().cloned()));
-        let ours = ["warpsim", "run", "scenario", "--json", "--lenient", "--out=folder", "--workers=1"]
-            .map(OsString::from);
-        match Arguments::try_parse_from(ours.iter().chain(&flags)).map(|parsed| parsed.command) {
-            Ok(Command::Run(run))
+        let ours =
+            ["run", "scenario", "--json", "--lenient", "--out=folder", "--workers=1"].map(OsString::from);
+        match Run::try_parse_from(ours.iter().chain(&flags)) {
+            Ok(run)
                 if run.work.source.overrides.is_empty()
                     && run.work.until.is_none()
                     && run.hosts.is_none() =>

@@ -1,5 +1,7 @@
 //! A sweep's table as CSV and as Parquet.
 
+use std::fs::File;
+
 use parquet::basic::Type as Physical;
 use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
@@ -7,8 +9,33 @@ use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::types::Type;
 use serde_json::Value;
 
+use super::plan::Plan;
 use super::table::Table;
+use crate::directory;
+use crate::failure::{Failure, While};
 use crate::tables::field;
+
+impl Table {
+    pub const FILES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
+
+    /// Reads every run's folder, and writes the files.
+    pub fn publish(plan: &Plan) -> Result<Self, Failure> {
+        let doing = format!("writing the table in {}", plan.out.display());
+        // Of several processes, the last to write must also be the last to read.
+        let turn = File::create(plan.out.join(".table")).while_(&doing)?;
+        _ = turn.lock();
+        let table = Self::read(plan);
+        let contents = [
+            csv(&table).while_(&doing)?,
+            parquet(&table).while_(&doing)?,
+            csv(&table.summary(plan)).while_(&doing)?,
+        ];
+        for (name, contents) in Self::FILES.iter().zip(contents) {
+            directory::write(&plan.out, name, contents)?;
+        }
+        Ok(table)
+    }
+}
 
 pub(super) fn text(value: &Value) -> String {
     match value {
@@ -18,7 +45,7 @@ pub(super) fn text(value: &Value) -> String {
     }
 }
 
-pub(super) fn csv(table: &Table) -> csv::Result<Vec<u8>> {
+fn csv(table: &Table) -> csv::Result<Vec<u8>> {
     let (names, mut writer) = (table.columns(), csv::Writer::from_writer(Vec::new()));
     writer.write_record(&names)?;
     for row in &table.rows {
@@ -27,7 +54,7 @@ pub(super) fn csv(table: &Table) -> csv::Result<Vec<u8>> {
     Ok(writer.into_inner().map_err(|error| error.into_error())?)
 }
 
-pub(super) fn parquet(table: &Table) -> Result<Vec<u8>> {
+fn parquet(table: &Table) -> Result<Vec<u8>> {
     let columns =
         Vec::from_iter(table.columns().into_iter().map(|name| (name, narrowest(table.column(name)))));
     let fields = columns.iter().map(|&(name, kind)| field(name, kind));

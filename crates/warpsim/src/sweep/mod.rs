@@ -10,6 +10,7 @@ mod flags;
 mod formats;
 mod overview;
 mod plan;
+mod point;
 mod probe;
 mod progress;
 pub(crate) mod saturate;
@@ -29,7 +30,8 @@ use std::time::Duration;
 use child::ChildRun;
 pub(crate) use flags::Flags;
 use miette::miette;
-use plan::{Plan, Point};
+use plan::Plan;
+use point::Point;
 use progress::Progress;
 use scheduler::{Resources, Scheduler};
 use status::Status;
@@ -93,7 +95,7 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
     let outcome = sweep.conclude(left);
     if flags.requeue && left > 0 {
-        slurm::requeue_if_warned(&signals);
+        signals.requeue_if_warned();
     }
     outcome
 }

@@ -2,29 +2,21 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
 
 use miette::miette;
 use serde_json::{Map, Value, json};
-use warpsim_engine::count_lps;
-use warpsim_model::Bytes;
-use warpsim_runtime::Job;
 
 use super::axis::{Axis, MOST_RUNS, combinations};
 use super::designs::Designs;
 use super::flags::Flags;
+use super::point::{Point, RUNS, short_hash};
 use super::validation;
-use crate::arguments::Source;
+use crate::directory;
 use crate::failure::Failure;
-use crate::scenario::{self, Finding, IgnoredKey, ModelKind, Scenario};
-use crate::{directory, display};
+use crate::scenario::{self, ModelKind, Source};
 
 pub(super) const SEED: &str = "seed";
-const RUNS: &str = "runs";
-/// How much of a job's fingerprint ends its folder's name. The job itself is compared too.
-const HASH_LENGTH: usize = 12;
-const LONGEST_NAME: usize = 80;
 
 pub(super) struct Plan {
     pub out: PathBuf,
@@ -34,24 +26,6 @@ pub(super) struct Plan {
     /// With `--seeds`, how many each point has. The seed is then the last key.
     pub seeds: Option<u16>,
     pub points: Vec<Point>,
-}
-
-/// One combination of values.
-pub(super) struct Point {
-    /// One for each key.
-    pub values: Vec<String>,
-    /// The keys and values, for people.
-    pub label: String,
-    /// Relative to the sweep's.
-    pub folder: PathBuf,
-    pub source: Source,
-    pub job: Job,
-    pub lps: usize,
-    pub footprint: Bytes,
-    pub ignored: Vec<IgnoredKey>,
-    pub warnings: Vec<Finding>,
-    /// A hash of the settings that apply.
-    pub effective: u64,
 }
 
 impl Plan {
@@ -81,7 +55,7 @@ impl Plan {
             let varied = plan.keys.iter().zip(&values).flat_map(|(key, value)| designs.overrides(key, value));
             plan.points.push(Point::new(flags.source.with(varied), &plan.keys, values, models)?);
         }
-        validation::refuse_axes_without_effect(&plan)?;
+        validation::refuse_axes_without_effect(&plan.keys, &plan.points)?;
         let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
         for point in &mut plan.points {
             let hash = short_hash(&point.job);
@@ -92,7 +66,7 @@ impl Plan {
                 point.folder = folder;
             }
         }
-        validation::print_warnings(&plan);
+        validation::print_warnings(&plan.points);
         Ok(plan)
     }
 
@@ -135,42 +109,4 @@ impl Plan {
     pub fn path(&self, point: &Point) -> PathBuf {
         self.out.join(&point.folder)
     }
-}
-
-impl Point {
-    /// The `source` has the `values` applied.
-    pub fn new(
-        source: Source,
-        keys: &[String],
-        values: Vec<String>,
-        models: &[ModelKind],
-    ) -> Result<Self, Failure> {
-        let settings = Vec::from_iter(keys.iter().zip(&values).map(|(key, value)| format!("{key}={value}")));
-        let label = settings.join(" ");
-        let scenario = Scenario::read(&source, models)
-            .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
-            .inspect_err(|_| display::warn(&format!("Nothing was run, because of {label}:")))?;
-
-        let is_plain = |character: char| character.is_ascii_alphanumeric() || character == '.';
-        let words = values.iter().flat_map(|value| value.split(|character| !is_plain(character)));
-        let mut name = Vec::from_iter(words.filter(|word| !word.is_empty())).join("_");
-        name.truncate(LONGEST_NAME);
-        let name = format!("{}-{}", name.trim_start_matches('.'), short_hash(&scenario.job));
-        Ok(Self {
-            folder: [RUNS, &name].iter().collect(),
-            lps: count_lps(&scenario.simulation.layout()) as usize,
-            footprint: scenario.footprint(),
-            warnings: scenario.warnings(),
-            effective: BuildHasherDefault::<DefaultHasher>::new().hash_one(scenario.effective_settings()),
-            ignored: scenario.ignored,
-            job: scenario.job,
-            values,
-            label,
-            source,
-        })
-    }
-}
-
-fn short_hash(job: &Job) -> String {
-    job.fingerprint()[..HASH_LENGTH].to_owned()
 }

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 
 use super::child::ChildRun;
 use super::overview;
-use super::plan::{Plan, Point};
+use super::plan::Plan;
+use super::point::Point;
 use super::status::Status;
 use super::table::Table;
 use crate::display::{print, warn};

@@ -9,16 +9,16 @@ use clap::Args;
 use miette::miette;
 use serde_json::json;
 
-use super::plan::{Plan, Point};
+use super::plan::Plan;
+use super::point::Point;
 use super::probe::{LOAD, Probe, Stream};
 use super::scheduler::{self, Resources, Scheduler};
 use super::status;
 use super::table::Table;
-use crate::arguments::Source;
 use crate::directory;
 use crate::display::print;
 use crate::failure::{Failure, While};
-use crate::scenario::ModelKind;
+use crate::scenario::{ModelKind, Source};
 
 const FILE: &str = "saturation.json";
 /// The search ends when its bounds are this close, and within this share of the upper one too.

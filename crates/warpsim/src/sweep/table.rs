@@ -1,16 +1,14 @@
 //! The table of all results: a row for each run, and a column for each value of `result.json`.
 
 use std::collections::HashSet;
-use std::fs::File;
 
 use serde_json::{Map, Value, json};
 
-use super::formats;
-use super::plan::{Plan, Point};
+use super::plan::Plan;
+use super::point::Point;
 use super::status::Status;
 use super::summary::{Row, summarise};
 use crate::directory;
-use crate::failure::{Failure, While};
 use crate::outcome::Warning;
 
 pub(super) struct Table {
@@ -21,27 +19,12 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub const FILES: [&str; 3] = ["results.csv", "results.parquet", "summary.csv"];
-
-    /// Reads every run's folder, and writes the files.
-    pub fn publish(plan: &Plan) -> Result<Self, Failure> {
-        let doing = format!("writing the table in {}", plan.out.display());
-        // Of several processes, the last to write must also be the last to read.
-        let turn = File::create(plan.out.join(".table")).while_(&doing)?;
-        _ = turn.lock();
+    /// Reads every run's folder.
+    pub fn read(plan: &Plan) -> Self {
         let statuses = Vec::from_iter(plan.points.iter().map(|point| Status::of(&plan.path(point))));
         let rows =
             plan.points.iter().zip(&statuses).map(|(point, status)| row(plan, point, status)).collect();
-        let table = Self { rows, statuses };
-        let contents = [
-            formats::csv(&table).while_(&doing)?,
-            formats::parquet(&table).while_(&doing)?,
-            formats::csv(&table.summary(plan)).while_(&doing)?,
-        ];
-        for (name, contents) in Self::FILES.iter().zip(contents) {
-            directory::write(&plan.out, name, contents)?;
-        }
-        Ok(table)
+        Self { rows, statuses }
     }
 
     /// A row for each point, with its seeds pooled.

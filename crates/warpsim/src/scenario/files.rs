@@ -1,0 +1,82 @@
+//! Reading the files that a user or a scenario names.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use warpsim_model::{Inputs, Invalid, SharedBytes};
+use warpsim_runtime::CompiledFiles;
+
+use super::IgnoredKey;
+
+/// Reads a file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
+fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let kind = std::fs::metadata(path)?.file_type();
+    if kind.is_char_device() || kind.is_block_device() {
+        return Err(io::Error::other("it is a device"));
+    }
+    std::fs::read(path)
+}
+
+/// The same, for one that must be text.
+pub(crate) fn read_text(path: &Path) -> io::Result<String> {
+    let not_text = |_| io::Error::new(io::ErrorKind::InvalidData, "stream did not contain valid UTF-8");
+    String::from_utf8(read_file(path)?).map_err(not_text)
+}
+
+/// The files that a scenario names: those already read, and those in its folder, if it has one.
+#[derive(Default)]
+pub(super) struct Files {
+    pub folder: Option<PathBuf>,
+    pub read: Arc<BTreeMap<String, String>>,
+    pub compiled: CompiledFiles,
+    pub warnings: Vec<Invalid>,
+    pub ignored: Vec<IgnoredKey>,
+}
+
+impl Inputs for Files {
+    fn read(&mut self, path: &str) -> io::Result<String> {
+        self.read_in_place(path).map(Cow::into_owned)
+    }
+
+    fn read_in_place(&mut self, path: &str) -> io::Result<Cow<'_, str>> {
+        if !self.read.contains_key(path) {
+            let folder = self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?;
+            Arc::make_mut(&mut self.read).insert(path.to_owned(), read_text(&folder.join(path))?);
+        }
+        Ok(Cow::Borrowed(&self.read[path]))
+    }
+
+    /// A job holds its files as text, so each byte is kept as the character with that number.
+    fn read_bytes(&mut self, path: &str) -> io::Result<Vec<u8>> {
+        if !self.read.contains_key(path) {
+            let bytes = read_file(&self.folder.as_ref().ok_or(io::ErrorKind::NotFound)?.join(path))?;
+            Arc::make_mut(&mut self.read)
+                .insert(path.to_owned(), bytes.into_iter().map(char::from).collect());
+        }
+        Ok(self.read[path].chars().map(|byte| byte as u8).collect())
+    }
+
+    fn share_compiled(&mut self, key: &str, path: &str, bytes: Vec<u8>) -> SharedBytes {
+        self.compiled.insert(key, path, bytes)
+    }
+
+    fn compiled(&mut self, key: &str) -> io::Result<Option<SharedBytes>> {
+        self.compiled.get(key)
+    }
+
+    fn warn(&mut self, warning: Invalid) {
+        self.warnings.push(warning);
+    }
+
+    fn ignore(&mut self, key: &str, reason: &str) {
+        self.ignored.push(IgnoredKey { key: key.to_owned(), reason: reason.to_owned() });
+    }
+
+    fn was_validated(&self) -> bool {
+        self.folder.is_none()
+    }
+}

@@ -1,0 +1,73 @@
+//! One run of a sweep: its values, its scenario and its folder.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::PathBuf;
+
+use warpsim_engine::count_lps;
+use warpsim_model::Bytes;
+use warpsim_runtime::Job;
+
+use crate::display;
+use crate::failure::Failure;
+use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
+
+pub(super) const RUNS: &str = "runs";
+/// How much of a job's fingerprint ends its folder's name. The job itself is compared too.
+const HASH_LENGTH: usize = 12;
+const LONGEST_NAME: usize = 80;
+
+/// One combination of values.
+pub(super) struct Point {
+    /// One for each key.
+    pub values: Vec<String>,
+    /// The keys and values, for people.
+    pub label: String,
+    /// Relative to the sweep's.
+    pub folder: PathBuf,
+    pub source: Source,
+    pub job: Job,
+    pub lps: usize,
+    pub footprint: Bytes,
+    pub ignored: Vec<IgnoredKey>,
+    pub warnings: Vec<Finding>,
+    /// A hash of the settings that apply.
+    pub effective: u64,
+}
+
+impl Point {
+    /// The `source` has the `values` applied.
+    pub fn new(
+        source: Source,
+        keys: &[String],
+        values: Vec<String>,
+        models: &[ModelKind],
+    ) -> Result<Self, Failure> {
+        let settings = Vec::from_iter(keys.iter().zip(&values).map(|(key, value)| format!("{key}={value}")));
+        let label = settings.join(" ");
+        let scenario = Scenario::read(&source, models)
+            .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
+            .inspect_err(|_| display::warn(&format!("Nothing was run, because of {label}:")))?;
+
+        let is_plain = |character: char| character.is_ascii_alphanumeric() || character == '.';
+        let words = values.iter().flat_map(|value| value.split(|character| !is_plain(character)));
+        let mut name = Vec::from_iter(words.filter(|word| !word.is_empty())).join("_");
+        name.truncate(LONGEST_NAME);
+        let name = format!("{}-{}", name.trim_start_matches('.'), short_hash(&scenario.job));
+        Ok(Self {
+            folder: [RUNS, &name].iter().collect(),
+            lps: count_lps(&scenario.simulation.layout()) as usize,
+            footprint: scenario.footprint(),
+            warnings: scenario.warnings(),
+            effective: BuildHasherDefault::<DefaultHasher>::new().hash_one(scenario.effective_settings()),
+            ignored: scenario.ignored,
+            job: scenario.job,
+            values,
+            label,
+            source,
+        })
+    }
+}
+
+pub(super) fn short_hash(job: &Job) -> String {
+    job.fingerprint()[..HASH_LENGTH].to_owned()
+}
