@@ -4,51 +4,48 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use syn::visit::{self, Visit};
-use syn::{Attribute, ItemMod, ItemUse, UseTree};
+use syn::{Attribute, ItemMod, ItemUse, UseTree, Visibility};
 
-/// The parts of a path from the crate's root.
+/// The parts of a path.
 type Name = Vec<String>;
 
-/// Gathers the paths that one file names, leaving out its tests.
-struct Paths {
-    module: Name,
-    found: Vec<Name>,
+/// The modules that each module imports.
+type Imports = BTreeMap<String, BTreeSet<String>>;
+
+/// The paths that one file names, as they are written, leaving out its tests.
+#[derive(Default)]
+struct Module {
+    uses: Vec<Name>,
+    /// What each name that a `use` brings in stands for.
+    aliases: BTreeMap<String, Name>,
 }
 
-impl Paths {
-    fn add(&mut self, path: Name) {
-        let mut name = self.module.clone();
-        for part in path {
-            match part.as_str() {
-                "crate" => name.clear(),
-                "super" => drop(name.pop()),
-                "self" => {}
-                _ => name.push(part),
-            }
-        }
-        self.found.push(name);
-    }
-
-    fn add_tree(&mut self, tree: &UseTree, path: Name) {
+impl Module {
+    fn add_tree(&mut self, tree: &UseTree, path: Name, is_reexport: bool) {
         let with = |part: &syn::Ident| [path.clone(), vec![part.to_string()]].concat();
-        match tree {
-            UseTree::Path(inner) => self.add_tree(&inner.tree, with(&inner.ident)),
-            UseTree::Name(syn::UseName { ident }) | UseTree::Rename(syn::UseRename { ident, .. }) => {
-                self.add(with(ident))
+        let (path, alias) = match tree {
+            UseTree::Path(inner) => return self.add_tree(&inner.tree, with(&inner.ident), is_reexport),
+            UseTree::Group(group) => {
+                return group.items.iter().for_each(|tree| self.add_tree(tree, path.clone(), is_reexport));
             }
-            UseTree::Glob(_) => self.add(path),
-            UseTree::Group(group) => group.items.iter().for_each(|tree| self.add_tree(tree, path.clone())),
+            UseTree::Name(syn::UseName { ident }) => (with(ident), ident.to_string()),
+            UseTree::Rename(syn::UseRename { ident, rename, .. }) => (with(ident), rename.to_string()),
+            UseTree::Glob(_) => (path, "*".into()),
+        };
+        self.uses.extend((!is_reexport).then(|| path.clone()));
+        if path[0] != alias {
+            self.aliases.insert(alias, path);
         }
     }
 }
 
-impl Visit<'_> for Paths {
+impl Visit<'_> for Module {
     fn visit_item_use(&mut self, item: &ItemUse) {
-        self.add_tree(&item.tree, Vec::new());
+        self.add_tree(&item.tree, Vec::new(), !matches!(item.vis, Visibility::Inherited));
     }
 
     fn visit_path(&mut self, path: &syn::Path) {
-        self.add(path.segments.iter().map(|segment| segment.ident.to_string()).collect());
+        self.uses.push(path.segments.iter().map(|segment| segment.ident.to_string()).collect());
         visit::visit_path(self, path);
     }
 
@@ -56,61 +53,101 @@ impl Visit<'_> for Paths {
 
     fn visit_attribute(&mut self, _: &Attribute) {}
 
-    fn visit_visibility(&mut self, _: &syn::Visibility) {}
+    fn visit_visibility(&mut self, _: &Visibility) {}
 }
 
-/// The paths that each module in a folder names.
-fn read(folder: &Path, parent: &[String], modules: &mut BTreeMap<Name, Vec<Name>>) {
+/// Reads each module in a folder.
+fn read(folder: &Path, parent: &[String], modules: &mut BTreeMap<Name, Module>) {
     for path in std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
         let stem = path.file_stem().unwrap().to_str().unwrap();
         let own = (!["mod", "lib"].contains(&stem)).then(|| stem.to_owned());
-        let module = Vec::from_iter(parent.iter().cloned().chain(own));
+        let name = Vec::from_iter(parent.iter().cloned().chain(own));
         if path.is_dir() {
-            read(&path, &module, modules);
+            read(&path, &name, modules);
         } else if stem != "tests" {
-            let mut paths = Paths { module, found: Vec::new() };
-            paths.visit_file(&syn::parse_file(&std::fs::read_to_string(&path).unwrap()).unwrap());
-            modules.insert(paths.module, paths.found);
+            let file = syn::parse_file(&std::fs::read_to_string(&path).unwrap()).unwrap();
+            modules.entry(name).or_default().visit_file(&file);
         }
     }
 }
 
-/// The modules that each module imports. An item that is exported again counts for the module that does so.
-fn imports(folder: &str) -> BTreeMap<String, BTreeSet<String>> {
-    let mut modules = BTreeMap::new();
-    read(&crate::locate(folder), &[], &mut modules);
-    let title = |name: &[String]| format!("crate::{}", name.join("::"));
-    let home = |path: &Name| {
-        (0..=path.len()).map(|parts| &path[..parts]).rfind(|name| modules.contains_key(*name)).map(title)
-    };
-    let others = |module: &Name, paths: &[Name]| {
-        paths.iter().filter_map(home).filter(|other| *other != title(module)).collect()
-    };
-    modules.iter().map(|(module, paths)| (title(module), others(module, paths))).collect()
-}
-
-#[track_caller]
-fn assert_no_circles(mut left: BTreeMap<String, BTreeSet<String>>) {
-    // What imports nothing that is left, or is imported by nothing that is left, is in no circle.
-    while let Some(module) = left.iter().find_map(|(module, imported)| {
-        let imports_any = imported.iter().any(|other| left.contains_key(other));
-        (!imports_any || !left.values().any(|others| others.contains(module))).then(|| module.clone())
-    }) {
-        left.remove(&module);
+/// The module that defines what a path names, when the path is written in the module `from`. An item that is exported
+/// again counts for the module that defines it. There is none if the path leads out of the crate.
+fn home(modules: &BTreeMap<Name, Module>, from: &Name, path: &[String]) -> Option<Name> {
+    let mut here = from.clone();
+    for (place, part) in path.iter().enumerate() {
+        let child = [&here[..], std::slice::from_ref(part)].concat();
+        match (part.as_str(), modules[&here].aliases.get(part)) {
+            ("crate", _) => here.clear(),
+            ("super", _) => drop(here.pop()),
+            ("self", _) => {}
+            // A module may export an item of its own name, as in `pub use tether::tether`.
+            _ if modules.contains_key(&child) => here = child,
+            (_, Some(origin)) => return home(modules, &here, &[origin, &path[place + 1..]].concat()),
+            _ => return (place > 0).then_some(here),
+        }
     }
-    let names = BTreeSet::from_iter(left.keys().cloned());
-    left.values_mut().for_each(|imported| imported.retain(|other| names.contains(other)));
-    assert!(left.is_empty(), "these modules import each other: {left:#?}");
+    Some(here)
+}
+
+fn imports(folder: &Path) -> Imports {
+    let mut modules = BTreeMap::new();
+    read(folder, &[], &mut modules);
+    let title = |name: &Name| format!("crate::{}", name.join("::"));
+    let imported = |name: &Name, module: &Module| {
+        // A single word that is no alias may be a variable, though a module has the same name.
+        let paths = module.uses.iter().filter(|path| path.len() > 1 || module.aliases.contains_key(&path[0]));
+        let homes = paths.filter_map(|path| home(&modules, name, path));
+        homes.filter(|other| other != name).map(|other| title(&other)).collect()
+    };
+    modules.iter().map(|(name, module)| (title(name), imported(name, module))).collect()
+}
+
+/// The imports that are part of a circle.
+fn circles(imports: &Imports) -> Imports {
+    let leads_to = |from: &String, to: &String| {
+        let (mut seen, mut open) = (BTreeSet::new(), vec![from]);
+        while let Some(module) = open.pop() {
+            open.extend(imports[module].iter().filter(|&next| seen.insert(next)));
+        }
+        seen.contains(to)
+    };
+    let circular = imports.iter().map(|(module, imported)| {
+        (
+            module.clone(),
+            BTreeSet::from_iter(imported.iter().filter(|other| leads_to(other, module)).cloned()),
+        )
+    });
+    circular.filter(|(_, imported)| !imported.is_empty()).collect()
+}
+
+/// A `Model` is handed a `Context`, which sends that model's events, so these must name each other.
+fn is_in_the_model_api(module: &str) -> bool {
+    let name = module.split("::").nth(1).unwrap();
+    ["context", "credits", "event", "kernel", "model"].contains(&name)
 }
 
 #[test]
-fn the_network_model_has_no_circles_of_imports() {
-    let imports = imports("crates/network/src");
-    assert!(imports["crate::topology::hyperx"].contains("crate::topology::lattice"));
-    assert_no_circles(imports);
+fn no_crate_has_a_circle_of_imports() {
+    let mut found = BTreeMap::new();
+    for folder in std::fs::read_dir(crate::locate("crates")).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut circles = circles(&imports(&folder.join("src")));
+        circles.retain(|module, _| !(folder.ends_with("model") && is_in_the_model_api(module)));
+        found.extend((!circles.is_empty()).then_some((folder, circles)));
+    }
+    assert!(found.is_empty(), "these modules import each other: {found:#?}");
 }
 
 #[test]
-fn nor_has_the_engine() {
-    assert_no_circles(imports("crates/engine/src"));
+fn an_import_is_followed_to_the_module_that_defines_the_item() {
+    let folder = tempfile::tempdir().unwrap();
+    for (file, text) in [
+        ("lib.rs", "pub use a::A; pub use b::B; pub use c::C;"),
+        ("a.rs", "use crate::B; pub struct A(Box<B>);"),
+        ("b.rs", "pub struct B(crate::A, super::C);"),
+        ("c.rs", "pub struct C;"),
+    ] {
+        std::fs::write(folder.path().join(file), text).unwrap();
+    }
+    assert_eq!(Vec::from_iter(circles(&imports(folder.path())).into_keys()), ["crate::a", "crate::b"]);
 }
