@@ -13,6 +13,7 @@ use crate::keys::Keys;
 use crate::kinds::Kinds;
 use crate::link::{BANDWIDTHS, Links, Tier};
 use crate::placement::Placement;
+use crate::priority::Priorities;
 use crate::report::Recording;
 use crate::router::design::{Hello, RouterDesign};
 use crate::routing::{Detours, Routing};
@@ -24,7 +25,7 @@ use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic}
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 18;
+    const VERSION: u32 = 19;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -32,7 +33,9 @@ impl FromScenario for Network {
         let mut transport = Transport::new(&given.transport)?;
         transport.forgets_transmissions =
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
-        let router = RouterDesign::new(&given.router, transport.largest_packet())?;
+        let classes = priority_classes(&given)?;
+        let priorities = Priorities::new(if is_ethernet { &[] } else { &classes });
+        let router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
         let buffers = Tier::ALL.map(|tier| router.buffers.assured(tier));
         let mut links = Links::new(
             given.links.clone(),
@@ -65,7 +68,7 @@ impl FromScenario for Network {
         let least_delay = router.least_delay(&links, transport.wire_bytes(0), overhead);
         let mut network = Self {
             seed: given.seed,
-            routing: Routing::new(&given, routing.name, rule, &*topology, inputs)?,
+            routing: Routing::new(&given, routing.name, rule, &*topology, &priorities, inputs)?,
             hello,
             faults: Faults::new(&given, &*topology, &placement, inputs)?,
             recording: Recording::new(&given.output)?,
@@ -76,7 +79,8 @@ impl FromScenario for Network {
             traffic: Vec::new(),
             traffic_names: Vec::new(),
             traffic_awaits_acks: false,
-            classes: Vec::new(),
+            classes,
+            priorities,
             ethernet: None,
             topology,
             placement,
@@ -88,7 +92,6 @@ impl FromScenario for Network {
             network.routing.detours = Detours::new(hello.foresee(&network));
         }
         network.add_traffic(&given, inputs)?;
-        network.classes = priority_classes(&given, is_ethernet, inputs)?;
         if is_ethernet {
             let fabric = ethernet::design::Fabric::new(&given, network.parts(), inputs)?;
             network.transport.retransmit_after = fabric.nic.timeout;
@@ -115,6 +118,10 @@ impl FromScenario for Network {
     fn describe(&self) -> Vec<String> {
         let shape = self.topology.shape();
         let detours = if self.hello.is_some() { ", and more for detours" } else { "" };
+        let classes = match self.priorities.count() {
+            1 => String::new(),
+            count => format!(", in each of {count} priority classes"),
+        };
         vec![
             format!(
                 "{}: {} routers, {} endpoints, {} links between routers",
@@ -123,7 +130,7 @@ impl FromScenario for Network {
             match &self.ethernet {
                 Some(fabric) => format!("{} routing; {}", self.routing.name, fabric.describe()),
                 None => format!(
-                    "{} routing; virtual channels needed: {}{detours}",
+                    "{} routing; virtual channels needed: {}{detours}{classes}",
                     self.routing.name, self.routing.channels.classes
                 ),
             },
@@ -153,18 +160,11 @@ impl FromScenario for Network {
     }
 }
 
-fn priority_classes(
-    given: &Scenario,
-    is_ethernet: bool,
-    inputs: &mut dyn Inputs,
-) -> Result<Vec<u8>, Invalid> {
+fn priority_classes(given: &Scenario) -> Result<Vec<u8>, Invalid> {
     let class = |(number, entry)| {
         let path = format!("traffic.{number}");
         let (_, given) = Kinds::installed().patterns.select(entry, Keys(&path))?;
         let class = given.parse::<EntryKeys>()?.class;
-        if class > 0 && !is_ethernet {
-            inputs.ignore(&format!("{path}.class"), "a credit router has no priority classes");
-        }
         Ok(Keys(&path).within("class", class, 0..=u64::from(Frame::CLASSES) - 1)? as u8)
     };
     given.traffic.iter().enumerate().map(class).collect()

@@ -115,7 +115,8 @@ impl<'a> Footprint<'a> {
         let wire_bytes =
             self.sum(|volume| volume.wire_time) * self.network.injection_bandwidth.0 as f64 / 8e12;
         let mean_size = (wire_bytes / self.sum(|volume| volume.packets)).max(1.0);
-        let each = f64::from(routing.channels.count) * f64::from(router.buffers.largest());
+        let channels = f64::from(routing.channels.count) * self.network.priorities.count() as f64;
+        let each = channels * f64::from(router.buffers.largest());
         self.ports() * (each + f64::from(router.buffers.shared)) / mean_size
     }
 

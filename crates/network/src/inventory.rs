@@ -13,7 +13,7 @@ pub struct Inventory {
     /// The ports of the largest router, wired or not.
     max_radix: u32,
     links: LinkCounts,
-    /// The input buffers of the largest router: one for each virtual channel of each port. In an Ethernet switch,
+    /// The input buffers of the largest router: one for each virtual channel of each class of each port. In an Ethernet switch,
     /// the room for data.
     buffer_bytes_per_router: u64,
     /// In one direction. It is known only for topologies that have a formula for it.
@@ -63,6 +63,7 @@ fn buffer_bytes(router: RouterId, network: &Network) -> u64 {
     let between_routers = wires(&**topology, router).map(|(_, wire)| links[wire.link].tier);
     let tiers = between_routers.chain((0..topology.endpoints_at(router)).map(|_| Tier::Endpoint));
     let own = tiers.filter_map(|tier| buffers.own(tier).ok()).chain(std::iter::repeat(buffers.largest()));
-    let input = |own: u32| u64::from(routing.channels.count) * u64::from(own) + u64::from(buffers.shared);
+    let channels = u64::from(routing.channels.count) * network.priorities.count() as u64;
+    let input = |own: u32| channels * u64::from(own) + u64::from(buffers.shared);
     own.take(topology.radix(router) as usize).map(input).sum()
 }

@@ -40,6 +40,7 @@ mod packet;
 mod placement;
 mod port;
 mod port_set;
+mod priority;
 mod registry;
 mod report;
 mod round_trip;

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credits, Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
 
-use crate::endpoint::{Endpoint, MultiportNic};
+use crate::endpoint::{Endpoint, MultiQueueNic};
 use crate::ethernet::device;
 use crate::event::Event;
 use crate::placement::Node;
@@ -21,8 +21,8 @@ pub enum Device {
     Router(Router),
     Endpoint(Endpoint),
     Ethernet(device::Device),
-    /// An endpoint of a network with several planes.
-    Multiport(Box<Endpoint<MultiportNic>>),
+    /// An endpoint of a network with several planes or priority classes.
+    MultiQueue(Box<Endpoint<MultiQueueNic>>),
 }
 
 // An Ethernet device must not make the others' LPs larger.
@@ -34,7 +34,7 @@ impl fmt::Debug for Device {
             Self::Router(router) => router.fmt(f),
             Self::Endpoint(endpoint) => endpoint.fmt(f),
             Self::Ethernet(device) => device.fmt(f),
-            Self::Multiport(endpoint) => endpoint.fmt(f),
+            Self::MultiQueue(endpoint) => endpoint.fmt(f),
         }
     }
 }
@@ -82,8 +82,8 @@ impl Model for Network {
         match self.placement.node(cx.me()) {
             node if self.ethernet.is_some() => Device::Ethernet(device::Device::start(node, self, cx)),
             Node::Router(id) => Device::Router(Router::start(id, self, cx)),
-            Node::Endpoint(id) if self.placement.planes > 1 => {
-                Device::Multiport(Box::new(Endpoint::start(id, self, cx)))
+            Node::Endpoint(id) if self.placement.planes > 1 || self.priorities.are_several() => {
+                Device::MultiQueue(Box::new(Endpoint::start(id, self, cx)))
             }
             Node::Endpoint(id) => Device::Endpoint(Endpoint::start(id, self, cx)),
         }
@@ -98,7 +98,7 @@ impl Model for Network {
             Device::Router(router) => router.handle(event, self, cx),
             Device::Endpoint(endpoint) => endpoint.handle(event, self, cx),
             Device::Ethernet(device) => device.handle(event, self, cx),
-            Device::Multiport(endpoint) => {
+            Device::MultiQueue(endpoint) => {
                 std::hint::cold_path();
                 endpoint.handle(event, self, cx)
             }
@@ -111,7 +111,7 @@ impl Model for Network {
             Device::Router(router) => &mut router.ports.all[..],
             Device::Endpoint(endpoint) => std::slice::from_mut(&mut endpoint.nic.port),
             Device::Ethernet(_) => return None,
-            Device::Multiport(endpoint) => {
+            Device::MultiQueue(endpoint) => {
                 std::hint::cold_path();
                 return endpoint.nic.credits(port).filter(|_| !self.recording.events);
             }
@@ -134,7 +134,7 @@ impl Model for Network {
             Device::Router(router) => router.anticipate(event, self),
             Device::Endpoint(endpoint) => endpoint.anticipate(event),
             Device::Ethernet(device) => device.anticipate(event, self),
-            Device::Multiport(_) => {}
+            Device::MultiQueue(_) => {}
         }
     }
 
@@ -144,7 +144,7 @@ impl Model for Network {
             Device::Router(router) => router.warm_up(),
             Device::Endpoint(endpoint) => endpoint.anticipate(&Event::Timeout),
             Device::Ethernet(device) => device.warm_up(),
-            Device::Multiport(_) => {}
+            Device::MultiQueue(_) => {}
         }
     }
 
@@ -158,7 +158,7 @@ impl Model for Network {
             Device::Router(router) => tables::finish_router(router, self, output),
             Device::Endpoint(endpoint) => tables::finish_endpoint(endpoint, self, output),
             Device::Ethernet(device) => ethernet::finish(device, end, self, output),
-            Device::Multiport(endpoint) => tables::finish_endpoint(endpoint, self, output),
+            Device::MultiQueue(endpoint) => tables::finish_endpoint(endpoint, self, output),
         }
     }
 

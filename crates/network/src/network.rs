@@ -10,6 +10,7 @@ use crate::host_costs::HostCosts;
 use crate::ids::EntryId;
 use crate::link::Links;
 use crate::placement::Placement;
+use crate::priority::Priorities;
 use crate::report::Recording;
 use crate::router::design::{Hello, RouterDesign};
 use crate::routing::Routing;
@@ -42,6 +43,8 @@ pub struct Network {
     pub(crate) least_delay: Time,
     /// The priority class of each traffic entry.
     pub(crate) classes: Vec<u8>,
+    /// How credit routers rank those classes. Ethernet switches use the classes themselves.
+    pub(crate) priorities: Priorities,
     /// If its routers are Ethernet switches.
     pub(crate) ethernet: Option<Box<Fabric>>,
 }

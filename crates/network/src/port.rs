@@ -88,6 +88,13 @@ pub struct Hop {
     pub channel: Channel,
 }
 
+/// A packet in an input's buffer, with the way out that it was given.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+pub struct Buffered {
+    pub packet: Packet,
+    pub hop: Hop,
+}
+
 /// A packet's time on a link, and that link's latency.
 #[derive(Clone, Copy)]
 pub struct Slot {
@@ -145,6 +152,11 @@ impl Port {
     pub fn book(&mut self, slot: Slot, hop: Hop) {
         self.free_at = slot.end;
         self.bytes_sent += u64::from(hop.bytes);
+    }
+
+    /// Claims a packet's room in the far buffer.
+    #[inline(always)]
+    pub fn spend_credit(&mut self, hop: Hop) {
         self.credits.spend(hop.channel.0, select_unpredictable(self.far == Far::Router, hop.bytes, 0));
     }
 
@@ -156,7 +168,7 @@ impl Port {
         cx.send_over(self.peer, due - cx.now() + slot.latency, Event::Arrival(onward));
     }
 
-    /// Sends a packet that has its credit as soon as the link is free, and says when its last bit will have left.
+    /// Sends a packet whose credit is spent as soon as the link is free, and says when its last bit will have left.
     #[inline(always)]
     pub fn transmit(
         &mut self,

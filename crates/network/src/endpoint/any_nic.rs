@@ -1,11 +1,11 @@
-//! What an endpoint asks of its NIC, whether that has one port or one for each plane.
+//! What an endpoint asks of its NIC, whether that has one send queue or many.
 
 use warpsim_model::{Bandwidth, Impossible};
 
 use super::nic::Nic;
 use super::outgoing::Outgoing;
 use super::submission::Submission;
-use crate::ids::{EndpointId, PortId};
+use crate::ids::{Channel, EndpointId, PortId};
 use crate::packet::Packet;
 use crate::port::{Port, PortCounters};
 use crate::report::SenderStalls;
@@ -41,6 +41,7 @@ pub trait AnyNic {
     fn on_credit(
         &mut self,
         port: PortId,
+        channel: Channel,
         bytes: u32,
         network: &Network,
         cx: &mut Context,
@@ -119,6 +120,7 @@ impl AnyNic for Nic {
     fn on_credit(
         &mut self,
         _: PortId,
+        _: Channel,
         bytes: u32,
         network: &Network,
         cx: &mut Context,

@@ -6,13 +6,14 @@ pub mod chassis;
 mod host;
 mod in_flight;
 mod inbox;
-mod multiport;
+mod multi_queue;
 mod nic;
 mod outbox;
 mod outgoing;
 pub mod submission;
 pub mod transport;
 mod unanswered;
+mod uplinks;
 mod windows;
 
 use std::hint::select_unpredictable;
@@ -24,7 +25,7 @@ pub use self::any_nic::AnyNic;
 use self::chassis::Chassis;
 use self::host::HostView;
 use self::inbox::{Closed, Inbox};
-pub use self::multiport::MultiportNic;
+pub use self::multi_queue::MultiQueueNic;
 use self::nic::Nic;
 use crate::event::{Announcement, Event, Fault, Manifest};
 use crate::ids::{EndpointId, EntryId};
@@ -85,7 +86,9 @@ impl<N: AnyNic> Endpoint<N> {
                 }
             }
             Event::Arrival(packet) => self.on_data(&packet, network, cx)?,
-            Event::Credit { port, bytes, .. } => self.nic.on_credit(port, bytes, network, cx)?,
+            Event::Credit { port, channel, bytes } => {
+                self.nic.on_credit(port, channel, bytes, network, cx)?
+            }
             Event::Wake(port) => self.nic.on_wake(port, network, cx),
             Event::Manifest(Announcement { source, manifest }) => {
                 self.inbox.expect(source, manifest, &network.transport)

@@ -238,6 +238,7 @@ impl Nic {
     fn transmit(&mut self, packet: Packet, network: &Network, cx: &mut Context) -> Time {
         let bytes = network.transport.wire_bytes(packet.payload());
         let hop = Hop { bytes, output: PORT, hops: 0, class: 0, channel: CHANNEL };
+        self.port.spend_credit(hop);
         self.port.transmit(&packet, hop, &mut self.counters, network, cx)
     }
 

@@ -9,7 +9,6 @@ use warpsim_model::Time;
 
 use super::crossing::{Crossing, LinkId, Wiring};
 use crate::Network;
-use crate::link::Tier;
 use crate::scenario::Queueing;
 
 /// A link still counts as full if it idles for one part in so many of the time, and never for longer than so many
@@ -132,7 +131,7 @@ impl Links {
         }
         // With too small a buffer, a link idles for this long in each round trip even if nothing waits beyond it.
         let design = &network.links[crossing.link.kind];
-        let pool = if design.tier == Tier::Endpoint { 0 } else { network.router.buffers.most_shared };
+        let pool = network.router.buffers.unassured(design.tier);
         let lacking =
             if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(design.buffer + pool) };
         match link.blocker.filter(|blocker| blocker.wait > design.time_for(lacking)) {

@@ -11,7 +11,7 @@ use warpsim_model::{Bytes, Max, Time, Warning, statistics};
 use super::window::Window;
 use crate::Network;
 use crate::ids::PortId;
-use crate::link::{BIT_PICOSECONDS_PER_BYTE, Link, Tier};
+use crate::link::{BIT_PICOSECONDS_PER_BYTE, Link};
 use crate::placement::Node;
 use crate::port::{Far, Port};
 use crate::rounding::roughly;
@@ -95,8 +95,7 @@ impl BottleneckTally {
         let link = &network.links[port.link];
         let is_full = self.add_busy(name, link, [measured_bytes, port.bytes_sent], window);
         let in_all = sending_time(port.bytes_sent, link);
-        let buffer =
-            link.buffer + if link.tier == Tier::Endpoint { 0 } else { network.router.buffers.most_shared };
+        let buffer = link.buffer + network.router.buffers.unassured(link.tier);
         let rate = credit_rate(buffer, link.pipe, network);
         // A router counts each packet that waits. An endpoint counts only the first of those that the credits of one
         // round trip let go.

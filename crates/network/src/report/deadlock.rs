@@ -22,8 +22,11 @@ pub struct Buffer {
 impl Buffer {
     pub fn name(self, network: &Network) -> String {
         let Self { router, input, channel } = self;
-        let channel =
-            if network.ethernet.is_some() { format!("class {}", channel.0) } else { format!("{channel:?}") };
+        let channel = if network.ethernet.is_some() {
+            format!("class {}", channel.0)
+        } else {
+            network.priorities.name(channel)
+        };
         match far_end(&*network.topology, router, input) {
             Some(wire) => format!("{router:?}, {channel} of {input:?} (from {:?})", wire.router),
             None => format!("{router:?}, {channel} of {input:?}"),

@@ -8,6 +8,7 @@ use warpsim_model::{Bytes, Invalid};
 use crate::by_tier::ByTier;
 use crate::keys::Keys;
 use crate::link::Tier;
+use crate::priority::Priorities;
 use crate::scenario::{self, RouterKind};
 
 const KEYS: Keys = Keys("router");
@@ -25,10 +26,12 @@ pub struct Buffers {
     threshold: f64,
     /// So it never has more of the pool than this.
     pub most_shared: u32,
+    /// Whether an endpoint's link has only one channel, as it does unless there are priority classes.
+    endpoint_channel_is_alone: bool,
 }
 
 impl Buffers {
-    pub fn new(given: &scenario::Router, packet: Bytes) -> Result<Self, Invalid> {
+    pub fn new(given: &scenario::Router, packet: Bytes, priorities: &Priorities) -> Result<Self, Invalid> {
         if given.kind == RouterKind::Ethernet {
             return Ok(Self::all(
                 given.queue.unwrap_or(packet * TYPICAL_QUEUE).min(LARGEST).max(packet).0 as u32,
@@ -44,7 +47,13 @@ impl Buffers {
         let threshold =
             KEYS.within("dynamic_threshold", given.dynamic_threshold.unwrap_or(1.0), 0.001..=1000.0)?;
         let most_shared = (shared as f64 * threshold / (1.0 + threshold)) as u32;
-        Ok(Self { own, shared: shared as u32, threshold, most_shared })
+        Ok(Self {
+            own,
+            shared: shared as u32,
+            threshold,
+            most_shared,
+            endpoint_channel_is_alone: !priorities.are_several(),
+        })
     }
 
     /// One size for every tier, and no pool.
@@ -58,9 +67,14 @@ impl Buffers {
         self.own[tier as usize].map_or_else(missing, Ok)
     }
 
-    /// What one channel can count on. An endpoint's link has only one, so none competes with it for the pool.
+    /// What one channel can count on. That includes its most of the pool, if no other channel competes for it.
     pub fn assured(&self, tier: Tier) -> Result<u32, Invalid> {
-        Ok(self.own(tier)? + if tier == Tier::Endpoint { self.most_shared } else { 0 })
+        Ok(self.own(tier)? + self.most_shared - self.unassured(tier))
+    }
+
+    /// How much more than that it may get.
+    pub fn unassured(&self, tier: Tier) -> u32 {
+        if tier == Tier::Endpoint && self.endpoint_channel_is_alone { 0 } else { self.most_shared }
     }
 
     /// The smallest that a link between routers has, or else any.

@@ -3,6 +3,9 @@
 //! Under `fifo` each virtual channel of each input is one queue, and only its *head* asks for an output. Under `voq`
 //! every packet is a head. A free output takes the head that has asked for it longest, of those whose input is free
 //! and that have their credit. With a speed-up, packets that have crossed may still have to wait for the link.
+//!
+//! With priority classes, an output considers only the highest class that has a head with credit. If that head must
+//! wait, its input is kept from lower classes until then. Otherwise they could take its input and its output by turns.
 
 use std::collections::VecDeque;
 
@@ -10,10 +13,12 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time};
 
 use super::per_channel::PerChannel;
-use super::ports::{Buffered, Ports};
+use super::ports::Ports;
 use crate::capacity::ReleaseSpare;
 use crate::event::Event;
 use crate::ids::PortId;
+use crate::port::Buffered;
+use crate::priority::Priority;
 use crate::scenario::Queueing;
 use crate::{Context, Network};
 
@@ -22,6 +27,8 @@ pub struct Crossbar {
     /// By input: the packets behind each FIFO's head.
     tails: PerChannel<Tail>,
     points: Vec<Crosspoint>,
+    /// By input, then by priority: until when the input is kept for a higher class. With one class it is empty.
+    reserved_until: Vec<Time>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -35,14 +42,20 @@ struct Tail {
 struct Crosspoint {
     input_free_at: Time,
     output_free_at: Time,
-    /// The heads that want the output, oldest first.
+    /// The heads that want the output, by priority and then oldest first.
     heads: VecDeque<Buffered>,
     wake_at: Option<Time>,
 }
 
 impl Crossbar {
-    pub fn new(ports: usize) -> Self {
-        Self { tails: PerChannel::new(ports), points: vec![Crosspoint::default(); ports] }
+    pub fn new(ports: usize, network: &Network) -> Self {
+        let reservations =
+            if network.priorities.are_several() { ports * network.priorities.count() } else { 0 };
+        Self {
+            tails: PerChannel::new(ports),
+            points: vec![Crosspoint::default(); ports],
+            reserved_until: vec![Time::ZERO; reservations],
+        }
     }
 
     #[inline(never)]
@@ -54,9 +67,8 @@ impl Crossbar {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         let (Buffered { packet, hop }, output) = (buffered, buffered.hop.output);
+        let free_at = self.input_free_at(&buffered, network).max(self.points[output.index()].output_free_at);
         let tail = self.tails.at(packet.input, packet.channel);
-        let free_at =
-            self.points[packet.input.index()].input_free_at.max(self.points[output.index()].output_free_at);
         let unopposed = !tail.has_head && self.points[output.index()].heads.is_empty();
         let has_credit = ports.has_credit(hop, network, cx);
         if unopposed && free_at <= cx.now() && has_credit {
@@ -68,7 +80,7 @@ impl Crossbar {
         if std::mem::replace(&mut tail.has_head, network.router.queueing == Queueing::Fifo) {
             tail.packets.push_back(buffered);
         } else {
-            self.points[output.index()].heads.push_back(buffered);
+            self.add_head(buffered, network);
             self.arbitrate(output, ports, network, cx);
         }
         Ok(())
@@ -83,6 +95,9 @@ impl Crossbar {
     pub fn arbitrate(&mut self, output: PortId, ports: &mut Ports, network: &Network, cx: &mut Context) {
         let Some((place, ready_at)) = self.next_in_line(output, ports, network, cx) else { return };
         if ready_at > cx.now() {
+            if network.priorities.are_several() {
+                self.reserve_input(self.points[output.index()].heads[place], ready_at, network);
+            }
             return self.wake(output, ready_at, cx);
         }
         let Some(head) = self.points[output.index()].heads.remove(place) else { return };
@@ -92,7 +107,7 @@ impl Crossbar {
         let tail = self.tails.at(head.packet.input, head.packet.channel);
         if let Some(next) = tail.packets.pop_front() {
             tail.packets.release_spare();
-            self.points[next.hop.output.index()].heads.push_back(next);
+            self.add_head(next, network);
             self.wake(
                 next.hop.output,
                 crossed_at.max(self.points[next.hop.output.index()].output_free_at),
@@ -104,6 +119,39 @@ impl Crossbar {
         if !self.points[output.index()].heads.is_empty() {
             self.wake(output, crossed_at, cx);
         }
+    }
+
+    #[inline]
+    fn add_head(&mut self, head: Buffered, network: &Network) {
+        let heads = &mut self.points[head.hop.output.index()].heads;
+        if network.priorities.are_several() {
+            heads.insert(
+                heads.partition_point(|other| priority(other, network) >= priority(&head, network)),
+                head,
+            );
+        } else {
+            heads.push_back(head);
+        }
+    }
+
+    /// Keeps lower classes off a head's input until the head has had its turn, which comes `at` that time.
+    fn reserve_input(&mut self, head: Buffered, at: Time, network: &Network) {
+        let lowest = { head.packet.input }.index() * network.priorities.count();
+        for until in &mut self.reserved_until[lowest..][..priority(&head, network).index()] {
+            *until = (*until).max(at + Time(1));
+        }
+    }
+
+    /// When a packet may have its input.
+    #[inline(always)]
+    fn input_free_at(&self, waiting: &Buffered, network: &Network) -> Time {
+        let input = { waiting.packet.input }.index();
+        let free_at = self.points[input].input_free_at;
+        if !network.priorities.are_several() {
+            return free_at;
+        }
+        free_at
+            .max(self.reserved_until[input * network.priorities.count() + priority(waiting, network).index()])
     }
 
     /// Occupies a packet's input and output while it crosses, and says until when.
@@ -134,9 +182,15 @@ impl Crossbar {
         let earliest = self.points[output.index()].output_free_at.max(cx.now());
         let mut starved = [false; 1 << u8::BITS];
         let mut best: Option<(usize, Time)> = None;
-        for (place, head) in self.points[output.index()].heads.iter().enumerate() {
+        let heads = &self.points[output.index()].heads;
+        for (place, head) in heads.iter().enumerate() {
+            if network.priorities.are_several()
+                && best.is_some_and(|(best, _)| priority(head, network) < priority(&heads[best], network))
+            {
+                break;
+            }
             starved[head.hop.channel.index()] |= !ports.has_credit(head.hop, network, cx);
-            let ready_at = self.points[head.packet.input.index()].input_free_at.max(earliest);
+            let ready_at = self.input_free_at(head, network).max(earliest);
             if !starved[head.hop.channel.index()] && best.is_none_or(|(_, best)| ready_at < best) {
                 best = Some((place, ready_at));
                 if ready_at == earliest {
@@ -162,4 +216,8 @@ impl Crossbar {
     pub fn buffered(&self) -> impl Iterator<Item = &Buffered> {
         self.heads().chain(self.tails.values().iter().flat_map(|tail| &tail.packets))
     }
+}
+
+fn priority(waiting: &Buffered, network: &Network) -> Priority {
+    network.priorities.of_channel(waiting.hop.channel)
 }

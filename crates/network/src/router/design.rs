@@ -5,6 +5,7 @@ use warpsim_model::{Bytes, Invalid, Time};
 use super::buffers::Buffers;
 use crate::keys::Keys;
 use crate::link::{Link, Links, Tier};
+use crate::priority::Priorities;
 use crate::scenario::{self, Queueing, RouterKind};
 
 /// What all routers have in common.
@@ -19,14 +20,18 @@ pub struct RouterDesign {
 }
 
 impl RouterDesign {
-    pub fn new(given: &scenario::Router, largest_packet: u32) -> Result<Self, Invalid> {
+    pub fn new(
+        given: &scenario::Router,
+        largest_packet: u32,
+        priorities: &Priorities,
+    ) -> Result<Self, Invalid> {
         let keys = Keys("router");
         let speedup = given.speedup.or((given.queueing == Queueing::Fifo).then_some(1.0));
         Ok(Self {
             kind: given.kind,
             delay: keys.delay("delay", Some(given.delay))?,
             credit_delay: keys.delay("credit_delay", Some(given.credit_delay))?,
-            buffers: Buffers::new(given, Bytes(largest_packet.into()))?,
+            buffers: Buffers::new(given, Bytes(largest_packet.into()), priorities)?,
             speedup: speedup.map(|speedup| keys.within("speedup", speedup, 1.0..=1000.0)).transpose()?,
             queueing: given.queueing,
         })

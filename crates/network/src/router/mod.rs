@@ -8,6 +8,7 @@
 mod buffers;
 mod crossbar;
 pub mod design;
+mod egress;
 pub mod hello;
 mod per_channel;
 mod ports;
@@ -19,15 +20,14 @@ use warpsim_model::{Impossible, Portable, Time, prefetch_one, touch};
 
 use self::crossbar::Crossbar;
 use self::hello::HelloState;
-pub use self::ports::Buffered;
-use self::ports::Ports;
+pub use self::ports::Ports;
 use self::route_view::RouteView;
 use self::voq::OutputQueues;
 use crate::event::{Event, Fault, Greeting};
 use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
 use crate::packet::{Leg, Packet};
-use crate::port::{Far, Hop, Port, PortCounters};
+use crate::port::{Buffered, Far, Hop, Port, PortCounters};
 use crate::report::DropSite;
 use crate::state::AnyState;
 use crate::topology::Previous;
@@ -77,16 +77,18 @@ impl Router {
             let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
             Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link)
         });
-        let ports = Ports::new(to_routers.chain(to_endpoints).collect());
+        let ports = Ports::new(to_routers.chain(to_endpoints).collect()).with_egress_queues(network);
         let queues = match network.router.speedup {
             None => Queues::Voq(OutputQueues::new(ports.all.len())),
-            Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len())),
+            Some(_) => Queues::Crossbar(Crossbar::new(ports.all.len(), network)),
         };
         let has_mixed_links = network.links.mixed && ports.differ_in_bandwidth(network);
         Self {
             id,
             first_endpoint_port,
-            cuts_through: network.router.speedup.is_none() && !has_mixed_links,
+            cuts_through: network.router.speedup.is_none()
+                && !has_mixed_links
+                && !network.priorities.are_several(),
             has_mixed_links,
             plane,
             ports,
@@ -122,8 +124,11 @@ impl Router {
                     }
                 }
             }
-            Event::Wake(port) if let Queues::Crossbar(crossbar) = &mut self.queues => {
-                crossbar.on_wake(port, &mut self.ports, network, cx);
+            Event::Wake(port) => {
+                if let Queues::Crossbar(crossbar) = &mut self.queues {
+                    crossbar.on_wake(port, &mut self.ports, network, cx);
+                }
+                self.ports.on_wake(port, network, cx);
             }
             Event::HelloTimer => self.hello.on_timer(self.id, &mut self.ports.all, network, cx),
             Event::Greeting(Greeting { port, sequence }) => {
@@ -207,16 +212,20 @@ impl Router {
     fn buffer(
         &mut self,
         [arrived, packet]: [&Packet; 2],
-        hop: Hop,
+        mut hop: Hop,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        if self.has_mixed_links {
-            let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
-            if lag > Time::ZERO {
-                cx.schedule(lag, Event::Arrival(*arrived));
-                return Ok(());
+        if !self.cuts_through {
+            if self.has_mixed_links {
+                let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
+                if lag > Time::ZERO {
+                    cx.schedule(lag, Event::Arrival(*arrived));
+                    return Ok(());
+                }
             }
+            hop.channel =
+                network.priorities.copy_of(hop.channel, network.priorities.of_channel(packet.channel));
         }
         match &mut self.queues {
             Queues::Voq(queues) => queues.admit(packet, hop, &mut self.ports, network, cx),

@@ -1,4 +1,4 @@
-//! A router's ports, and the credits that flow through them.
+//! The ports of a router or of a multi-queue NIC, and the credits that flow through them.
 
 use std::fmt;
 use std::ops::{Index, IndexMut};
@@ -6,19 +6,13 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Credit, Credits, Impossible, Portable, Time, ensure, touch};
 
+use super::egress::EgressQueues;
 use super::per_channel::PerChannel;
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
 use crate::packet::Packet;
-use crate::port::{Far, Hop, Port, PortCounters, excess_credit};
+use crate::port::{Buffered, Far, Hop, Port, PortCounters, excess_credit};
 use crate::{Context, Network};
-
-/// A packet in an input's buffer, with the way out that it was given.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
-pub struct Buffered {
-    pub packet: Packet,
-    pub hop: Hop,
-}
 
 #[derive(Serialize, Deserialize, Portable)]
 #[repr(C)]
@@ -35,6 +29,7 @@ pub struct Ports {
     head_at: Vec<Time>,
     #[serde(with = "warpsim_model::in_bulk")]
     pub counters: Vec<PortCounters>,
+    egress: Option<Box<EgressQueues>>,
 }
 
 impl Ports {
@@ -46,7 +41,13 @@ impl Ports {
             all,
             duplicates_next_credit: false,
             head_at: Vec::new(),
+            egress: None,
         }
+    }
+
+    /// Has a router's outputs serve packets by priority, if the traffic has several classes.
+    pub fn with_egress_queues(self, network: &Network) -> Self {
+        Self { egress: EgressQueues::if_needed(self.all.len(), network), ..self }
     }
 
     /// Whether the buffer that a packet is bound for has room for all of it.
@@ -64,6 +65,9 @@ impl Ports {
     #[inline(never)]
     fn fits_in_pool(&self, Hop { output, channel, bytes, .. }: Hop, network: &Network, cx: &Context) -> bool {
         let (port, mut wanted, mut others) = (&self[output], 0, 0);
+        if network.router.buffers.unassured(port.tier(network)) == 0 {
+            return false;
+        }
         let counted = (0..Credits::CHANNELS).map(|channel| port.credits.owed(channel as u8, cx));
         let owed = counted.chain(self.more_owed.of_port(output).skip(Credits::CHANNELS).copied());
         let in_pool = |bytes: u32| bytes.saturating_sub(network.links[port.link].buffer);
@@ -122,18 +126,70 @@ impl Ports {
         (self.head_at[input.index()] + lag).saturating_sub(cx.now())
     }
 
-    /// Books a packet that has its credit on its output.
+    /// Claims a packet's room in the far buffer. An endpoint has none, and returns no credits.
     #[inline(always)]
-    pub fn forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
-        if hop.channel.index() >= Credits::CHANNELS {
+    pub fn spend_credit(&mut self, hop: Hop) {
+        if hop.channel.index() >= Credits::CHANNELS && self[hop.output].far == Far::Router {
             *self.more_owed.at(hop.output, hop.channel) += hop.bytes;
         }
+        self[hop.output].spend_credit(hop);
+    }
+
+    /// Books a packet whose credit is spent on its link, and says when its last bit will have left.
+    #[inline(always)]
+    pub fn transmit(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> Time {
         let (port, counters) = (&mut self.all[hop.output.index()], &mut self.counters[hop.output.index()]);
-        let gone_at = port.transmit(packet, hop, counters, network, cx);
+        port.transmit(packet, hop, counters, network, cx)
+    }
+
+    /// Books a packet that has its credit on its output, unless it must wait where a higher class can overtake it.
+    #[inline(always)]
+    pub fn forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
+        self.spend_credit(hop);
+        if self.egress.is_some() {
+            return self.forward_by_priority(packet, hop, network, cx);
+        }
+        self.depart(packet, hop, network, cx);
+    }
+
+    #[inline(always)]
+    fn depart(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
+        let gone_at = self.transmit(packet, hop, network, cx);
         self.return_credit(packet, hop.bytes, gone_at, network, cx);
     }
 
-    /// Does the same if the packet has its credit and its slot is [uneventful](Port::is_uneventful), and says whether it did.
+    /// While any packet is in an output's egress queues, a wake-up is due when its link becomes free.
+    #[cold]
+    #[inline(never)]
+    fn forward_by_priority(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) {
+        let (Some(egress), port) = (&mut self.egress, &mut self.all[hop.output.index()]) else { return };
+        let (busy_for, backlog) = (port.free_at.saturating_sub(cx.now()), egress.backlog(hop.output));
+        if busy_for + backlog == Time::ZERO {
+            return self.depart(packet, hop, network, cx);
+        }
+        if backlog == Time::ZERO {
+            cx.schedule(busy_for, Event::Wake(hop.output));
+        }
+        port.note_queue(&mut self.counters[hop.output.index()], busy_for + backlog, network);
+        egress.push(Buffered { packet: *packet, hop }, network.links[port.link].time_for(hop.bytes), network);
+    }
+
+    /// Gives an output's link to the first packet in its egress queues, if it has such queues and the link is free.
+    #[inline]
+    pub fn on_wake(&mut self, output: PortId, network: &Network, cx: &mut Context) {
+        let (Some(egress), port) = (&mut self.egress, &self.all[output.index()]) else { return };
+        if port.free_at <= cx.now()
+            && let Some(next) = egress.pop(output, |bytes| network.links[port.link].time_for(bytes), network)
+        {
+            let has_more = egress.backlog(output) > Time::ZERO;
+            self.depart(&next.packet, next.hop, network, cx);
+            if has_more {
+                cx.schedule(self[output].free_at - cx.now(), Event::Wake(output));
+            }
+        }
+    }
+
+    /// [Forwards](Self::forward) a packet if it has its credit and its slot is [uneventful](Port::is_uneventful), and says whether it did.
     #[inline(always)]
     pub fn try_forward(&mut self, packet: &Packet, hop: Hop, network: &Network, cx: &mut Context) -> bool {
         let port = &mut self[hop.output];
@@ -145,6 +201,7 @@ impl Ports {
             return false;
         }
         port.book(slot, hop);
+        port.spend_credit(hop);
         port.send(packet, slot, hop, network, cx);
         self.return_credit(packet, hop.bytes, slot.end, network, cx);
         true
@@ -250,10 +307,10 @@ impl fmt::Debug for Ports {
         let ports = (0..).map(PortId).zip(&self.all);
         let busy: Vec<_> = ports.filter(|(_, port)| !port.is_idle(f)).collect();
         let mut fields = f.debug_struct("Ports");
-        fields
-            .field("busy", &busy)
-            .field("more_credits_owed", &self.more_owed)
-            .field("held", &self.held)
-            .finish()
+        fields.field("busy", &busy).field("more_credits_owed", &self.more_owed).field("held", &self.held);
+        if let Some(egress) = &self.egress {
+            fields.field("egress", egress);
+        }
+        fields.finish()
     }
 }

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, prefetch_one, touch};
 
 use super::per_channel::PerChannel;
-use super::ports::{Buffered, Ports};
+use super::ports::Ports;
 use crate::capacity::ReleaseSpare;
 use crate::ids::{Channel, PortId};
 use crate::packet::Packet;
-use crate::port::Hop;
+use crate::port::{Buffered, Hop};
 use crate::{Context, Network};
 
 /// A queue that has no packets keeps its allocation for its next use, if that holds no more than so many.

@@ -5,6 +5,7 @@ use warpsim_model::{Inputs, Invalid, mix};
 use crate::ids::Channel;
 use crate::keys::Keys;
 use crate::packet::Packet;
+use crate::priority::Priorities;
 use crate::scenario::Scenario;
 
 /// The channels that are set aside for detours when a scenario with `[hello]` says how many there
@@ -14,7 +15,7 @@ const FOR_DETOURS: u8 = 3;
 pub struct Channels {
     /// How many classes the routing needs while no link is dead. Detours take those above.
     pub classes: u8,
-    /// How many channels a router must be built with: as many as the scenario gives, or else as it needs.
+    /// How many channels a router must be built with for each priority class: as many as the scenario gives, or else as it needs.
     pub count: u8,
     /// How many channels share the flows of each of those classes.
     copies: u8,
@@ -22,14 +23,28 @@ pub struct Channels {
 }
 
 impl Channels {
-    pub fn new(given: &Scenario, rule: &str, classes: u8, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
+    pub fn new(
+        given: &Scenario,
+        rule: &str,
+        classes: u8,
+        priorities: &Priorities,
+        inputs: &mut dyn Inputs,
+    ) -> Result<Self, Invalid> {
         let spare = if given.hello.is_some() { FOR_DETOURS } else { 0 };
         let with_detours = classes.saturating_add(spare);
+        let (keys, last) = (Keys("router"), priorities.last_channel().0);
+        let most = last.saturating_add(1);
         let Some(count) = given.router.virtual_channels else {
-            return Ok(Self { classes, count: with_detours, copies: 1, last: u8::MAX });
+            if with_detours > most {
+                let problem = format!(
+                    "{rule} routing needs {with_detours} for each of {} priority classes, which can have {most} each",
+                    priorities.count()
+                );
+                return Err(keys.invalid("virtual_channels", problem, "use fewer values of `traffic.class`"));
+            }
+            return Ok(Self { classes, count: with_detours, copies: 1, last });
         };
-        let keys = Keys("router");
-        let count = keys.within("virtual_channels", Some(count), 1..=u8::MAX.into())? as u8;
+        let count = keys.within("virtual_channels", Some(count), 1..=most.into())? as u8;
         let needed = if given.faults.is_empty() { classes } else { with_detours };
         if count < needed {
             let detours = if needed > classes { " and its detours" } else { "" };

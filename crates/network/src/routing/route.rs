@@ -8,6 +8,7 @@ use super::detour::Detours;
 use super::rule::{AnyRule, Departure, Traits};
 use crate::ids::{PortId, RouterId};
 use crate::packet::{Leg, Packet};
+use crate::priority::Priorities;
 use crate::scenario::Scenario;
 use crate::state::AnyState;
 use crate::topology::{Previous, Topology, Trip, class_after_valleys};
@@ -42,6 +43,7 @@ impl Routing {
         name: &'static str,
         rule: Box<dyn AnyRule>,
         topology: &dyn Topology,
+        priorities: &Priorities,
         inputs: &mut dyn Inputs,
     ) -> Result<Self, Invalid> {
         let (traits, shape) = (rule.traits(), topology.shape());
@@ -59,7 +61,7 @@ impl Routing {
         })?;
         Ok(Self {
             name,
-            channels: Channels::new(given, name, classes, inputs)?,
+            channels: Channels::new(given, name, classes, priorities, inputs)?,
             detours: Detours::default(),
             classes_per_leg: shape.classes as u8,
             waypoints_from: traits.waypoints_from.unwrap_or(u64::MAX),

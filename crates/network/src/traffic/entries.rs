@@ -25,7 +25,7 @@ pub struct EntryKeys {
     /// The endpoints that take part; all of them, if this is left out.
     #[serde(default)]
     endpoints: Selection,
-    /// Its priority class, from 0 to 7. A higher one goes first. Default: `0`.
+    /// Its priority class, from 0 to 7. A higher one goes first, and has queues and buffers of its own. Default: `0`.
     #[serde(default)]
     pub class: u64,
 }

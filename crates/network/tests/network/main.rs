@@ -13,6 +13,7 @@ mod measuring;
 mod memory;
 mod outcomes;
 mod physics;
+mod priorities;
 mod refusals;
 mod routing;
 mod servers;

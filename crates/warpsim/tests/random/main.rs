@@ -1,7 +1,7 @@
 //! Random scenarios through the real program. A seed decides the scenario and the flags of its runs.
 //!
 //! ```sh
-//! cargo test -p warpsim --test random                            # the first 550 seeds
+//! cargo test -p warpsim --test random                            # the first 550 seeds, and 100 with classes
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --nocapture
@@ -27,21 +27,21 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: Range<u64> = 0..generator::ETHERNET_SEEDS.end;
+const DEFAULT_SEEDS: [Range<u64>; 2] = [0..generator::ETHERNET_SEEDS.end, generator::PRIORITY_SEEDS];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;
 
-fn seeds() -> Range<u64> {
-    let Ok(text) = env::var("WARPSIM_SEEDS") else { return DEFAULT_SEEDS };
+fn seeds() -> Vec<Range<u64>> {
+    let Ok(text) = env::var("WARPSIM_SEEDS") else { return DEFAULT_SEEDS.into() };
     let (first, end) = text.split_once("..").unwrap_or(("0", &text));
     let number = |text: &str| text.parse().expect("WARPSIM_SEEDS is a count, or a range such as 100..200");
-    number(first)..number(end)
+    std::iter::once(number(first)..number(end)).collect()
 }
 
 /// Runs `check` on every seed, side by side, and prints how often it returned each label.
 fn for_each_seed(check: impl Fn(&Trial) -> String + Sync) -> BTreeMap<String, u32> {
     let (seeds, labels, failures) =
-        (Mutex::new(seeds()), Mutex::new(BTreeMap::new()), Mutex::new(Vec::new()));
+        (Mutex::new(seeds().into_iter().flatten()), Mutex::new(BTreeMap::new()), Mutex::new(Vec::new()));
     let next_seed = || seeds.lock().unwrap().next().filter(|_| failures.lock().unwrap().len() < MAX_FAILURES);
     let work = || {
         while let Some(seed) = next_seed() {
@@ -109,7 +109,7 @@ fn packets_do_what_they_do_in_another_build() {
 #[test]
 fn the_default_seeds_use_every_key_and_every_kind_in_the_schema() {
     let mut used = BTreeSet::new();
-    for seed in DEFAULT_SEEDS {
+    for seed in DEFAULT_SEEDS.into_iter().flatten() {
         words_in_scenario(&generator::generate(seed).keys, &mut used);
     }
     let mut known = BTreeSet::new();

@@ -85,6 +85,21 @@ pub fn vary_router(dice: &mut Dice, keys: &mut Value) {
     }
 }
 
+/// Spreads the traffic over several priority classes. Streams are added, so that there are always two entries.
+pub fn add_classes(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
+    let entries = keys["traffic"].as_array_mut().unwrap();
+    for entry in entries.iter_mut() {
+        entry["class"] = json!(dice.maybe(0.7, |dice| dice.pick(&[0, 1, 4, 7])));
+    }
+    for class in [2, 5, 3, 6].into_iter().take(dice.pick(&[1, 1, 1, 4])) {
+        let (messages, size) = (dice.number(1..=20), format!("{}B", dice.number(1..=10_000)));
+        entries.push(
+            json!({ "kind": "uniform", "messages": messages, "size": size, "load": 0.9, "class": class }),
+        );
+        scenario.messages.push(Some(messages * scenario.endpoints));
+    }
+}
+
 fn by_tier(mut value: impl FnMut() -> String) -> Value {
     json!({ "endpoint": value(), "local": value(), "global": value() })
 }

@@ -23,6 +23,9 @@ use crate::dice::Dice;
 /// These seeds make Ethernet fabrics, and so do those that are a multiple of the range's end higher.
 pub const ETHERNET_SEEDS: Range<u64> = 400..550;
 
+/// From the first of these seeds on, the traffic of credit routers has priority classes.
+pub const PRIORITY_SEEDS: Range<u64> = 1_100_000..1_100_100;
+
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
 pub struct Scenario {
@@ -76,6 +79,9 @@ pub fn generate(seed: u64) -> Scenario {
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);
     jobs::add(&mut dice("jobs"), &mut keys, &mut scenario);
+    if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
+        fabric::add_classes(&mut dice("classes"), &mut keys, &mut scenario);
+    }
     remove_nulls(&mut keys);
     Scenario { keys, ..scenario }
 }

@@ -1,0 +1,341 @@
+//! A NIC with a port into each plane, and send queues for each priority class.
+//!
+//! Where routing keeps a flow to one path, a hash pins the flow to a plane, and each port has send queues of its own.
+//! Otherwise all ports share them, and take their packets in turn as they have credit. A retry may then go by another
+//! plane. On each port the highest class goes first. Within a class, acknowledgements go first, then retries, then
+//! new data. An acknowledgement has the class of the packet that it answers.
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Bandwidth, Credits, Impossible, Portable, Time, mix};
+
+use super::any_nic::{AnyNic, NicCounts};
+use super::in_flight::InFlight;
+use super::nic::send_word;
+use super::outbox::Outbox;
+use super::outgoing::{Outgoing, Piece};
+use super::submission::Submission;
+use super::uplinks::Uplinks;
+use crate::event::{Announcement, Event};
+use crate::ids::{Channel, EndpointId, PortId};
+use crate::packet::Packet;
+use crate::port::{Port, PortCounters};
+use crate::priority::Priority;
+use crate::report::{Observation, SenderStalls, WindowStall};
+use crate::{Context, Network};
+
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct MultiQueueNic {
+    id: EndpointId,
+    uplinks: Uplinks,
+    /// By plane.
+    schedulers: Vec<Scheduler>,
+    /// By priority; and before that by plane, if flows are pinned to planes.
+    queues: Vec<SendQueue>,
+    pins_flows: bool,
+    /// The plane that is first to be offered the next packet of a shared queue.
+    next_plane: usize,
+    /// When the retransmission timer will next go off, or [`Time::MAX`].
+    timeout_at: Time,
+    next_sequence: u32,
+    messages_sent: u64,
+    retransmitted: u32,
+    window_stalls: Option<SenderStalls>,
+    /// A planted bug.
+    duplicates_next_ack: bool,
+}
+
+/// How far one port has got with its data.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, Portable)]
+struct Scheduler {
+    /// When the last data packet will have left.
+    data_gone_at: Time,
+    /// Whether a wake-up is on its way, and whether any class waits for a credit.
+    is_sending: bool,
+    is_stalled: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+struct SendQueue {
+    outbox: Outbox,
+    in_flight: InFlight,
+    /// A transmission is named by its start, so each of a queue's starts at least a picosecond after the last.
+    earliest_start: Time,
+}
+
+/// What came of offering a port to one class.
+enum Attempt {
+    NothingToSend,
+    NoCredit,
+    BusyUntil(Time),
+    Sent,
+}
+
+impl MultiQueueNic {
+    #[inline(never)]
+    pub fn credits(&mut self, port: u16) -> Option<&mut Credits> {
+        self.uplinks.ports.all.get_mut(usize::from(port)).map(|port| &mut port.credits)
+    }
+
+    /// The place of the send queue that feeds a plane with a class.
+    fn queue_of(&self, plane: usize, priority: Priority, network: &Network) -> usize {
+        priority.index() + if self.pins_flows { plane * network.priorities.count() } else { 0 }
+    }
+
+    /// Offers the data that is queued for a plane to each port that can take it.
+    fn offer(&mut self, plane: usize, network: &Network, cx: &mut Context) {
+        let planes = self.schedulers.len();
+        let (first, count) = if self.pins_flows { (plane, 1) } else { (self.next_plane, planes) };
+        for turn in first..first + count {
+            if !self.serve(turn % planes, network, cx) {
+                break;
+            }
+        }
+    }
+
+    /// Books a packet on a plane if it can, and arranges to be called when it next can. Returns whether more may be
+    /// waiting.
+    fn serve(&mut self, plane: usize, network: &Network, cx: &mut Context) -> bool {
+        while !self.schedulers[plane].is_sending {
+            let (mut is_stalled, mut is_taken) = (false, false);
+            for priority in network.priorities.highest_first() {
+                match self.attempt(plane, priority, network, cx) {
+                    Attempt::NothingToSend => continue,
+                    Attempt::NoCredit => {
+                        is_stalled = true;
+                        continue;
+                    }
+                    Attempt::BusyUntil(turn) => {
+                        self.schedulers[plane].is_sending = true;
+                        cx.schedule(turn - cx.now(), Event::Wake(PortId(plane as u16)));
+                    }
+                    Attempt::Sent => {}
+                }
+                is_taken = true;
+                break;
+            }
+            let was_stalled = std::mem::replace(&mut self.schedulers[plane].is_stalled, is_stalled);
+            if is_stalled && !was_stalled {
+                let stalls = &mut self.uplinks.ports.counters[plane].stalls;
+                *stalls = stalls.saturating_add(1);
+            }
+            if !is_taken {
+                return is_stalled;
+            }
+        }
+        true
+    }
+
+    /// Sends a class's next packet into a plane, if it can. A booking can't be overtaken, so only the highest class
+    /// books a link that is still busy.
+    fn attempt(&mut self, plane: usize, priority: Priority, network: &Network, cx: &mut Context) -> Attempt {
+        let (free_at, is_highest) =
+            (self.uplinks.ports.all[plane].free_at, priority == network.priorities.highest());
+        let has_acks = self.uplinks.has_acks(plane, priority, network);
+        if has_acks && !is_highest {
+            return match cx.now() < free_at {
+                true => Attempt::BusyUntil(free_at),
+                false if self.uplinks.send_ack(plane, priority, network, cx) => Attempt::Sent,
+                false => Attempt::NoCredit,
+            };
+        }
+        let place = self.queue_of(plane, priority, network);
+        let queue = &mut self.queues[place];
+        let retry = queue.in_flight.peek_retry();
+        let Some(piece) = retry.or_else(|| queue.outbox.peek(self.id, network)) else {
+            return Attempt::NothingToSend;
+        };
+        let turn = match free_at < queue.earliest_start {
+            true => queue.earliest_start,
+            false if is_highest => self.schedulers[plane].data_gone_at,
+            false => free_at,
+        };
+        if cx.now() < turn {
+            return Attempt::BusyUntil(turn);
+        }
+        if has_acks || !self.uplinks.has_credit(plane, priority, piece.payload, network, cx) {
+            return Attempt::NoCredit;
+        }
+        self.send_piece((plane, priority), piece, retry.is_some(), network, cx);
+        Attempt::Sent
+    }
+
+    fn send_piece(
+        &mut self,
+        (plane, priority): (usize, Priority),
+        piece: Piece,
+        retry: bool,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        let (place, transport) = (self.queue_of(plane, priority, network), &network.transport);
+        let (queue, start) = (&mut self.queues[place], self.uplinks.ports.all[plane].free_at.max(cx.now()));
+        queue.earliest_start = start + Time(1);
+        let deadline = if retry {
+            self.retransmitted = self.retransmitted.saturating_add(1);
+            queue.in_flight.take_retry(start, transport)
+        } else {
+            if let Some(manifest) = queue.outbox.take(piece, &queue.in_flight, network) {
+                let word = Event::Manifest(Announcement { source: self.id, manifest });
+                send_word(self.id, piece.destination, word, network, cx);
+            }
+            transport.reliable.then(|| {
+                queue.in_flight.push(start, piece);
+                start + transport.rto(0)
+            })
+        };
+        cx.observe(Observation::Sent { time: start, retry });
+        let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload);
+        self.schedulers[plane].data_gone_at = self.uplinks.transmit(plane, priority, &packet, network, cx);
+        self.next_plane = (plane + 1) % self.schedulers.len();
+        self.set_timer(deadline, cx);
+    }
+
+    fn set_timer(&mut self, deadline: Option<Time>, cx: &mut Context) {
+        if let Some(deadline) = deadline.filter(|&deadline| deadline < self.timeout_at) {
+            self.timeout_at = deadline;
+            cx.schedule(deadline - cx.now(), Event::Timeout);
+        }
+    }
+
+    /// Sends what an acknowledgement has made room for, and records how long a port stood idle for want of it.
+    fn resume(&mut self, ack: &Packet, network: &Network, cx: &mut Context) {
+        let plane = if self.pins_flows { { ack.input }.index() } else { self.next_plane };
+        let Scheduler { is_stalled: was_stalled, data_gone_at: gone_at, .. } = self.schedulers[plane];
+        self.offer(plane, network, cx);
+        // One idle port is only its share of an idle NIC.
+        let idle = Time(cx.now().saturating_sub(gone_at).0 / self.schedulers.len() as u64);
+        let has_resumed = !was_stalled && idle > Time::ZERO && self.schedulers[plane].data_gone_at > gone_at;
+        if has_resumed && gone_at > Time::ZERO && network.recording.window.contains(cx.now()) {
+            let stall = WindowStall::new(ack, cx.now() - idle, cx.now());
+            self.window_stalls.get_or_insert_default().add(stall);
+            cx.observe(Observation::WindowStall(stall));
+        }
+    }
+}
+
+impl AnyNic for MultiQueueNic {
+    fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
+        let (placement, pins_flows) = (&network.placement, network.routing.keeps_flows_together());
+        let planes = placement.planes as usize;
+        let queues = network.priorities.count() * if pins_flows { planes } else { 1 };
+        Self {
+            id,
+            uplinks: Uplinks::new(id, network, cx),
+            schedulers: vec![Scheduler::default(); planes],
+            queues: (0..queues).map(|_| SendQueue::default()).collect(),
+            pins_flows,
+            // So that the endpoints' first packets do not all take one plane.
+            next_plane: (id.0 % placement.planes) as usize,
+            timeout_at: Time::MAX,
+            next_sequence: 0,
+            messages_sent: 0,
+            retransmitted: 0,
+            window_stalls: None,
+            duplicates_next_ack: false,
+        }
+    }
+
+    fn id(&self) -> EndpointId {
+        self.id
+    }
+
+    fn bandwidth(&self, network: &Network) -> Bandwidth {
+        Bandwidth(self.uplinks.ports.all.iter().map(|port| network.links[port.link].bandwidth.0).sum())
+    }
+
+    fn next_sequence(&self) -> u32 {
+        self.next_sequence
+    }
+
+    fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let message = message.numbered(&mut self.next_sequence, &network.transport)?;
+        self.messages_sent += 1;
+        let flow = u64::from(self.id.0) << 32 | u64::from(message.destination.0);
+        let plane = (mix(mix(!network.seed) ^ flow) % self.schedulers.len() as u64) as usize;
+        let place = self.queue_of(plane, network.priorities.of_entry(message.manifest.entry), network);
+        self.queues[place].outbox.push(message, self.id, network);
+        self.offer(plane, network, cx);
+        Ok(())
+    }
+
+    fn acknowledge(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
+        let (plane, priority) = ({ packet.input }.index(), network.priorities.of_channel(packet.channel));
+        for _ in 0..1 + u8::from(std::mem::take(&mut self.duplicates_next_ack)) {
+            self.uplinks.queue_ack(plane, priority, packet.acknowledgement(), network);
+        }
+        if priority == network.priorities.highest() {
+            self.uplinks.send_highest_acks(plane, network, cx);
+        } else {
+            self.serve(plane, network, cx);
+        }
+    }
+
+    fn duplicate_next_ack(&mut self) {
+        self.duplicates_next_ack = true;
+    }
+
+    fn on_ack(
+        &mut self,
+        ack: &Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<Option<u32>, Impossible> {
+        let place = self.queue_of({ ack.input }.index(), network.priorities.of_channel(ack.channel), network);
+        let queue = &mut self.queues[place];
+        let Some(piece) = queue.in_flight.acknowledge(ack.transmission)? else { return Ok(None) };
+        queue.outbox.open_window(piece, &network.transport);
+        if queue.outbox.awaits_room() {
+            self.resume(ack, network, cx);
+        }
+        Ok(Some(piece.sequence))
+    }
+
+    fn on_credit(
+        &mut self,
+        port: PortId,
+        channel: Channel,
+        bytes: u32,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        self.uplinks.ports.refund(port, channel, bytes, cx)?;
+        self.uplinks.ports[port].credits.stop_awaiting();
+        self.uplinks.send_highest_acks(port.index(), network, cx);
+        if self.schedulers[port.index()].is_stalled {
+            self.serve(port.index(), network, cx);
+        }
+        Ok(())
+    }
+
+    fn on_wake(&mut self, port: PortId, network: &Network, cx: &mut Context) {
+        self.schedulers[port.index()].is_sending = false;
+        self.serve(port.index(), network, cx);
+    }
+
+    fn on_timeout(&mut self, network: &Network, cx: &mut Context) {
+        let transport = &network.transport;
+        if self.timeout_at == cx.now() {
+            self.timeout_at = Time::MAX;
+        }
+        for SendQueue { outbox, in_flight, .. } in &mut self.queues {
+            in_flight.expire(cx.now(), transport, |piece| outbox.open_window(piece, transport));
+        }
+        let deadlines = self.queues.iter().filter_map(|queue| queue.in_flight.next_deadline(transport));
+        self.set_timer(deadlines.min(), cx);
+        let planes = if self.pins_flows { self.schedulers.len() } else { 1 };
+        (0..planes).for_each(|plane| self.offer(plane, network, cx));
+    }
+
+    fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
+        self.queues.iter().flat_map(|queue| queue.outbox.unstarted(network))
+    }
+
+    fn ports(&self) -> impl Iterator<Item = (&Port, &PortCounters)> {
+        self.uplinks.ports.all.iter().zip(&self.uplinks.ports.counters)
+    }
+
+    fn counts(&self) -> NicCounts<'_> {
+        let (messages_sent, retransmitted) = (self.messages_sent, self.retransmitted);
+        NicCounts { messages_sent, retransmitted, window_stalls: self.window_stalls.as_ref() }
+    }
+}

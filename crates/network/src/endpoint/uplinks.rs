@@ -1,0 +1,110 @@
+//! The ports of a multi-queue NIC, one for each plane, and the acknowledgements that wait for them.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+
+use crate::capacity::ReleaseSpare;
+use crate::ids::{EndpointId, PortId};
+use crate::packet::Packet;
+use crate::port::{Far, Hop, Port};
+use crate::priority::Priority;
+use crate::router::Ports;
+use crate::{Context, Network};
+
+#[derive(Debug, Serialize, Deserialize, Portable)]
+pub struct Uplinks {
+    pub ports: Ports,
+    /// By plane, then by priority.
+    acks: Vec<VecDeque<Packet>>,
+}
+
+impl Uplinks {
+    pub fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
+        let Network { placement, topology, priorities, .. } = network;
+        let port = |plane| {
+            let (router, port, link) = placement.attachment(id, plane as u8, &**topology);
+            Port::new(network, Far::Router, cx.link_to(placement.router_lp(router)), port, link)
+        };
+        let acks = vec![VecDeque::new(); placement.planes as usize * priorities.count()];
+        Self { ports: Ports::new((0..placement.planes).map(port).collect()), acks }
+    }
+
+    /// Whether the router has room for a packet. If not, the next credit is awaited.
+    #[inline]
+    pub fn has_credit(
+        &mut self,
+        plane: usize,
+        priority: Priority,
+        payload: u32,
+        network: &Network,
+        cx: &mut Context,
+    ) -> bool {
+        let fits = self.ports.has_credit(hop(plane, priority, payload, network), network, cx);
+        if !fits {
+            self.ports.all[plane].credits.await_credit(cx);
+        }
+        fits
+    }
+
+    /// Books a packet that has its credit, and says when its last bit will have left.
+    pub fn transmit(
+        &mut self,
+        plane: usize,
+        priority: Priority,
+        packet: &Packet,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Time {
+        let hop = hop(plane, priority, packet.payload(), network);
+        self.ports.spend_credit(hop);
+        self.ports.transmit(packet, hop, network, cx)
+    }
+
+    pub fn queue_ack(&mut self, plane: usize, priority: Priority, ack: Packet, network: &Network) {
+        self.acks[place(plane, priority, network)].push_back(ack);
+    }
+
+    #[inline]
+    pub fn has_acks(&self, plane: usize, priority: Priority, network: &Network) -> bool {
+        !self.acks[place(plane, priority, network)].is_empty()
+    }
+
+    /// Books a class's oldest acknowledgement if there is credit for it, and says whether it did.
+    #[inline]
+    pub fn send_ack(
+        &mut self,
+        plane: usize,
+        priority: Priority,
+        network: &Network,
+        cx: &mut Context,
+    ) -> bool {
+        let place = place(plane, priority, network);
+        let Some(&ack) = self.acks[place].front() else { return false };
+        if !self.has_credit(plane, priority, 0, network, cx) {
+            return false;
+        }
+        self.acks[place].pop_front();
+        self.acks[place].release_spare();
+        self.transmit(plane, priority, &ack, network, cx);
+        true
+    }
+
+    /// Nothing may overtake the acknowledgements of the highest class, so they are booked as soon as they have credit.
+    #[inline]
+    pub fn send_highest_acks(&mut self, plane: usize, network: &Network, cx: &mut Context) {
+        while self.send_ack(plane, network.priorities.highest(), network, cx) {}
+    }
+}
+
+#[inline]
+fn place(plane: usize, priority: Priority, network: &Network) -> usize {
+    plane * network.priorities.count() + priority.index()
+}
+
+#[inline]
+fn hop(plane: usize, priority: Priority, payload: u32, network: &Network) -> Hop {
+    let (bytes, channel) = (network.transport.wire_bytes(payload), priority.endpoint_channel());
+    Hop { bytes, output: PortId(plane as u16), hops: 0, class: 0, channel }
+}

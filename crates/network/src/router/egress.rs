@@ -1,0 +1,70 @@
+//! Strict-priority scheduling of a router's outputs.
+//!
+//! With one class, a packet that has its credit is booked on its link at once, however far ahead. A booking can't be
+//! overtaken, so with several classes the packet waits here, and each link takes its next packet only when it is free.
+
+use std::collections::VecDeque;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+
+use crate::Network;
+use crate::capacity::ReleaseSpare;
+use crate::ids::PortId;
+use crate::port::Buffered;
+
+/// The packets that have their credit, and wait only for their links.
+#[derive(Serialize, Deserialize, Portable)]
+pub struct EgressQueues {
+    /// By output, then by priority.
+    queues: Vec<VecDeque<Buffered>>,
+    /// By output: how long its link will take to send all that waits for it.
+    backlogs: Vec<Time>,
+}
+
+impl EgressQueues {
+    /// A router has them only if its traffic has several classes.
+    pub fn if_needed(ports: usize, network: &Network) -> Option<Box<Self>> {
+        network.priorities.are_several().then(|| {
+            let queues = vec![VecDeque::new(); ports * network.priorities.count()];
+            Box::new(Self { queues, backlogs: vec![Time::ZERO; ports] })
+        })
+    }
+
+    pub fn backlog(&self, output: PortId) -> Time {
+        self.backlogs[output.index()]
+    }
+
+    /// Adds a packet that will take its link for so long.
+    pub fn push(&mut self, waiting: Buffered, time_on_wire: Time, network: &Network) {
+        let (output, priority) = (waiting.hop.output, network.priorities.of_channel(waiting.hop.channel));
+        self.backlogs[output.index()] += time_on_wire;
+        self.of(output, network)[priority.index()].push_back(waiting);
+    }
+
+    /// Takes the oldest packet of the highest class that waits for an output.
+    pub fn pop(
+        &mut self,
+        output: PortId,
+        time_on_wire: impl Fn(u32) -> Time,
+        network: &Network,
+    ) -> Option<Buffered> {
+        let queue = self.of(output, network).iter_mut().rfind(|queue| !queue.is_empty())?;
+        let next = queue.pop_front()?;
+        queue.release_spare();
+        self.backlogs[output.index()] = self.backlog(output) - time_on_wire(next.hop.bytes);
+        Some(next)
+    }
+
+    fn of(&mut self, output: PortId, network: &Network) -> &mut [VecDeque<Buffered>] {
+        let count = network.priorities.count();
+        &mut self.queues[output.index() * count..][..count]
+    }
+}
+
+impl fmt::Debug for EgressQueues {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_list().entries(self.queues.iter().flatten()).finish()
+    }
+}
