@@ -4,7 +4,7 @@
 
 use warpsim_engine::Dictionary;
 use warpsim_engine::gvt::Report;
-use warpsim_engine::partition::Shape;
+use warpsim_engine::partition::ClusterShape;
 use warpsim_engine::worker::Worker;
 use warpsim_fuzz::sow;
 use warpsim_fuzz::specimen::{MODEL, Port, batch_seeds, encode, parse_batches, pool};
@@ -14,7 +14,7 @@ use warpsim_model::kernel::Key;
 libfuzzer_sys::fuzz_target!(init: sow(batch_seeds()), |input: &[u8]| run(input));
 
 fn run(input: &[u8]) {
-    let (pool, mut port) = (pool(&Shape::even(2, 2), 0, Time::ZERO), Port::default());
+    let (pool, mut port) = (pool(&ClusterShape::even(2, 2), 0, Time::ZERO), Port::default());
     let mut worker = Worker::new(&*MODEL, &pool, 0, None);
     let mut frame = postcard::to_stdvec(&Report { floor: Key::ZERO, ..Report::EMPTY }).unwrap();
     frame.push(frame.len() as u8);

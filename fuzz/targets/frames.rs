@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use warpsim_engine::partition::Shape;
+use warpsim_engine::partition::ClusterShape;
 use warpsim_engine::worker::Worker;
 use warpsim_fuzz::sow;
 use warpsim_fuzz::specimen::{MODEL, Port, pool, recording};
@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 
 fn run(input: &[u8]) {
     let Ok(frames) = postcard::from_bytes::<Vec<(bool, &[u8])>>(input) else { return };
-    let (pool, mut port) = (pool(&Shape::even(HOSTS, HOSTS), 0, Time::ZERO), Port::default());
+    let (pool, mut port) = (pool(&ClusterShape::even(HOSTS, HOSTS), 0, Time::ZERO), Port::default());
     let mut worker = Worker::new(&*MODEL, &pool, 0, None);
     for (is_second, frame) in frames.into_iter().take(32) {
         port.deliver(PEERS[usize::from(is_second)], frame.to_vec());

@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use warpsim_engine::partition::Shape;
+use warpsim_engine::partition::ClusterShape;
 use warpsim_engine::worker::{Checkpoint, Worker};
 use warpsim_fuzz::sow;
 use warpsim_fuzz::specimen::{MODEL, Port, pool, recording};
@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| run(input));
 fn run(input: &[u8]) {
     let Ok(checkpoint) = postcard::from_bytes::<Checkpoint>(input) else { return };
     for workers in [1, 2, 4] {
-        let pool = pool(&Shape::even(1, workers), 0, checkpoint.time);
+        let pool = pool(&ClusterShape::even(1, workers), 0, checkpoint.time);
         _ = Port::default().run(&mut Worker::new(&*MODEL, &pool, 0, Some(checkpoint.clone())), 1);
     }
 }

@@ -6,17 +6,17 @@
 //! the price of a move, it asks for a [`Migration`]. A hot spot that wanders too fast to be followed causes
 //! no regret.
 
-mod evening;
+mod autoscaling;
 mod regret;
+mod repartitioning;
 mod sharing;
-mod sizing;
 mod speeds;
 
 use std::time::Duration;
 
-use evening::Evening;
+use autoscaling::Autoscaler;
+use repartitioning::Repartitioner;
 pub use sharing::{Placement, Sharing};
-use sizing::Sizing;
 use warpsim_engine::Load;
 
 /// What a checkpoint is taken to cost before one has been timed: in any case, and for each unit of a host's weight.
@@ -47,8 +47,8 @@ pub struct Resize {
 /// Watches the load of one epoch.
 pub struct Balancer {
     placement: Placement,
-    evening: Evening,
-    sizing: Sizing,
+    repartitioner: Repartitioner,
+    autoscaler: Autoscaler,
     began: Duration,
     earlier_moves: u32,
     /// When the workers were at the last recorded checkpoint, or at the origin.
@@ -66,8 +66,8 @@ impl Balancer {
     pub fn new(now: Duration, placement: Placement, hosts: usize, earlier_moves: u32) -> Self {
         let weight: f64 = placement.layout.iter().map(|segment| f64::from(segment.weight)).sum();
         Self {
-            evening: Evening::new(&placement),
-            sizing: Sizing::new(&placement, hosts),
+            repartitioner: Repartitioner::new(&placement),
+            autoscaler: Autoscaler::new(&placement, hosts),
             began: now,
             earlier_moves,
             saved: now,
@@ -97,22 +97,23 @@ impl Balancer {
             }
         };
         self.reviewed = Some((now, loads[0].clone()));
-        self.evening.review(&self.placement, loads, span);
-        self.sizing.review(&self.placement, loads, span);
+        self.repartitioner.review(&self.placement, loads, span);
+        self.autoscaler.review(&self.placement, loads, span);
         true
     }
 
     /// The move that evens the load out, if it is worth its price.
     pub fn even_out(&self, now: Duration) -> Option<Migration> {
-        let (sharing, regret) = self.evening.best()?;
-        let pace = if self.evening.has_load_changed() { MISFIT } else { (1.0 - regret.gain).clamp(0.0, 1.0) };
+        let (sharing, regret) = self.repartitioner.best()?;
+        let pace =
+            if self.repartitioner.has_load_changed() { MISFIT } else { (1.0 - regret.gain).clamp(0.0, 1.0) };
         let (price, checkpoint_wait) = self.price(now, pace, Duration::ZERO);
         regret.is_worth(price).then(|| Migration { sharing: sharing.clone(), checkpoint_wait })
     }
 
     /// The best other number of hosts, up to `most`, if changing to it is worth its price.
     pub fn resize(&self, now: Duration, most: usize) -> Option<Resize> {
-        let options = self.sizing.options.iter().filter(|&&(hosts, _)| hosts <= most);
+        let options = self.autoscaler.options.iter().filter(|&&(hosts, _)| hosts <= most);
         let priced = options.map(|&(hosts, regret)| {
             // A checkpoint sends each host's state twice, and each of the new hosts must fetch its share once.
             let loading =
@@ -123,12 +124,12 @@ impl Balancer {
         let (hosts, regret, (price, checkpoint_wait)) = priced.max_by_key(|(_, regret, _)| regret.total)?;
         let sharing = Sharing {
             most_working: Some(hosts),
-            round_trip: self.sizing.round_trip,
+            round_trip: self.autoscaler.round_trip,
             ..Sharing::clone(&self.placement.sharing)
         };
         regret.is_worth(price).then_some(Resize {
             hosts,
-            round: self.sizing.round,
+            round: self.autoscaler.round,
             migration: Migration { sharing, checkpoint_wait },
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::{HostId, Profile};
 use warpsim_model::Segment;
 
@@ -43,8 +43,8 @@ impl Sharing {
         }
     }
 
-    pub(crate) fn shape(&self, working: &[(HostId, usize)]) -> Shape {
-        Shape {
+    pub(crate) fn shape(&self, working: &[(HostId, usize)]) -> ClusterShape {
+        ClusterShape {
             workers: working.iter().map(|&(_, workers)| workers).collect(),
             speeds: working
                 .iter()

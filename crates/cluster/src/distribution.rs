@@ -12,7 +12,7 @@ use warpsim_recovery::{HostId, Input, Plan};
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
 use crate::transfer::{self, Failure};
-use crate::{Completion, Error, Installation, Publication, Status};
+use crate::{Completion, Error, Publication, PublicationWriter, Status};
 
 /// How many hosts get the files, however large.
 const KEEPERS: usize = 3;
@@ -74,8 +74,9 @@ impl Completion {
             Ok(())
         };
         if fetched.is_err() && self.table_bytes == 0 {
-            fetched =
-                offload(move || Installation::begin(summary, &out)?.finish()).await.map_err(Failure::Disk);
+            fetched = offload(move || PublicationWriter::begin(summary, &out)?.finish())
+                .await
+                .map_err(Failure::Disk);
         }
         let others = self.keepers.iter().filter(|&&keeper| keeper != source && keeper != context.me);
         for &keeper in [&source].into_iter().chain(others).take(KEEPERS) {

@@ -144,18 +144,18 @@ impl Work {
     fn pool_config(&self, rank: usize) -> PoolConfig {
         let (plan, Context { settings, config, me, .. }) = (&self.plan, &*self.context);
         let mut options = settings.options.clone();
-        options.until = plan.stop(options.until).into_iter().chain(plan.cautious_until).min();
+        options.until = plan.stop(options.until).into_iter().chain(plan.conservative_until).min();
         options.cut_at.extend(plan.lost());
         let round_trip = self.context.network.as_ref().and_then(|network| network.round_trip());
         options.tuning.compresses = round_trip.is_none_or(|round_trip| round_trip > FAST_NETWORK);
-        if plan.cautious_until.is_some() {
+        if plan.conservative_until.is_some() {
             options.optimism = Optimism::None;
         }
         let mut host_plan = plan.partition(&config.layout).plan(rank, options.tuning.block_weight);
-        if plan.cautious_until == Some(plan.start().saturating_add(Time(1))) {
+        if plan.conservative_until == Some(plan.start().saturating_add(Time(1))) {
             // A handler that hangs now ends the run. With no lookahead the events of this picosecond run in
             // order, so it is not called if the run ends or halts at an earlier one.
-            (host_plan.near, host_plan.far) = (Time::ZERO, Time::ZERO);
+            (host_plan.block_lookahead, host_plan.host_lookahead) = (Time::ZERO, Time::ZERO);
         }
         let machine = config.locations[me.index()].machine;
         let on_machine = plan.working().filter(|member| member.location.machine == machine);
@@ -329,7 +329,7 @@ fn diagnose(context: &Context, plan: &Plan, failure: ProcessFailure) -> Failure 
     let why = failure.explain(|call| context.simulation.describe_call(call));
     match failure {
         ProcessFailure::Interfered(_) => Failure::Killed(why),
-        ProcessFailure::OutOfMemory(Some(call)) if plan.cautious_until.is_none() => {
+        ProcessFailure::OutOfMemory(Some(call)) if plan.conservative_until.is_none() => {
             Failure::Runaway { time: call.key.time(), why }
         }
         ProcessFailure::Crashed(_) | ProcessFailure::OutOfMemory(_) => Failure::Crashed(why),

@@ -49,8 +49,8 @@ impl StopHandle {
     }
 
     /// Warns of a stop: from now on, if this host leads, one checkpoint follows another.
-    pub fn hurry(&self) {
-        _ = self.0.send(Event::Input(Input::Hurry));
+    pub fn prepare_to_stop(&self) {
+        _ = self.0.send(Event::Input(Input::PrepareToStop));
     }
 }
 

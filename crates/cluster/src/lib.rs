@@ -15,15 +15,15 @@ mod epoch_task;
 mod etcd;
 mod folder;
 mod host;
-mod installation;
 mod outcome;
+mod parent_death;
 mod peers;
 mod publication;
+mod publication_writer;
 mod replication;
 mod results;
 mod rows;
 mod settings;
-mod tether;
 mod transfer;
 
 pub use completion::Completion;
@@ -31,11 +31,11 @@ pub use context::{Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
 pub use host::{Host, StopHandle};
-pub use installation::{Installation, TableChunks};
 pub use outcome::{Outcome, Publisher, RunStatistics};
+pub use parent_death::die_with_parent;
 pub use publication::{Publication, draft_of, write_atomically, write_atomically_with};
+pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
-pub use tether::tether;
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 /// A run is over once either of these is in its folder, so they are written last.
-const VERDICTS: [&str; 2] = ["result.json", "diagnostic.json"];
-const COMPANIONS: [&str; 2] = ["run.json", "summary.txt"];
+const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
+const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub(crate) const TABLES: &str = "tables";
 
-/// The published files. Tables may be large, so their bytes travel apart: see [`Installation`](crate::Installation).
+/// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Publication {
     /// Each table's name and size.
@@ -37,7 +37,7 @@ impl TryFrom<String> for FileName {
     type Error = &'static str;
 
     fn try_from(name: String) -> Result<Self, Self::Error> {
-        let is_known = COMPANIONS.iter().chain(&VERDICTS).any(|known| *known == name);
+        let is_known = EARLIER_FILES.iter().chain(&FINAL_FILES).any(|known| *known == name);
         is_known.then_some(Self(name)).ok_or("a run publishes no such file")
     }
 }
@@ -102,7 +102,7 @@ pub fn write_atomically_with(
 impl Publication {
     /// Whether the run in this folder is over.
     pub fn is_in(out: &Path) -> bool {
-        VERDICTS.iter().any(|name| out.join(name).exists())
+        FINAL_FILES.iter().any(|name| out.join(name).exists())
     }
 
     /// Whether this folder has any table.
@@ -118,7 +118,7 @@ impl Publication {
         let tables = fs::read_dir(out.join(TABLES)).into_iter().flatten();
         let tables: Vec<_> = tables.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
         let files =
-            COMPANIONS.iter().chain(&VERDICTS).map(|name| out.join(name)).filter(|path| path.exists());
+            EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name)).filter(|path| path.exists());
         Ok(Self {
             tables: read_files(tables.into_iter(), |path| Ok(fs::metadata(path)?.len()))?,
             files: read_files(files, |path| Ok(fs::read(path)?.into()))?,

@@ -10,7 +10,7 @@ use warpsim_recovery::timeouts;
 use warpsim_transport::Link;
 
 use crate::context::offload;
-use crate::{Installation, Publication};
+use crate::{Publication, PublicationWriter};
 
 /// Why files did not arrive.
 pub(crate) enum Failure {
@@ -38,13 +38,13 @@ pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
 /// Publishes in `out` what the other host sends.
 pub(crate) async fn receive(mut link: Link, out: &Path) -> Result<(), Failure> {
     let (publication, out) = (on_link(link.receive_value()).await?, out.to_owned());
-    let mut installation = on_disk(move || Installation::begin(publication, &out)).await?;
-    on_link(link.send_value(&installation.needs_chunk())).await?;
-    while installation.needs_chunk() {
+    let mut writer = on_disk(move || PublicationWriter::begin(publication, &out)).await?;
+    on_link(link.send_value(&writer.needs_chunk())).await?;
+    while writer.needs_chunk() {
         let chunk = on_link(link.receive()).await?;
-        installation = on_disk(move || installation.write(&chunk).map(|()| installation)).await?;
+        writer = on_disk(move || writer.write(&chunk).map(|()| writer)).await?;
     }
-    on_disk(move || installation.finish()).await
+    on_disk(move || writer.finish()).await
 }
 
 async fn on_link<T>(step: impl Future<Output = io::Result<T>>) -> Result<T, Failure> {

@@ -15,7 +15,7 @@ use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, Totals, count_lps};
 
 /// How many events happen between two reports of progress.
-const STRETCH: u64 = 1 << 18;
+const EVENTS_PER_UPDATE: u64 = 1 << 18;
 /// How many events are shown of the chain that ends in an impossible state, and of the LP's own last events.
 const CHAIN: usize = 12;
 const RECENT: usize = 6;
@@ -35,12 +35,14 @@ pub fn watch_run<M: Model>(
     first_events.sort_unstable_by_key(|envelope| envelope.key);
     watch(None, &first_events, &[]);
     drop(first_events);
-    while let Pause::Spent(time) = run.run_with(Time::MAX, STRETCH, |lp, envelope, call| {
-        call.effects.keeps_observations = true;
-        let outcome = lp.handle(envelope, call);
-        watch(Some(envelope), &call.effects.sends, &call.effects.observations);
-        outcome
-    })? {
+    while let Pause::BudgetSpent(time) =
+        run.run_with(Time::MAX, EVENTS_PER_UPDATE, |lp, envelope, call| {
+            call.effects.keeps_observations = true;
+            let outcome = lp.handle(envelope, call);
+            watch(Some(envelope), &call.effects.sends, &call.effects.observations);
+            outcome
+        })?
+    {
         run.take_rows();
         progress(time, run.totals().events());
     }

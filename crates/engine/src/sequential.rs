@@ -33,7 +33,7 @@ pub enum Pause {
     /// Every event before the given time has happened.
     Reached,
     /// The given number of events have happened, and the next is at this time.
-    Spent(Time),
+    BudgetSpent(Time),
 }
 
 /// Runs a whole model, and returns its ledger.
@@ -92,7 +92,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             let now = envelope.key.time();
             if now >= until || budget == 0 {
                 self.queue.push(envelope);
-                return Ok(if now >= until { Pause::Reached } else { Pause::Spent(now) });
+                return Ok(if now >= until { Pause::Reached } else { Pause::BudgetSpent(now) });
             }
             budget -= 1;
             let Self { model, lps, lookaheads, effects, ledger, queue, .. } = self;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::sequential::{Pause, Sequential, simulate};
 use warpsim_engine::worker::{Checkpoint, NoPeers, Optimism, Options, Outcome, Pool, Step, Worker};
 use warpsim_engine::{Diagnostic, Totals};
@@ -78,7 +78,7 @@ fn run(
     options: &Options,
     from: Option<&Checkpoint>,
 ) -> (Vec<Checkpoint>, Result<Totals, Diagnostic>) {
-    let plan = Partition::new(&model.layout(), &Shape::even(1, workers)).plan(0, 1);
+    let plan = Partition::new(&model.layout(), &ClusterShape::even(1, workers)).plan(0, 1);
     let pool =
         Pool::new(&model.layout(), &plan, Grid::new(1), options, from.map_or(Time::ZERO, |cut| cut.time));
     let mut workers = Vec::from_iter((0..workers).map(|me| Worker::new(model, &pool, me, from.cloned())));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize, Serializer};
 use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::worker::{NoPeers, Optimism, Options, Pool, Step, Worker};
 use warpsim_model::{Context, Event, Impossible, Model, Portable, Segment, Time};
 
@@ -72,7 +72,7 @@ impl Model for Overload {
 
 /// How long a run takes by the made-up clock, if workers wait for nine tenths of it, as they do for each other's saving.
 fn time_of(optimism: Optimism) -> Duration {
-    let plan = Partition::new(&Overload.layout(), &Shape::even(1, 1)).plan(0, 1);
+    let plan = Partition::new(&Overload.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
     let options = Options { optimism, ..Options::default() };
     let pool = Pool::new(&Overload.layout(), &plan, Grid::new(1), &options, Time::ZERO);
     let mut worker = Worker::new(&Overload, &pool, 0, None);

@@ -5,7 +5,7 @@ mod peer;
 use peer::{Peer, first_entries, frame_of_report};
 use serde::{Deserialize, Serialize};
 use warpsim_engine::gvt::{Grid, Report};
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::worker::{BadInput, Checkpoint, NoPeers, Options, Pool, Shard, Step, Worker};
 use warpsim_engine::{Entry, Malformed};
 use warpsim_model::kernel::{Counters, Envelope, Key, Neighbours};
@@ -159,7 +159,7 @@ fn shards_whose_statistics_cannot_be_added_up_are_refused() {
                 bytes: postcard::to_stdvec(&contents).unwrap(),
             }
         };
-        let plan = Partition::new(&Pair.layout(), &Shape::even(1, 1)).plan(0, 1);
+        let plan = Partition::new(&Pair.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
         let checkpoint = Checkpoint { time: Time(1), shards: vec![shard(0), shard(1)] };
         let pool = Pool::new(&Pair.layout(), &plan, Grid::new(1), &Options::default(), checkpoint.time);
         let mut worker = Worker::new(&Pair, &pool, 0, Some(checkpoint));

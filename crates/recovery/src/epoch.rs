@@ -253,6 +253,6 @@ impl Epoch {
             };
         // The longer nothing has failed, the less likely it is to. And each epoch that has ended before its first
         // checkpoint was stored brings this one's forward.
-        by_cost.max((cx.now - self.began) / 20).clamp(least, most) / cx.me.setbacks.clamp(1, 4)
+        by_cost.max((cx.now - self.began) / 20).clamp(least, most) / cx.me.recent_view_changes.clamp(1, 4)
     }
 }

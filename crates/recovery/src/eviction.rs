@@ -36,7 +36,7 @@ pub(crate) enum Penalty {
 type Offender = (HostId, u64);
 
 /// If more hosts than this are slow, the trouble is not theirs.
-pub(crate) fn few(hosts: usize) -> usize {
+pub(crate) fn max_outliers(hosts: usize) -> usize {
     (hosts / 4).max(1)
 }
 
@@ -50,7 +50,7 @@ impl Evictions {
     }
 
     /// How unfit a host is to lead: whether it has a penalty, and how often it has offended lately.
-    pub fn standing(&self, host: HostId) -> (bool, u32) {
+    pub fn leadership_penalty(&self, host: HostId) -> (bool, u32) {
         self.0.get(&host).map_or((false, 0), |record| (record.penalty.is_some(), record.offences))
     }
 
@@ -81,7 +81,7 @@ impl Evictions {
 
     /// Whether one more host may be evicted from so many that work. Only a few are out at once.
     pub fn has_room(&self, working: usize) -> bool {
-        self.evicted().len() < few(working + self.evicted().len())
+        self.evicted().len() < max_outliers(working + self.evicted().len())
     }
 
     /// Leaves a host out, for twice as long as the last time. Returns what to tell the user.

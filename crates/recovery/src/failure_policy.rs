@@ -38,7 +38,7 @@ pub enum Failure {
 
 /// The failures since the last checkpoint. Heartbeats carry it, since a leader that is to blame is replaced.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Tally {
+pub(crate) struct FailureCounts {
     failures: u32,
     /// Those that some host may be to blame for.
     pub blamed: u32,
@@ -51,12 +51,12 @@ pub(crate) struct FailurePolicy {
     /// The time of an event whose handler ran away, and whether it did so without speculation too. Even then
     /// it may lie past the run's end or its first bug, so everything before it is committed before its last try.
     runaway: Option<(Time, bool)>,
-    pub tally: Tally,
+    pub failure_counts: FailureCounts,
 }
 
 impl FailurePolicy {
-    pub fn new(tally: Tally) -> Self {
-        Self { runaway: None, tally }
+    pub fn new(failure_counts: FailureCounts) -> Self {
+        Self { runaway: None, failure_counts }
     }
 
     /// Returns what to tell the user and the hosts that may be to blame, or else why the run must end.
@@ -66,7 +66,7 @@ impl FailurePolicy {
         host: HostId,
         failure: Failure,
     ) -> Result<(String, Vec<HostId>), String> {
-        let Tally { failures, crashes, kills, .. } = &mut self.tally;
+        let FailureCounts { failures, crashes, kills, .. } = &mut self.failure_counts;
         *failures = failures.saturating_add(1);
         *crashes = crashes.saturating_add(matches!(failure, Failure::Crashed(_)).into());
         *kills = kills.saturating_add(matches!(failure, Failure::Killed(_)).into());
@@ -80,11 +80,11 @@ impl FailurePolicy {
             Failure::Killed(why) if *kills >= KILL_LIMIT => {
                 Err(format!("{host}: {why}, again and again; is memory short?"))
             }
-            Failure::Runaway { time, why } if plan.cautious_until.is_some() && time == plan.start() => {
+            Failure::Runaway { time, why } if plan.conservative_until.is_some() && time == plan.start() => {
                 Err(why)
             }
             Failure::Runaway { time, .. } => {
-                self.runaway = Some((time, plan.cautious_until.is_some()));
+                self.runaway = Some((time, plan.conservative_until.is_some()));
                 Ok((
                     format!("a handler ran away at {time}, which will be passed without speculation"),
                     Vec::new(),
@@ -99,8 +99,8 @@ impl FailurePolicy {
         }
     }
 
-    /// The [`Plan::cautious_until`] of an epoch that begins at `start`.
-    pub fn cautious_until(&mut self, start: Time) -> Option<Time> {
+    /// The [`Plan::conservative_until`] of an epoch that begins at `start`.
+    pub fn conservative_until(&mut self, start: Time) -> Option<Time> {
         self.runaway = self.runaway.filter(|&(time, _)| time >= start);
         let (time, is_repeated) = self.runaway?;
         Some(if is_repeated && start < time { time } else { Time(time.0.saturating_add(1)) })

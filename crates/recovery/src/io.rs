@@ -17,7 +17,7 @@ pub enum Input {
     /// Time passed. Due several times a heartbeat.
     Tick,
     /// The run is about to be stopped, so checkpoints are wanted without delay.
-    Hurry,
+    PrepareToStop,
     /// The round trip to other hosts so far, and the [`Config::most_working`](crate::Config::most_working) that suits it.
     NetworkMeasured(Duration, usize),
     /// A message from another host.

@@ -9,8 +9,8 @@ use warpsim_model::Time;
 use crate::context::Context;
 use crate::epoch::{Epoch, Migration};
 use crate::etcd::Session;
-use crate::eviction::{Evictions, Penalty, few};
-use crate::failure_policy::{FailurePolicy, Tally};
+use crate::eviction::{Evictions, Penalty, max_outliers};
+use crate::failure_policy::{FailureCounts, FailurePolicy};
 use crate::followers::Followers;
 use crate::message::{Activity, Heartbeat, Orders, Stage};
 use crate::view_change::ViewChange;
@@ -43,7 +43,7 @@ impl Leader {
             evictions,
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
-            policy: FailurePolicy::new(cx.me.tally.clone()),
+            policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
             next_review: cx.now,
             wait_notice: WaitNotice::default(),
@@ -61,7 +61,7 @@ impl Leader {
             etcd: self.etcd.cluster.clone(),
             probe_etcd: self.etcd.wants_probes(),
             evictions: self.evictions.clone(),
-            tally: self.policy.tally.clone(),
+            failure_counts: self.policy.failure_counts.clone(),
             ..Orders::default()
         };
         match &self.phase {
@@ -179,7 +179,7 @@ impl Leader {
             let silent = Vec::from_iter(
                 last.iter().filter(|it| plan.member(it.host).is_none() && !self.evictions.contains(it.host)),
             );
-            for member in silent.iter().filter(|_| silent.len() <= few(last.len())) {
+            for member in silent.iter().filter(|_| silent.len() <= max_outliers(last.len())) {
                 let offender = (member.host, member.incarnation);
                 if let Some(eviction) = self.evictions.note_silence(offender, *epoch, last.len(), cx.out.age)
                 {
@@ -195,7 +195,7 @@ impl Leader {
         if !cx.config.shared_store {
             plan.assign_replicas();
         }
-        plan.cautious_until = self.policy.cautious_until(plan.start());
+        plan.conservative_until = self.policy.conservative_until(plan.start());
         let (members, all) = (plan.members.len(), cx.config.host_count());
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
             cx.out.notice(format!(
@@ -223,7 +223,7 @@ impl Leader {
         match epoch.works(&self.followers) {
             Err((host, failure)) => return self.recover(host, failure, cx),
             Ok(Some(works)) if epoch.advance(cx.now, &works, &self.followers).map_err(Ending::Failed)? => {
-                self.policy.tally = Tally::default();
+                self.policy.failure_counts = FailureCounts::default();
                 // Others may have committed while a lost checkpoint was computed again, so ask etcd once more.
                 if epoch.recorded_time() == epoch.plan.lost() && !epoch.plan.has_every_record(cx.config) {
                     (epoch.is_up_to_date, self.etcd.state) = (false, None);
@@ -249,12 +249,16 @@ impl Leader {
         if self.followers.len() > 1 && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
             let suspects = suspects.into_iter().map(|host| (host, self.followers[&host].incarnation));
             if let Some(worst) = self.evictions.blame(suspects, epoch.plan.epoch, cx.out.age) {
-                self.policy.tally.blamed = self.policy.tally.blamed.saturating_add(1);
+                self.policy.failure_counts.blamed = self.policy.failure_counts.blamed.saturating_add(1);
                 let rest = self.followers.keys().copied().filter(|&host| {
                     host != worst && self.evictions.penalty(host) != Some(Penalty::Quarantined)
                 });
                 let do_commits_need_it = !cx.config.can_commit(rest);
-                self.evictions.consider_quarantine(worst, self.policy.tally.blamed, do_commits_need_it);
+                self.evictions.consider_quarantine(
+                    worst,
+                    self.policy.failure_counts.blamed,
+                    do_commits_need_it,
+                );
             }
         }
         cx.out.notice(format!("recovering, because of {host}: {why}"));
@@ -319,7 +323,7 @@ impl Leader {
         // A checkpoint is announced before its epoch is left, unless etcd is failing.
         let is_settled = epoch.uncommitted(cx.config).is_none() || self.etcd.outage.is_some();
         let has_passed_runaway =
-            epoch.plan.cautious_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
+            epoch.plan.conservative_until.is_some_and(|until| Some(until) <= epoch.recorded_time());
         if is_settled && has_passed_runaway && !is_at_stop {
             self.change_view(false, cx);
         } else if let Some(Migration { decided, deadline, sharing }) = &epoch.migration

@@ -11,7 +11,7 @@ use warpsim_model::Time;
 
 use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
-use crate::failure_policy::Tally;
+use crate::failure_policy::FailureCounts;
 use crate::plan::History;
 use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan};
 
@@ -58,7 +58,7 @@ pub(crate) struct Orders {
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,
     pub evictions: Evictions,
-    pub tally: Tally,
+    pub failure_counts: FailureCounts,
     pub epoch: EpochId,
     pub stage: Stage,
     /// Whether the epoch is sure not to begin before an announced commit.

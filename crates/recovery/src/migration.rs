@@ -27,7 +27,7 @@ impl Epoch {
             } else if self.should_admit(followers, evictions, cx) {
                 // No work is given up for them, so a host that comes and goes can't stop all progress.
                 (Duration::MAX, None)
-            } else if self.plan.cautious_until.is_none()
+            } else if self.plan.conservative_until.is_none()
                 && self.plan.lost() <= self.recorded_time()
                 && let Some(loads) =
                     measured.iter().map(|(_, its)| its.load.as_deref()).collect::<Option<Vec<_>>>()
@@ -38,7 +38,7 @@ impl Epoch {
                 return;
             };
         // Each epoch that ends with no checkpoint makes the next more patient, so moves can't go on for ever.
-        let least = timeouts::FIRST_CHECKPOINT * ((1 << cx.me.setbacks.min(16)) / 8);
+        let least = timeouts::FIRST_CHECKPOINT * ((1 << cx.me.recent_view_changes.min(16)) / 8);
         self.migration = Some(Migration {
             decided: cx.now,
             deadline: cx.now.saturating_add(checkpoint_wait.max(least)),

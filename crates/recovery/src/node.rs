@@ -105,7 +105,7 @@ impl Node {
         self.clock = clock;
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
         match (input, &mut self.role) {
-            (Input::Hurry, _) => self.config.checkpoint_every = Some(heartbeat),
+            (Input::PrepareToStop, _) => self.config.checkpoint_every = Some(heartbeat),
             (Input::NetworkMeasured(round_trip, hosts), _) => {
                 (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
             }
@@ -241,7 +241,7 @@ impl Node {
         let mut order = Vec::from_iter(self.config.hosts().map(|host| {
             let before =
                 seen.entry(locations[host.index()].rack).and_modify(|count| *count += 1).or_insert(0);
-            (self.participant.evictions.standing(host), *before, host)
+            (self.participant.evictions.leadership_penalty(host), *before, host)
         }));
         order.sort();
         timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32

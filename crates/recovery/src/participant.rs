@@ -8,7 +8,7 @@ use warpsim_model::Time;
 
 use crate::etcd::LocalMember;
 use crate::eviction::Evictions;
-use crate::failure_policy::Tally;
+use crate::failure_policy::FailureCounts;
 use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, Work};
 use crate::outbox::Outbox;
 use crate::slowdown::Reading;
@@ -23,7 +23,7 @@ pub(crate) struct Participant {
     pub plan: Option<Arc<Plan>>,
     /// As the last leader had them.
     pub evictions: Evictions,
-    pub tally: Tally,
+    pub failure_counts: FailureCounts,
     pub disk_silence: Duration,
     /// The time of the last commit that this host knows of, once it has listed its disk.
     floor: Option<Time>,
@@ -41,7 +41,7 @@ pub(crate) struct Participant {
     /// When this host last recorded a checkpoint.
     pub recorded_at: Duration,
     /// How many view changes there have been since the last checkpoint.
-    pub setbacks: u32,
+    pub recent_view_changes: u32,
 }
 
 /// How much the user has been told of where this epoch resumes.
@@ -69,7 +69,7 @@ impl Participant {
     /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
     /// epoch before its first checkpoint.
     pub fn suspicion(&self, config: &Config) -> Duration {
-        timeouts::suspicion(config.host_count()) * self.setbacks.saturating_sub(2).clamp(1, 12)
+        timeouts::suspicion(config.host_count()) * self.recent_view_changes.saturating_sub(2).clamp(1, 12)
     }
 
     pub fn stand_down(&mut self, out: &mut Outbox) {
@@ -83,7 +83,7 @@ impl Participant {
         let orders = &heartbeat.orders;
         self.etcd.obey(orders, out);
         self.evictions.clone_from(&orders.evictions);
-        self.tally.clone_from(&orders.tally);
+        self.failure_counts.clone_from(&orders.failure_counts);
         match (&self.activity, &heartbeat.plan) {
             (Activity::Working(epoch, _), _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
             (Activity::Listed(epoch, report), Some(plan)) if [*epoch, plan.epoch] == [orders.epoch; 2] => {
@@ -92,7 +92,8 @@ impl Participant {
             (Activity::Listing(epoch) | Activity::Listed(epoch, _), _) if *epoch == orders.epoch => {}
             _ if orders.stage == Stage::ViewChange => {
                 self.stand_down(out);
-                (self.activity, self.setbacks) = (Activity::Listing(orders.epoch), self.setbacks + 1);
+                (self.activity, self.recent_view_changes) =
+                    (Activity::Listing(orders.epoch), self.recent_view_changes + 1);
                 out.act(Action::ListDisk(orders.epoch));
             }
             _ => self.stand_down(out),
@@ -127,7 +128,7 @@ impl Participant {
         if let Some(retention) = heartbeat.retention
             && self.retention.replace(retention) != self.retention
         {
-            self.setbacks = 0;
+            self.recent_view_changes = 0;
             out.act(Action::Prune(retention));
         }
         if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {

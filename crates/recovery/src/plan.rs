@@ -28,7 +28,7 @@ pub struct Plan {
     /// The time of the latest commit that is known of. Nothing earlier may be announced.
     pub floor: Time,
     /// Set when a handler has run away: work without speculation, and stop at a checkpoint of this time.
-    pub cautious_until: Option<Time>,
+    pub conservative_until: Option<Time>,
     /// How many times the run has had to go back.
     pub recoveries: u32,
     /// How many times work has been moved, with no failure.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::HostId;
-use crate::eviction::few;
+use crate::eviction::max_outliers;
 use crate::message::Measurements;
 
 /// A host is slow once starving its workers has cost the run this much, which is about what a new epoch costs.
@@ -30,7 +30,7 @@ impl SlowHostDetector {
     /// Returns a slow host, and what is wrong with it.
     pub fn find(&self, measured: &[(HostId, &Measurements)]) -> Option<(HostId, &'static str)> {
         let starved = Vec::from_iter(measured.iter().filter_map(|(host, its)| Some((its.starved?, *host))));
-        let is_exception = measured.len() > 1 && starved.len() <= few(measured.len());
+        let is_exception = measured.len() > 1 && starved.len() <= max_outliers(measured.len());
         if let Some((_, host)) =
             starved.into_iter().max().filter(|(lost, _)| is_exception && *lost >= STARVATION_LIMIT)
         {

@@ -142,7 +142,7 @@ impl ViewChange {
                 .map_or(latest.is_some().into(), |last| last.recoveries.saturating_add((!is_move).into())),
             moves: last.map_or(0, |last| last.moves.saturating_add(is_move.into())),
             latest,
-            cautious_until: None,
+            conservative_until: None,
             evicted: evictions.evicted(),
             sharing: Default::default(),
         };

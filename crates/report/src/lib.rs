@@ -55,9 +55,9 @@ impl Study {
                 sources.push(Source::new(folder.clone(), name, Default::default()));
             }
         }
-        let company = sources.len();
-        let runs = sources.into_iter().map(|source| Run::read(source, company, take_snapshot));
-        let title = if titles.len() > 4 { format!("{company} runs") } else { titles.join(" · ") };
+        let run_count = sources.len();
+        let runs = sources.into_iter().map(|source| Run::read(source, run_count, take_snapshot));
+        let title = if titles.len() > 4 { format!("{run_count} runs") } else { titles.join(" · ") };
         Ok(Self { title, runs: runs.collect::<Result<_, _>>()?, pending })
     }
 

@@ -88,8 +88,8 @@ pub struct Run {
 }
 
 impl Run {
-    /// Reads one of `company` runs that share a page.
-    pub fn read(source: Source, company: usize, take_snapshot: TakeSnapshot) -> Result<Self, Unreadable> {
+    /// Reads one of `run_count` runs that share a page.
+    pub fn read(source: Source, run_count: usize, take_snapshot: TakeSnapshot) -> Result<Self, Unreadable> {
         let folder = &source.folder;
         let job_file = folder.join("job.json");
         let job: Job = read_json(&job_file)?
@@ -104,7 +104,7 @@ impl Run {
         let result: Option<Value> = read_json(&files.join(if is_over { RESULT } else { PARTIAL }))?;
         let tables = files.join("tables");
         let is_network = result.is_some() && (is_over || drawn.is_some()) && job.model == network::MODEL;
-        let charts = |result| network::Charts::read(&tables, &scenario, result, company);
+        let charts = |result| network::Charts::read(&tables, &scenario, result, run_count);
         Ok(Self {
             settings: settings::flatten(&job.model, &scenario, &job.files),
             summary: fs::read_to_string(files.join("summary.txt")).ok(),

@@ -20,7 +20,7 @@ use crate::directory;
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::outcome::Assessment;
-use crate::publish::Account;
+use crate::publish::RunMetrics;
 
 const JSON_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const BAR_STEPS: u64 = 1000;
@@ -230,7 +230,7 @@ impl Display {
         location_text: &str,
     ) {
         let read = |name| read(name).unwrap_or_default();
-        let account: Account = serde_json::from_slice(&read("run.json")).unwrap_or_default();
+        let metrics: RunMetrics = serde_json::from_slice(&read("run.json")).unwrap_or_default();
         let number = |pointer| published.pointer(pointer).and_then(Value::as_u64).unwrap_or(0);
         let (end, events) = (number("/end_time_ps"), number("/events/real") + number("/events/maintenance"));
         let assessment = Assessment::of(published);
@@ -239,7 +239,7 @@ impl Display {
             "end_time_ps": end,
             "events": events,
             "digest": published["digest"],
-            "wall_s": account.wall_s,
+            "wall_s": metrics.wall_s,
             "already_finished": self.was_finished,
             "outcome": assessment.outcome,
             "warnings": assessment.warnings,
@@ -255,12 +255,12 @@ impl Display {
         } else {
             self.print_final(&format!(
                 "{extent} in {:.2} s on {} worker{}, {:.1}% rolled back",
-                account.wall_s,
-                account.workers,
-                if account.workers == 1 { "" } else { "s" },
-                100.0 * account.events_rolled_back as f64 / account.events_processed.max(1) as f64,
+                metrics.wall_s,
+                metrics.workers,
+                if metrics.workers == 1 { "" } else { "s" },
+                100.0 * metrics.events_rolled_back as f64 / metrics.events_processed.max(1) as f64,
             ));
-            account.worker_time_s.describe(account.workers).iter().for_each(|line| self.print_final(line));
+            metrics.worker_time_s.describe(metrics.workers).iter().for_each(|line| self.print_final(line));
         }
         assessment.lines().iter().for_each(|line| self.print_final(line));
         self.print_final(&format!("The result is {location_text}"));

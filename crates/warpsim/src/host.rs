@@ -84,7 +84,7 @@ pub(crate) fn supervise(
     signals: StopSignals,
 ) -> Result<Ending, Failure> {
     let mut preemption = Preemption::new(signals);
-    let attend = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
+    let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
         if let Some(StatusEvent { status, .. }) = event {
             preemption.observe(&status);
             display.show(status);
@@ -92,18 +92,25 @@ pub(crate) fn supervise(
         match preemption.poll() {
             Some(StopAction::Checkpoint) => {
                 display.warn(STOPPING);
-                stop_handle.hurry();
+                stop_handle.prepare_to_stop();
             }
             Some(StopAction::Exit) => stop_handle.stop(),
             None => {}
         }
     };
     let me = place.me;
-    let ending =
-        match serve(settings.clone(), place, scenario.simulation.clone(), launch, folder, |_| {}, attend) {
-            Err(Error::Stopped) => return Err(preemption.conclude(display)),
-            ending => ending?,
-        };
+    let ending = match serve(
+        settings.clone(),
+        place,
+        scenario.simulation.clone(),
+        launch,
+        folder,
+        |_| {},
+        on_status,
+    ) {
+        Err(Error::Stopped) => return Err(preemption.conclude(display)),
+        ending => ending?,
+    };
     if let Ending::Reached(Commit { checkpoint, .. }) = ending
         && writes_partial_result(me, checkpoint, folder, &settings)
     {
@@ -124,7 +131,7 @@ fn writes_partial_result(me: HostId, checkpoint: CheckpointId, folder: &Folder, 
 }
 
 /// Runs a host on a thread of its own, so that a slow reader of its status events can't stall it.
-/// `attend` is called with each event, and often enough with none.
+/// `on_status` is called with each event, and often enough with none.
 pub(crate) fn serve(
     settings: Settings,
     place: Place,
@@ -132,7 +139,7 @@ pub(crate) fn serve(
     launch: Instant,
     folder: &Folder,
     on_start: impl FnOnce(StopHandle) + Send,
-    mut attend: impl FnMut(Option<StatusEvent>, &StopHandle),
+    mut on_status: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
     let (out, model) = (settings.out.clone(), simulation.clone());
     let publisher = Arc::new(move |outcome, statistics| {
@@ -149,7 +156,7 @@ pub(crate) fn serve(
                 warpsim_runtime::release_free_memory();
             }
             if let Some(stop_handle) = stop_handle.get() {
-                attend(heard.ok(), stop_handle);
+                on_status(heard.ok(), stop_handle);
             }
         }
         running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -20,10 +20,10 @@ mod run;
 mod scenario;
 mod sequential;
 mod slurm;
-mod spending;
 mod sweep;
 mod tables;
 mod verify;
+mod worker_time;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;

@@ -15,13 +15,13 @@ use warpsim_runtime::{Conclusion, Simulation, Usage};
 
 use crate::directory::{PARTIAL, TABLES, pretty, write};
 use crate::failure::{Failure, While};
-use crate::spending::Spending;
 use crate::tables;
+use crate::worker_time::WorkerTime;
 
 /// `run.json`: how a run went.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct Account {
+pub(crate) struct RunMetrics {
     pub wall_s: f64,
     pub cpu_s: f64,
     pub workers: usize,
@@ -51,7 +51,7 @@ pub(crate) struct Account {
     pub peak_worker_rss_bytes: u64,
     /// The workers' peaks added up, with shared memory counted once.
     pub total_worker_rss_bytes: u64,
-    pub worker_time_s: Spending,
+    pub worker_time_s: WorkerTime,
     pub network_bytes: u64,
     pub network_by_host: Vec<Traffic>,
 }
@@ -64,7 +64,7 @@ pub(crate) struct Traffic {
     messages: u64,
 }
 
-impl Account {
+impl RunMetrics {
     /// The account of workers on one host that was never interrupted.
     pub fn new(workers: usize, activity: Activity, usage: Usage) -> Self {
         Self {
@@ -102,19 +102,19 @@ pub(crate) fn outcome(
     let network_by_host = Vec::from_iter(statistics.traffic.iter().map(sent));
     let plan = &statistics.plan;
     let workers = plan.working().map(|member| member.workers as usize).sum();
-    let run = Account {
+    let run = RunMetrics {
         hosts: plan.working().count(),
         checkpoints: statistics.checkpoints,
         recoveries: plan.recoveries.into(),
         moves: plan.moves.into(),
         relieved_hosts: plan.evicted.clone(),
         spare_hosts: plan.spares().collect(),
-        worker_time_s: Spending::new(stats.time, stats.activity),
+        worker_time_s: WorkerTime::new(stats.time, stats.activity),
         network_bytes: network_by_host.iter().map(|host| host.bytes).sum(),
         network_by_host,
         peak_worker_rss_bytes: stats.peak_rss,
         total_worker_rss_bytes: stats.total_rss,
-        ..Account::new(workers, stats.activity, worker_result.usage)
+        ..RunMetrics::new(workers, stats.activity, worker_result.usage)
     };
     match outcome {
         Outcome::Ended(rows) => {
@@ -125,7 +125,7 @@ pub(crate) fn outcome(
             }
         }
         Outcome::Halted(bug) => diagnostic(out, &bug, run, launch),
-        Outcome::Reached => account(out, run, launch),
+        Outcome::Reached => metrics(out, run, launch),
     }
 }
 
@@ -134,13 +134,13 @@ pub(crate) fn result(
     out: &Path,
     conclusion: &Conclusion,
     rows: Sorter,
-    account: Account,
+    metrics: RunMetrics,
     launch: Instant,
 ) -> Result<(), Failure> {
     withdraw(out, &["diagnostic.json", PARTIAL])?;
     tables::write(out, conclusion, rows).while_(format_args!("writing tables in {}", out.display()))?;
     write(out, "summary.txt", &conclusion.summary.text)?;
-    self::account(out, account, launch)?;
+    self::metrics(out, metrics, launch)?;
     write(out, "result.json", result_json(conclusion))
 }
 
@@ -148,14 +148,14 @@ pub(crate) fn result(
 pub(crate) fn diagnostic(
     out: &Path,
     diagnostic: &Diagnostic,
-    account: Account,
+    metrics: RunMetrics,
     launch: Instant,
 ) -> Result<(), Failure> {
     if diagnostic.is_out_of_time() {
         return Err(Failure::halted(diagnostic.clone()));
     }
     withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
-    self::account(out, account, launch)?;
+    self::metrics(out, metrics, launch)?;
     write(out, "diagnostic.json", pretty(diagnostic))
 }
 
@@ -172,8 +172,8 @@ fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
 }
 
 /// Publishes `run.json`, with the wall time so far.
-pub(crate) fn account(out: &Path, account: Account, launch: Instant) -> Result<(), Failure> {
-    write(out, "run.json", pretty(&Account { wall_s: launch.elapsed().as_secs_f64(), ..account }))
+pub(crate) fn metrics(out: &Path, metrics: RunMetrics, launch: Instant) -> Result<(), Failure> {
+    write(out, "run.json", pretty(&RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics }))
 }
 
 /// The text of `result.json`.

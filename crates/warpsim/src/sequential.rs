@@ -16,12 +16,12 @@ use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
-use crate::publish::{self, Account};
+use crate::publish::{self, RunMetrics};
 use crate::scenario::Scenario;
 use crate::{arguments, partial};
 
 /// How many events a sequential run lets happen between two looks at the progress bar.
-pub(crate) const STRETCH: u64 = 1 << 18;
+pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
 
 pub(crate) fn run(
     arguments: &arguments::Run,
@@ -37,11 +37,11 @@ pub(crate) fn run(
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     loop {
-        let pause = replay.run(until, STRETCH);
+        let pause = replay.run(until, EVENTS_PER_UPDATE);
         rows.add_rows(&replay.take_rows()).while_(&storing)?;
         let processed = replay.totals().events();
         match pause {
-            Ok(Pause::Spent(time)) => {
+            Ok(Pause::BudgetSpent(time)) => {
                 display.progress(Progress { time, committed: processed, processed, rolled_back: 0 });
             }
             Ok(Pause::Reached) => {
@@ -55,19 +55,19 @@ pub(crate) fn run(
                         partial::unless_panicked(replay.conclude_partial(until)),
                         display,
                     );
-                    publish::account(&out, account(processed), launch)?;
+                    publish::metrics(&out, metrics(processed), launch)?;
                 }
                 display.stopped_at(until, totals);
                 return Ok(());
             }
             Ok(Pause::Ended) => {
                 let conclusion =
-                    replay.conclude().map_err(|bug| halt(&out, *bug, account(processed), launch))?;
-                publish::result(&out, &conclusion, rows, account(processed), launch)?;
+                    replay.conclude().map_err(|bug| halt(&out, *bug, metrics(processed), launch))?;
+                publish::result(&out, &conclusion, rows, metrics(processed), launch)?;
                 return display.verdict(&out);
             }
             Err(check::Failure::Impossible(diagnostic)) => {
-                return Err(halt(&out, *diagnostic, account(processed), launch));
+                return Err(halt(&out, *diagnostic, metrics(processed), launch));
             }
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
@@ -83,11 +83,11 @@ pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -
     warpsim_runtime::watch_this_thread(limit, report).while_("starting to watch handlers")
 }
 
-fn account(processed: u64) -> Account {
-    Account::new(1, Activity { processed, ..Activity::default() }, Usage::own())
+fn metrics(processed: u64) -> RunMetrics {
+    RunMetrics::new(1, Activity { processed, ..Activity::default() }, Usage::own())
 }
 
-fn halt(out: &Path, diagnostic: Diagnostic, account: Account, launch: Instant) -> Failure {
-    let published = publish::diagnostic(out, &diagnostic, account, launch);
+fn halt(out: &Path, diagnostic: Diagnostic, metrics: RunMetrics, launch: Instant) -> Failure {
+    let published = publish::diagnostic(out, &diagnostic, metrics, launch);
     published.err().unwrap_or(Failure::Impossible(Box::new(diagnostic)))
 }

@@ -84,10 +84,10 @@ fn advance(
     bar: &mut Display,
 ) -> Result<Option<Box<Diagnostic>>, Failure> {
     loop {
-        let pause = replay.run(until, sequential::STRETCH);
+        let pause = replay.run(until, sequential::EVENTS_PER_UPDATE);
         rows.add_rows(&replay.take_rows()).while_(STORING)?;
         match pause {
-            Ok(Pause::Spent(time)) => {
+            Ok(Pause::BudgetSpent(time)) => {
                 let events = replay.totals().events();
                 bar.progress(Progress { time, committed: events, processed: events, rolled_back: 0 });
             }

@@ -15,7 +15,7 @@ use warpsim_recovery::{EtcdCluster, EtcdMember, Input, Ports, timeouts};
 use warpsim_transport::{Credentials, Hosts};
 
 use crate::context::Context;
-use crate::{Error, Folder, tether};
+use crate::{Error, Folder, die_with_parent};
 
 /// Members take free ports from here: below those of outgoing connections, and above the hosts' own.
 const PORTS: Range<u16> = 12_000..16_000;
@@ -134,7 +134,7 @@ impl Launcher {
                     // One that was killed, or removed from its etcd, has nothing to complain of.
                     let has_failed =
                         etcd.wait().is_ok_and(|status| status.code().is_some_and(|code| code != 0));
-                    report_stop(member, has_failed.then(|| self.last_words()), &context);
+                    report_stop(member, has_failed.then(|| self.last_error()), &context);
                 }
                 continue;
             }
@@ -152,7 +152,7 @@ impl Launcher {
     }
 
     /// Why a member has failed, by its log.
-    fn last_words(&self) -> String {
+    fn last_error(&self) -> String {
         let path = self.folder.with_extension("log");
         let log = fs::read_to_string(&path).unwrap_or_default();
         let line = log.lines().find(|line| line.starts_with("panic:")).or(log.lines().next_back());
@@ -175,7 +175,8 @@ impl Launcher {
                 .write_all(text.as_bytes())?;
         }
         let log = File::create(self.folder.with_extension("log"))?;
-        tether(self.command(cluster, member).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log)).spawn()
+        die_with_parent(self.command(cluster, member).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log))
+            .spawn()
     }
 
     fn command(&self, cluster: &EtcdCluster, member: &EtcdMember) -> Command {

@@ -82,7 +82,7 @@ impl Seams {
 mod tests {
     use warpsim_model::Segment;
 
-    use super::super::{Partition, Shape};
+    use super::super::{ClusterShape, Partition};
     use super::*;
     use crate::Profile;
 
@@ -102,20 +102,23 @@ mod tests {
 
     #[test]
     fn whole_groups_are_dealt_so_that_any_run_of_neighbours_is_shared_fairly() {
-        let partition = Partition::new(&groups(175, 50), &Shape::even(25, 200));
+        let partition = Partition::new(&groups(175, 50), &ClusterShape::even(25, 200));
         assert_eq!(counts(&partition, 200..400), [8; 25]);
-        assert_eq!(partition.plan(3, 400).far, Time::from_ns(500));
+        assert_eq!(partition.plan(3, 400).host_lookahead, Time::from_ns(500));
     }
 
     #[test]
     fn a_few_hosts_keep_neighbouring_groups_together() {
-        assert_eq!(counts(&Partition::new(&groups(48, 50), &Shape::even(4, 4)), 0..16), [16, 0, 0, 0]);
-        assert_eq!(counts(&Partition::new(&groups(320, 50), &Shape::even(4, 4)), 0..80), [40, 40, 0, 0]);
+        assert_eq!(counts(&Partition::new(&groups(48, 50), &ClusterShape::even(4, 4)), 0..16), [16, 0, 0, 0]);
+        assert_eq!(
+            counts(&Partition::new(&groups(320, 50), &ClusterShape::even(4, 4)), 0..80),
+            [40, 40, 0, 0]
+        );
     }
 
     #[test]
     fn a_torus_keeps_one_range_for_each_host_unless_it_is_asked_to_be_dealt() {
-        let (torus, shape) = (groups(80, 500), Shape::even(4, 8));
+        let (torus, shape) = (groups(80, 500), ClusterShape::even(4, 8));
         assert_eq!(counts(&Partition::new(&torus, &shape), 0..80), [80, 0, 0, 0]);
         assert_eq!(counts(&Partition::dealt(&torus, &shape, &Profile::of_lps(&[1; 320], 8)), 0..80), [20; 4]);
     }
@@ -123,7 +126,7 @@ mod tests {
     #[test]
     fn a_host_gets_a_share_of_the_measured_load_that_suits_its_speed() {
         let loads = Vec::from_iter((0..1600).map(|lp| u32::from(lp < 400)));
-        let shape = Shape { speeds: vec![100, 100, 50], ..Shape::even(3, 24) };
+        let shape = ClusterShape { speeds: vec![100, 100, 50], ..ClusterShape::even(3, 24) };
         let shares =
             counts(&Partition::by_load(&groups(400, 50), &shape, &Profile::of_lps(&loads, 64)), 0..400);
         assert!(shares[0].abs_diff(160) <= 20 && shares[2].abs_diff(80) <= 20, "{shares:?}");

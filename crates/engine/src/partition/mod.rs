@@ -28,14 +28,14 @@ const WORKER_SLACK_IN_A_CLUSTER: f64 = 2.1;
 
 /// The processes of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shape {
+pub struct ClusterShape {
     /// How many workers each host has, by rank. Each has one at least.
     pub workers: Vec<usize>,
     /// How fast each host's workers are, as a percentage of the usual speed. A host that is left out has the usual.
     pub speeds: Vec<usize>,
 }
 
-impl Shape {
+impl ClusterShape {
     /// `workers` in all, spread evenly over `hosts`.
     pub fn even(hosts: usize, workers: usize) -> Self {
         Self {
@@ -60,7 +60,7 @@ impl Shape {
 
 /// Which LPs each host has.
 pub struct Partition {
-    shape: Shape,
+    shape: ClusterShape,
     seams: Seams,
     deal: Deal,
     owners: Owners,
@@ -80,28 +80,28 @@ pub struct HostPlan {
     /// The weight that suits a block.
     pub block_weight: u64,
     /// The least delay between two of those blocks.
-    pub near: Time,
-    /// The least delay between two hosts. On a lone host it is the most that `near` may become as blocks change.
-    pub far: Time,
+    pub block_lookahead: Time,
+    /// The least delay between two hosts. On a lone host it is the most that `block_lookahead` may become as blocks change.
+    pub host_lookahead: Time,
 }
 
 impl Partition {
     /// Divides the layout among the hosts, in proportion to their capacities. It is dealt if that loses no locality.
-    pub fn new(layout: &[Segment], shape: &Shape) -> Self {
+    pub fn new(layout: &[Segment], shape: &ClusterShape) -> Self {
         Self::divide(layout, shape, None, false)
     }
 
     /// Likewise, by a measured load. No balance is worth shorter lookahead between hosts, so they keep theirs.
-    pub fn by_load(layout: &[Segment], shape: &Shape, profile: &Profile) -> Self {
+    pub fn by_load(layout: &[Segment], shape: &ClusterShape, profile: &Profile) -> Self {
         Self::divide(layout, shape, Some(profile), false)
     }
 
     /// Deals it by a measured load, even if that sends more events between hosts, or if a hot group must be cut.
-    pub fn dealt(layout: &[Segment], shape: &Shape, profile: &Profile) -> Self {
+    pub fn dealt(layout: &[Segment], shape: &ClusterShape, profile: &Profile) -> Self {
         Self::divide(layout, shape, Some(profile), true)
     }
 
-    fn divide(layout: &[Segment], shape: &Shape, profile: Option<&Profile>, must_deal: bool) -> Self {
+    fn divide(layout: &[Segment], shape: &ClusterShape, profile: Option<&Profile>, must_deal: bool) -> Self {
         let (mut seams, all, capacities) = (Seams::new(layout), 0..layout.len(), shape.capacities());
         let mut cuts = seams.split(all.clone(), &shape.workers, HOST_SLACK, Time::ZERO);
         let mut least = seams.least_lookahead(&cuts);
@@ -180,8 +180,8 @@ impl Partition {
             fewest_workers,
             blocks: blocks.collect(),
             block_weight,
-            near,
-            far,
+            block_lookahead: near,
+            host_lookahead: far,
         }
     }
 }
@@ -234,36 +234,36 @@ mod tests {
 
     #[test]
     fn a_few_workers_get_whole_groups_as_their_blocks() {
-        let plan = Partition::new(&dragonfly(), &Shape::even(1, 32)).plan(0, 8000);
-        assert_eq!((plan.near, plan.far), (GLOBAL, GLOBAL));
+        let plan = Partition::new(&dragonfly(), &ClusterShape::even(1, 32)).plan(0, 8000);
+        assert_eq!((plan.block_lookahead, plan.host_lookahead), (GLOBAL, GLOBAL));
         assert!(plan.blocks.iter().all(|blocks| (14..=15).contains(&blocks.len())));
     }
 
     #[test]
     fn hosts_get_whole_groups_even_when_their_workers_cannot() {
-        let plan = Partition::new(&dragonfly(), &Shape::even(100, 1600)).plan(0, 8000);
-        assert_eq!((plan.near, plan.far), (LOCAL, GLOBAL));
+        let plan = Partition::new(&dragonfly(), &ClusterShape::even(100, 1600)).plan(0, 8000);
+        assert_eq!((plan.block_lookahead, plan.host_lookahead), (LOCAL, GLOBAL));
         assert_eq!(lps_by_worker(&plan), [170; 16]);
     }
 
     #[test]
     fn in_a_cluster_some_workers_stay_idle_so_that_the_rest_have_whole_groups() {
-        let partition = Partition::new(&dragonfly(), &Shape::even(100, 800));
-        assert!((0..100).all(|host| partition.plan(host, 8000).near == GLOBAL));
+        let partition = Partition::new(&dragonfly(), &ClusterShape::even(100, 800));
+        assert!((0..100).all(|host| partition.plan(host, 8000).block_lookahead == GLOBAL));
     }
 
     #[test]
     fn a_busy_tenth_is_spread_over_most_workers_but_hosts_keep_whole_groups() {
         let loads = Vec::from_iter((0..460 * 32 * 17).map(|lp| u32::from(lp < 46 * 32 * 17)));
         let by_load = |shape| Partition::by_load(&dragonfly(), &shape, &Profile::of_lps(&loads, 1000));
-        let workers = by_load(Shape::even(1, 32)).plan(0, 8000).blocks;
+        let workers = by_load(ClusterShape::even(1, 32)).plan(0, 8000).blocks;
         assert_eq!(workers.partition_point(|blocks| blocks[blocks.len() - 1].end <= 46 * 32 * 17), 26);
-        assert_eq!(by_load(Shape::even(100, 800)).plan(0, 8000).far, GLOBAL);
+        assert_eq!(by_load(ClusterShape::even(100, 800)).plan(0, 8000).host_lookahead, GLOBAL);
     }
 
     #[test]
     fn more_workers_than_segments_leaves_some_with_nothing() {
-        let plan = Partition::new(&dragonfly()[..3], &Shape::even(1, 100)).plan(0, 8000);
+        let plan = Partition::new(&dragonfly()[..3], &ClusterShape::even(1, 100)).plan(0, 8000);
         let sizes = Vec::from_iter(lps_by_worker(&plan).into_iter().filter(|&lps| lps > 0));
         assert_eq!(sizes, [17, 17, 17]);
     }

@@ -2,12 +2,12 @@
 
 use warpsim_model::LpId;
 
-use crate::directory::Directory;
 use crate::gvt::Grid;
 use crate::partition::HostPlan;
+use crate::range_index::RangeIndex;
 
 pub(crate) struct Routes {
-    directory: Directory,
+    index: RangeIndex,
     /// The first so many tasks are links, and the rest are blocks.
     links: usize,
     /// The end of each range of other hosts' LPs, and the link that leads there.
@@ -19,7 +19,7 @@ impl Routes {
     /// It knows of no blocks until they are [set](Self::set_blocks).
     pub fn new(plan: &HostPlan, grid: &Grid) -> Self {
         Self {
-            directory: Directory::new(Vec::new()),
+            index: RangeIndex::new(Vec::new()),
             links: grid.channels(plan.rank).len(),
             remote: grid.remote_ranges(plan.rank, &plan.owners),
             all_lps: plan.owners.all_lps(),
@@ -31,12 +31,12 @@ impl Routes {
         let mut ranges = self.remote.clone();
         ranges.extend(blocks.map(|(end, task)| (end, task as u32)));
         ranges.sort_unstable();
-        self.directory = Directory::new(ranges);
+        self.index = RangeIndex::new(ranges);
     }
 
     #[inline(always)]
     pub fn task_of(&self, lp: LpId) -> usize {
-        self.directory.find(lp) as usize
+        self.index.find(lp) as usize
     }
 
     /// Whether the model has such an LP.

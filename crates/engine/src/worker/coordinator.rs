@@ -30,7 +30,7 @@ pub(super) struct Coordinator {
     /// It knows the lookahead between the host's blocks.
     pub balancer: Balancer,
     /// The lookahead between hosts.
-    far: Time,
+    host_lookahead: Time,
     /// This host's part in the rounds between hosts, if there are others.
     exchange: Option<Exchange>,
     /// No other host can send anything before this.
@@ -54,7 +54,7 @@ pub(super) struct Coordinator {
 }
 
 /// What the worker that closed a round has to know.
-pub(super) struct Closure {
+pub(super) struct ClosedRound {
     /// The report of the whole run, if GVT has just been computed.
     pub run: Option<Report>,
     /// Who is wanted in the next round. If nobody is, it must not open until the [awaited](Coordinator::awaited)
@@ -94,7 +94,7 @@ impl Coordinator {
             wants_cut: false,
             workers: host.workers(),
             balancer,
-            far: host.far,
+            host_lookahead: host.host_lookahead,
             exchange: host.has_peers().then(|| Exchange::new(grid, host.rank)),
             safe: Key::ZERO,
             goal: Key::ZERO,
@@ -116,7 +116,7 @@ impl Coordinator {
         &mut self,
         round: Report,
         clock: Option<fn() -> Instant>,
-    ) -> Result<Closure, Malformed> {
+    ) -> Result<ClosedRound, Malformed> {
         let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
         self.counts = Report { committed, processed, rolled_back, frame_bytes, ..Report::EMPTY };
         let host =
@@ -140,7 +140,7 @@ impl Coordinator {
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
         let blocks = self.balancer.parts.len() as u64;
         self.recent_work = self.recent_work - self.recent_work / RECENT + round.processed + blocks;
-        Ok(Closure { run, demand: self.demand(&round, has_changed || run.is_some()) })
+        Ok(ClosedRound { run, demand: self.demand(&round, has_changed || run.is_some()) })
     }
 
     /// Merges the workers' reports.
@@ -192,7 +192,7 @@ impl Coordinator {
 
     /// How far past GVT events are safe.
     fn lookahead(&self) -> Time {
-        if self.exchange.is_some() { self.far } else { self.balancer.lookahead }
+        if self.exchange.is_some() { self.host_lookahead } else { self.balancer.lookahead }
     }
 
     fn set_bounds(&mut self, host_gvt: Key) {

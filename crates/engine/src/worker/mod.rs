@@ -342,11 +342,11 @@ impl<'p, M: Model> Worker<'p, M> {
                 .run(report.gvt())?;
         }
         let coordinator = self.participant.closing().expect("it finished the last task").control;
-        let closure = coordinator.close_round(report, self.workspace.saving_time.clock)?;
+        let closed = coordinator.close_round(report, self.workspace.saving_time.clock)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
-        self.phase = Phase::Opening(closure.demand);
-        Ok(Step::Closed(closure.run))
+        self.phase = Phase::Opening(closed.demand);
+        Ok(Step::Closed(closed.run))
     }
 
     fn open_round(&mut self, demand: Option<Demand>) -> Step<M::Statistics> {

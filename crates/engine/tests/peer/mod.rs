@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use warpsim_engine::gvt::{Grid, Report};
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::worker::{BadInput, Options, Pool, Step, Transport, Worker};
 use warpsim_engine::{Codec, Dictionary, Entry};
 use warpsim_model::{Event, Model, Time};
@@ -48,7 +48,7 @@ impl Peer {
 }
 
 pub fn pool<M: Model>(model: &M, rank: usize, options: &Options) -> Pool<M> {
-    let plan = Partition::new(&model.layout(), &Shape::even(2, 2)).plan(rank, 1);
+    let plan = Partition::new(&model.layout(), &ClusterShape::even(2, 2)).plan(rank, 1);
     Pool::new(&model.layout(), &plan, Grid::new(2), options, Time::ZERO)
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use warpsim_engine::Profile;
 use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::Shape;
+use warpsim_engine::partition::ClusterShape;
 use warpsim_engine::worker::{Optimism, Options, Tuning};
 use warpsim_model::{Bytes, Random, Time};
 
@@ -12,7 +12,7 @@ use crate::dice::Dice;
 
 #[derive(Debug)]
 pub struct Setup {
-    pub shape: Shape,
+    pub shape: ClusterShape,
     pub grid: Grid,
     /// The load to divide the model by, if it is not divided by its own weights.
     pub profile: Option<Profile>,
@@ -49,7 +49,7 @@ impl Setup {
     pub fn random(end: Time, random: &mut Random) -> Self {
         let hosts = if random.chance(0.01) { 17 + random.index(6) } else { random.size(10) };
         let most_workers = random.pick(&[2, 3, 12]).min(24_usize.div_ceil(hosts));
-        let shape = Shape {
+        let shape = ClusterShape {
             workers: (0..hosts).map(|_| 1 + random.index(most_workers)).collect(),
             speeds: Vec::new(),
         };

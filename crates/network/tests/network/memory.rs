@@ -1,7 +1,7 @@
 //! What LPs hold must not grow with the length of a run. A snapshot or a checkpoint is as large as that.
 
 use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::{Partition, Shape};
+use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::worker::{NoPeers, Options, Outcome, Pool, Step, Worker};
 use warpsim_model::{Model, Time};
 
@@ -10,7 +10,7 @@ use crate::study::*;
 /// The size of the checkpoint at `time`, less the time series, which has a row for each interval by design.
 fn checkpoint_bytes(study: &Study, time: &str) -> usize {
     let network = study.with("output.sample_every = '1s'").build().unwrap();
-    let plan = Partition::new(&network.layout(), &Shape::even(1, 1)).plan(0, 1);
+    let plan = Partition::new(&network.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
     let options = Options { until: Some(time.parse::<Time>().unwrap()), ..Options::default() };
     let pool = Pool::new(&network.layout(), &plan, Grid::new(1), &options, Time::ZERO);
     let mut worker = Worker::new(&network, &pool, 0, None);

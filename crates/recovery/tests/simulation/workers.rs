@@ -124,7 +124,7 @@ impl World {
         }
         let runaway = self
             .runaway
-            .filter(|bug| bug.time == progress.time && (bug.is_real || plan.cautious_until.is_none()));
+            .filter(|bug| bug.time == progress.time && (bug.is_real || plan.conservative_until.is_none()));
         if runaway.is_some() || progress.time >= self.setup.end {
             progress.has_halted = true;
             let failed = |bug: Runaway| {
@@ -138,7 +138,7 @@ impl World {
         let stop = plan.stop(self.setup.until);
         progress.time += Time((stop != Some(progress.time)).into());
         let time = progress.time;
-        progress.has_halted = [plan.cautious_until, stop].contains(&Some(time));
+        progress.has_halted = [plan.conservative_until, stop].contains(&Some(time));
         if std::mem::take(&mut progress.is_checkpoint_wanted)
             || progress.has_halted
             || plan.lost() == Some(time)

@@ -41,15 +41,15 @@ pub struct Charts {
 }
 
 impl Charts {
-    /// Reads the tables of one of `company` runs that share a page.
+    /// Reads the tables of one of `run_count` runs that share a page.
     pub fn read(
         folder: &Path,
         scenario: &toml::Value,
         result: &serde_json::Value,
-        company: usize,
+        run_count: usize,
     ) -> Result<Self, Unreadable> {
         let table = |name| Table::open(folder, name);
-        let share = |[most, least]: [usize; 2]| (3 * most / company).clamp(least, most);
+        let share = |[most, least]: [usize; 2]| (3 * most / run_count).clamp(least, most);
         let links = links::read(&table("links")?, &table("outages")?)?;
         let routers = links.iter().map(|link| link.router).max().unwrap_or(0) + 1;
         let plan = FloorPlan::new(scenario.get("topology"), routers);

@@ -17,24 +17,24 @@ const RETRY: Duration = Duration::from_micros(200);
 
 /// The standard library's lock works only within a process, so this one spins. It is contended only when one
 /// worker frees what another allocated, just as that one allocates.
-pub(super) struct Arena(CachePadded<SpinMutex<Dlmalloc<Supply>>>);
+pub(super) struct Arena(CachePadded<SpinMutex<Dlmalloc<GranuleSource>>>);
 
 impl Arena {
     pub fn new(granules: Granules, number: usize) -> Self {
         // The kernel leaves shared memory out of its limit on a process's data, so each arena keeps to that itself.
         let limit = getrlimit(Resource::Data).current.map_or(usize::MAX, |bytes| bytes as usize / GRANULE);
-        let supply = Supply { granules, arena: number, taken: Cell::new(0), limit };
+        let supply = GranuleSource { granules, arena: number, taken: Cell::new(0), limit };
         Self(SpinMutex::new(Dlmalloc::new_with_allocator(supply)).into())
     }
 
     #[inline]
-    pub fn lock(&self) -> SpinMutexGuard<'_, Dlmalloc<Supply>> {
+    pub fn lock(&self) -> SpinMutexGuard<'_, Dlmalloc<GranuleSource>> {
         self.0.try_lock().unwrap_or_else(|| self.wait_for_lock())
     }
 
     /// The holder may have been stopped. A handler that spun all that while would be taken for an endless loop.
     #[cold]
-    fn wait_for_lock(&self) -> SpinMutexGuard<'_, Dlmalloc<Supply>> {
+    fn wait_for_lock(&self) -> SpinMutexGuard<'_, Dlmalloc<GranuleSource>> {
         let backoff = Backoff::new();
         loop {
             if backoff.is_completed() {
@@ -50,7 +50,7 @@ impl Arena {
 }
 
 /// Where an arena gets its memory.
-pub(super) struct Supply {
+pub(super) struct GranuleSource {
     granules: Granules,
     arena: usize,
     /// How many granules it has, and may have.
@@ -59,7 +59,7 @@ pub(super) struct Supply {
 }
 
 // SAFETY: `Granules::take` hands out each granule once, zeroed, and nothing is ever given back.
-unsafe impl dlmalloc::Allocator for Supply {
+unsafe impl dlmalloc::Allocator for GranuleSource {
     fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
         let (count, taken) = (size.div_ceil(GRANULE), self.taken.get());
         // An arena that stays small stays on small pages, and so does a large list, which may never be filled.

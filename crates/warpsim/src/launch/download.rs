@@ -3,44 +3,44 @@
 use std::io;
 use std::path::PathBuf;
 
-use warpsim_cluster::{Installation, Publication, Status, StatusEvent};
+use warpsim_cluster::{Publication, PublicationWriter, Status, StatusEvent};
 
 use super::protocol::HostMessage;
 
 /// It runs on the thread that reads the host's output, so a slow disk slows the host and does not fill memory.
 pub(super) struct Download {
     out: PathBuf,
-    installation: Option<Installation>,
+    writer: Option<PublicationWriter>,
 }
 
 impl Download {
     pub fn new(out: PathBuf) -> Self {
-        Self { out, installation: None }
+        Self { out, writer: None }
     }
 
     /// Takes the lines that hold files, and gives back any other.
     pub fn filter(&mut self, message: HostMessage) -> io::Result<Option<HostMessage>> {
-        let installation = match (message, self.installation.take()) {
+        let writer = match (message, self.writer.take()) {
             (HostMessage::Status(StatusEvent { status: Status::Files(files), .. }), _) => {
-                Installation::begin(files, &self.out)?
+                PublicationWriter::begin(files, &self.out)?
             }
-            (HostMessage::TableChunk { index, bytes }, Some(mut installation))
-                if index == installation.chunks_written() && !Publication::is_in(&self.out) =>
+            (HostMessage::TableChunk { index, bytes }, Some(mut writer))
+                if index == writer.chunks_written() && !Publication::is_in(&self.out) =>
             {
-                installation.write(&bytes)?;
-                installation
+                writer.write(&bytes)?;
+                writer
             }
             // The tables are here already. Or else a line was lost, and the host will be asked again.
             (HostMessage::TableChunk { .. }, _) => return Ok(None),
-            (other, installation) => {
-                self.installation = installation;
+            (other, writer) => {
+                self.writer = writer;
                 return Ok(Some(other));
             }
         };
-        if installation.needs_chunk() {
-            self.installation = Some(installation);
+        if writer.needs_chunk() {
+            self.writer = Some(writer);
         } else {
-            installation.finish()?;
+            writer.finish()?;
         }
         Ok(None)
     }

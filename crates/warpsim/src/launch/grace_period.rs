@@ -41,7 +41,7 @@ impl GracePeriod {
         let Some(signal) = self.signals.strongest() else { return };
         let start = self.start.get_or_init(|| {
             // The checkpoint is begun without asking, since the launcher may have been killed already.
-            stop_handle.hurry();
+            stop_handle.prepare_to_stop();
             launchers.broadcast(&HostMessage::Signalled(signal));
             Instant::now()
         });

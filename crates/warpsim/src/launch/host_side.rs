@@ -135,7 +135,7 @@ impl RequestHandler {
         let mut lines = launcher.lines().map_while(Result::ok).peekable();
         while lines.next_if(|line| line == protocol::CHECKPOINT_REQUEST.trim_end()).is_some() {
             self.grace_period.extend();
-            self.stop_handle.hurry();
+            self.stop_handle.prepare_to_stop();
         }
         if lines.next().is_some() || is_local {
             self.stop_handle.stop();

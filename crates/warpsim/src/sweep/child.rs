@@ -64,7 +64,7 @@ impl ChildRun {
         Allocation::hide_from(&mut command);
         let log = File::create(folder.join(LOG)).while_("opening its log")?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
-        let mut child = warpsim_cluster::tether(&mut command).spawn().while_("starting it")?;
+        let mut child = warpsim_cluster::die_with_parent(&mut command).spawn().while_("starting it")?;
 
         let (lines, progress) =
             (child.stdout.take().expect("it was just asked for"), Arc::<Mutex<ChildProgress>>::default());

@@ -56,8 +56,8 @@ fn row(plan: &Plan, point: &Point, status: &Status) -> Row {
     row.insert("status".into(), json!(status.word()));
     row.insert("reason".into(), json!(status.reason()));
     row.insert("folder".into(), json!(point.folder.to_string_lossy()));
-    let account: Value = directory::read_json(&plan.path(point).join("run.json")).unwrap_or_default();
-    row.extend(["wall_s", "cpu_s", "workers"].map(|key| (key.into(), account[key].clone())));
+    let metrics: Value = directory::read_json(&plan.path(point).join("run.json")).unwrap_or_default();
+    row.extend(["wall_s", "cpu_s", "workers"].map(|key| (key.into(), metrics[key].clone())));
     let published =
         if let Status::Published(result, assessment) = status { Some((result, assessment)) } else { None };
     let warnings = |part: fn(&Warning) -> &str| Vec::from_iter(status.warnings().iter().map(part));

@@ -77,7 +77,8 @@ impl Slurm {
     fn daemon(&mut self, name: &str, line: &str) {
         let (log, mut command) =
             (File::create(self.workdir.path(&format!("{name}.log"))).unwrap(), self.command(line));
-        let daemon = warpsim_cluster::tether(command.stdout(log.try_clone().unwrap()).stderr(log)).spawn();
+        let daemon =
+            warpsim_cluster::die_with_parent(command.stdout(log.try_clone().unwrap()).stderr(log)).spawn();
         self.daemons
             .push(daemon.unwrap_or_else(|error| panic!("{line}: {error}; scripts/test installs Slurm")));
     }

@@ -1,7 +1,7 @@
 //! Makes a host's blocks follow its load: where they are cut, and whose queue each is in.
 //!
 //! Every so often the worker that closes a round *reviews* what each block has lately cost. The [planner] says which
-//! hot blocks to split and which cold ones to merge, and all are dealt to the workers' [queues], the dearest first.
+//! hot blocks to split and which cold ones to merge, and all are dealt to the workers' [queues], the costliest first.
 //! Times are in nanoseconds.
 
 mod planner;
@@ -58,7 +58,7 @@ impl Balancer {
                 parts.push(planner.part(lps.clone(), first_task + parts.len(), worker));
             }
         }
-        let (lookahead, workers) = (plan.near, plan.workers());
+        let (lookahead, workers) = (plan.block_lookahead, plan.workers());
         Self {
             parts,
             lookahead,
@@ -104,8 +104,8 @@ impl Balancer {
         let usual = timed.clone().map(|&(events, time)| events as f64 * time).sum::<f64>()
             / timed.map(|&(events, _)| events as f64).sum::<f64>();
         for (part, (events, time)) in self.parts.iter_mut().zip(works) {
-            let dearness = if events > 0 && time > 0.0 { time / usual } else { 1.0 };
-            part.cost = part.cost.midpoint((events * EVENT_TIME) as f64 * dearness / rounds);
+            let relative_cost = if events > 0 && time > 0.0 { time / usual } else { 1.0 };
+            part.cost = part.cost.midpoint((events * EVENT_TIME) as f64 * relative_cost / rounds);
             part.peak = part.cost.max(part.peak * PEAK_DECAY);
         }
         let Some((plan, gain)) = self.planner.improve(&self.parts, self.lookahead, is_even) else {

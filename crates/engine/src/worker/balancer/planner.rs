@@ -73,11 +73,16 @@ pub(super) fn rounds_in(old: Time, new: Time) -> f64 {
 
 impl Planner {
     pub fn new(layout: &[Segment], plan: &HostPlan, tuning: &Tuning) -> Self {
-        let (mut seams, mut lp, mut weight) = (vec![Seam { lp: 0, weight: 0, lookahead: plan.far }], 0, 0);
+        let (mut seams, mut lp, mut weight) =
+            (vec![Seam { lp: 0, weight: 0, lookahead: plan.host_lookahead }], 0, 0);
         for segment in layout {
             (lp, weight) = (lp + segment.lps, weight + u64::from(segment.weight.max(1)));
             let same_place = seams.pop_if(|last| last.lp == lp).map_or(Time::ZERO, |last| last.lookahead);
-            seams.push(Seam { lp, weight, lookahead: segment.lookahead.max(same_place).min(plan.far) });
+            seams.push(Seam {
+                lp,
+                weight,
+                lookahead: segment.lookahead.max(same_place).min(plan.host_lookahead),
+            });
         }
         let mut lookaheads = Vec::from_iter(seams.iter().map(|seam| seam.lookahead));
         lookaheads.sort_unstable();
@@ -179,7 +184,7 @@ impl Planner {
         let share = blocks.iter().map(|&(cost, _)| cost).sum::<f64>() / self.workers as f64;
         let (order, makespan) = deal(&mut blocks, self.workers);
         // Costs vary from round to round, so workers finish half a block apart however well they are dealt.
-        let tail = order.first().map_or(0.0, |&dearest| blocks[dearest].0 / 2.0);
+        let tail = order.first().map_or(0.0, |&costliest| blocks[costliest].0 / 2.0);
         let overhead = self.round_time * (1.0 + TURN * plan.len() as f64 / self.workers as f64);
         let lookahead = self.lookahead_of(plan);
         let handicap = if self.lookaheads.last() == Some(&lookahead) { 1.0 } else { self.short_rounds };

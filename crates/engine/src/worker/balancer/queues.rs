@@ -4,7 +4,7 @@
 const TOLERANCE: f64 = 1.05;
 
 /// Takes each block's cost and worker, and moves blocks from workers that have too much to those that have least.
-/// The dearest blocks are placed first. Returns them in that order, and the most work that a worker has.
+/// The costliest blocks are placed first. Returns them in that order, and the most work that a worker has.
 pub(super) fn deal(blocks: &mut [(f64, usize)], workers: usize) -> (Vec<usize>, f64) {
     let most = TOLERANCE * blocks.iter().map(|&(cost, _)| cost).sum::<f64>() / workers as f64;
     let mut order = Vec::from_iter(0..blocks.len());

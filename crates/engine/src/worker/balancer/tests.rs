@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::partition::{Partition, Shape};
+use crate::partition::{ClusterShape, Partition};
 
 const WORKERS: usize = 32;
 const LOCAL: Time = Time::from_ns(40);
@@ -21,7 +21,7 @@ impl Host {
         let segment =
             |lp| Segment { lps: 1, weight: 250, lookahead: if lp % 32 == 31 { GLOBAL } else { inside } };
         let (layout, tuning) = (Vec::from_iter((0..32 * groups).map(segment)), Tuning::default());
-        let plan = Partition::new(&layout, &Shape::even(1, WORKERS)).plan(0, tuning.block_weight);
+        let plan = Partition::new(&layout, &ClusterShape::even(1, WORKERS)).plan(0, tuning.block_weight);
         Self { balancer: Balancer::new(&layout, &plan, 0, tuning, Time::ZERO), now: Time::ZERO, recuts: 0 }
     }
 

@@ -13,7 +13,7 @@ const FAIR: f64 = 0.5;
 
 /// Seconds of workers' wall time, added up over all of them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Spending {
+pub(crate) struct WorkerTime {
     start: f64,
     useful_events: f64,
     rolled_back_events: f64,
@@ -24,7 +24,7 @@ pub(crate) struct Spending {
     idle: f64,
 }
 
-impl Spending {
+impl WorkerTime {
     /// Speculative time is divided by the share of speculative events that were undone.
     pub fn new(time: TimeBreakdown, activity: Activity) -> Self {
         let undone = (activity.rolled_back as f64 / activity.speculated.max(1) as f64).min(1.0);
@@ -77,7 +77,7 @@ mod tests {
     #[test]
     fn only_a_long_and_mostly_idle_run_is_told_to_use_fewer_workers() {
         let advice = |useful_events, idle| {
-            Spending { useful_events, idle, ..Spending::default() }.describe(100).get(1).cloned()
+            WorkerTime { useful_events, idle, ..WorkerTime::default() }.describe(100).get(1).cloned()
         };
         assert!(advice(50.0, 950.0).unwrap().contains("--workers 10,"));
         assert_eq!(advice(600.0, 400.0), None);

@@ -15,7 +15,7 @@ const MARGIN: f64 = 0.1;
 /// Workers are never all busy, so work takes so many times as long as it would if they were.
 const UNEVENNESS: f64 = 1.3;
 
-pub(crate) struct Sizing {
+pub(crate) struct Autoscaler {
     scaling: Scaling,
     /// Other numbers of hosts, each with what it would have saved.
     pub options: Vec<(usize, Regret)>,
@@ -25,7 +25,7 @@ pub(crate) struct Sizing {
     pub round: (Duration, Duration),
 }
 
-impl Sizing {
+impl Autoscaler {
     /// For a run that could give work to so many `hosts`.
     pub fn new(Placement { layout, working, sharing }: &Placement, hosts: usize) -> Self {
         let scaling = Scaling::new(layout, None);

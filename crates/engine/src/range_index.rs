@@ -6,7 +6,7 @@ use warpsim_model::LpId;
 const INDEX_ENTRIES: u32 = 1024;
 
 /// Finds which of many consecutive ranges holds an LP, nearly always with one look.
-pub(crate) struct Directory {
+pub(crate) struct RangeIndex {
     /// Each range's end, and its value.
     ranges: Vec<(u32, u32)>,
     /// For each stretch of `1 << shift` LPs.
@@ -21,7 +21,7 @@ struct Stretch {
     values: [u32; 2],
 }
 
-impl Directory {
+impl RangeIndex {
     /// From the end and the value of each range, ascending.
     pub fn new(mut ranges: Vec<(u32, u32)>) -> Self {
         ranges.dedup_by_key(|&mut (end, _)| end);

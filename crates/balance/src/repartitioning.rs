@@ -30,9 +30,9 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// Into how many stretches of LPs a profile is divided.
 const GRAIN: usize = 2048;
 
-pub(crate) struct Evening {
+pub(crate) struct Repartitioner {
     /// The epoch's own partition, once it has been needed.
-    current: Option<Division>,
+    current: Option<PartitionSummary>,
     speeds: Speeds,
     /// The recent load, while it is uneven.
     profile: Option<Profile>,
@@ -47,19 +47,19 @@ pub(crate) struct Evening {
 /// A way to even out the recent load.
 struct Candidate {
     sharing: Sharing,
-    division: Division,
+    division: PartitionSummary,
     regret: Regret,
 }
 
 /// What matters here of a partition.
-struct Division {
+struct PartitionSummary {
     owners: Owners,
     /// How many rounds it needs for a picosecond: within a host, and between hosts.
     rounds: f64,
     exchanges: f64,
 }
 
-impl Division {
+impl PartitionSummary {
     fn new(sharing: &Sharing, Placement { layout, working, .. }: &Placement) -> Self {
         let (partition, rounds) =
             (sharing.partition(layout, working), |lookahead: Time| (lookahead.0.max(1) as f64).recip());
@@ -71,7 +71,7 @@ impl Division {
     }
 }
 
-impl Evening {
+impl Repartitioner {
     pub fn new(Placement { working, sharing, .. }: &Placement) -> Self {
         let speeds = Speeds::new(&sharing.shape(working).speeds);
         Self { current: None, speeds, profile: None, candidates: [None, None], peak: 0.0, even_reviews: 0 }
@@ -113,7 +113,7 @@ impl Evening {
         let busy = loads.iter().zip(&shape.workers).map(holding_up).max().unwrap_or_default().as_secs_f64();
         let waiting =
             1.0 - loads.iter().map(|load| load.busy).max().unwrap_or_default().as_secs_f64().min(1.0);
-        let current = self.current.get_or_insert_with(|| Division::new(sharing, placement));
+        let current = self.current.get_or_insert_with(|| PartitionSummary::new(sharing, placement));
         let latest =
             Profile::of_hosts(&current.owners, &Vec::from_iter(loads.iter().map(|load| &load.profile)));
 
@@ -130,7 +130,8 @@ impl Evening {
         for (candidate, is_dealt) in self.candidates.iter_mut().zip([false, true]) {
             let sharing = Sharing { profile: self.profile.clone(), is_dealt, ..measured.clone() };
             let regret = candidate.as_ref().map_or(Regret::default(), |last| last.regret);
-            *candidate = Some(Candidate { division: Division::new(&sharing, placement), sharing, regret });
+            *candidate =
+                Some(Candidate { division: PartitionSummary::new(&sharing, placement), sharing, regret });
         }
     }
 
@@ -167,9 +168,9 @@ mod tests {
             let profile = Profile::of_lps(&[[each; 16], [1; 16]].concat(), 32);
             Load { work: 2 * second, busy: second, stride, rounds: 1, profile }
         });
-        let mut evening = Evening::new(&placement);
-        (0..10).for_each(|_| evening.review(&placement, &loads.each_ref(), second));
-        evening.best().is_some_and(|(_, regret)| regret.is_worth(second))
+        let mut repartitioner = Repartitioner::new(&placement);
+        (0..10).for_each(|_| repartitioner.review(&placement, &loads.each_ref(), second));
+        repartitioner.best().is_some_and(|(_, regret)| regret.is_worth(second))
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub struct TableChunks {
 }
 
 /// A publication on its way into a folder. If it is dropped before it is finished, it leaves nothing.
-pub struct Installation {
+pub struct PublicationWriter {
     publication: Publication,
     out: PathBuf,
     /// Where the tables are written, unless the folder has them already.
@@ -55,17 +55,17 @@ impl TableChunks {
     }
 }
 
-impl Installation {
+impl PublicationWriter {
     /// Begins to publish in another folder.
     pub fn begin(publication: Publication, out: &Path) -> io::Result<Self> {
         warpsim_store::make_folder(out)?;
         let needs_tables = !publication.tables.is_empty() && !Publication::has_tables(out);
         let draft = needs_tables.then(|| draft_of(out, TABLES));
         draft.as_ref().map_or(Ok(()), fs::create_dir)?;
-        let mut installation =
+        let mut writer =
             Self { publication, out: out.to_owned(), draft, chunks_written: 0, started: 0, open: None };
-        installation.open_next_table()?;
-        Ok(installation)
+        writer.open_next_table()?;
+        Ok(writer)
     }
 
     /// Whether more of the [`TableChunks`] must be written before it can be finished.
@@ -118,7 +118,7 @@ impl Installation {
     }
 }
 
-impl Drop for Installation {
+impl Drop for PublicationWriter {
     fn drop(&mut self) {
         _ = self.draft.as_ref().map(fs::remove_dir_all);
     }
@@ -146,12 +146,12 @@ mod tests {
     fn copy(from: &Path, to: &Path, most_chunks: usize) -> io::Result<()> {
         let publication = Publication::read(from)?;
         let mut chunks = publication.table_chunks(from);
-        let mut installation = Installation::begin(publication, to)?;
+        let mut writer = PublicationWriter::begin(publication, to)?;
         for chunk in std::iter::from_fn(|| chunks.read().unwrap()).take(most_chunks) {
             assert!(chunk.len() as u64 <= CHUNK_BYTES);
-            installation.write(&chunk)?;
+            writer.write(&chunk)?;
         }
-        installation.finish()
+        writer.finish()
     }
 
     #[test]
