@@ -80,7 +80,7 @@ impl Port {
         self.inboxes.entry(peer).or_default().push_back(frame);
     }
 
-    /// Lets a host's only worker close so many rounds, or fewer if it has to wait.
+    /// Lets a host's only worker close this many rounds, or fewer if it has to wait.
     pub fn run(&mut self, worker: &mut Worker<Network>, mut rounds: usize) -> Result<(), BadInput> {
         while rounds > 0 {
             match worker.step(self, false)? {
@@ -147,7 +147,7 @@ pub fn decode(bytes: &[u8], dictionary: &mut Dictionary) -> Batch {
     batch
 }
 
-/// Records a run on so many hosts, with one worker each.
+/// Records a run on this many hosts, with one worker each.
 pub fn recording(hosts: usize) -> Recording {
     let pools = Vec::from_iter((0..hosts).map(|rank| pool(&ClusterShape::even(hosts, hosts), rank, Time::ZERO)));
     let mut workers = Vec::from_iter(pools.iter().map(|pool| Worker::new(&*MODEL, pool, 0, None)));

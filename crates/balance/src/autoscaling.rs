@@ -1,7 +1,7 @@
 //! How many hosts should work.
 //!
-//! A round between hosts is work, which more hosts share, and an exchange, which more hosts make dearer. Both are
-//! measured, and scaled to each other number of hosts that the run could have.
+//! A round between hosts has two parts: the events, which take less time with more hosts, and the exchange of frames,
+//! which takes longer. Both are measured, and scaled to each other number of hosts that the run could have.
 
 use std::time::Duration;
 
@@ -12,12 +12,12 @@ use crate::regret::Regret;
 
 /// The share of the wall time that another number of hosts must save, since the estimate is rough.
 const MARGIN: f64 = 0.1;
-/// Workers are never all busy, so work takes so many times as long as it would if they were.
+/// Workers are never all busy, so work takes this many times as long as it would if they were.
 const UNEVENNESS: f64 = 1.3;
 
 pub(crate) struct Autoscaler {
     scaling: Scaling,
-    /// Other numbers of hosts, each with what it would have saved.
+    /// Each other number of hosts that the run could use, with the time that it would have saved.
     pub options: Vec<(usize, Regret)>,
     /// See [`Sharing::round_trip`](crate::Sharing).
     pub round_trip: Duration,
@@ -26,7 +26,7 @@ pub(crate) struct Autoscaler {
 }
 
 impl Autoscaler {
-    /// For a run that could give work to so many `hosts`.
+    /// For a run that could give work to this many `hosts`.
     pub fn new(Placement { layout, working, sharing }: &Placement, hosts: usize) -> Self {
         let scaling = Scaling::new(layout, None);
         let most = hosts.min(scaling.pieces).max(1);

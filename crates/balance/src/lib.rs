@@ -21,9 +21,9 @@ use warpsim_engine::Load;
 
 /// What a checkpoint is taken to cost before one has been timed: in any case, and for each unit of a host's weight.
 const CHECKPOINT_GUESS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_nanos(300));
-/// How much longer work takes when it is done again with a partition that was made for another load.
+/// The slowdown that is expected when work is repeated under a partition that was made for a different load.
 const MISFIT: f64 = 3.0;
-/// Each move doubles the price of the next, up to so many times. A load that has shifted once tends to go on.
+/// Each move doubles the price of the next, up to this many times. A load that has shifted once tends to go on.
 const MOST_DOUBLINGS: u32 = 3;
 
 /// A request for a new epoch.
@@ -62,7 +62,7 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    /// For an epoch that begins `now`, in a run that could give work to so many `hosts`.
+    /// For an epoch that begins `now`, in a run that could give work to this many `hosts`.
     pub fn new(now: Duration, placement: Placement, hosts: usize, earlier_moves: u32) -> Self {
         let weight: f64 = placement.layout.iter().map(|segment| f64::from(segment.weight)).sum();
         Self {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Regret {
-    /// It never falls below zero, so a good stretch is not held against a later bad one.
+    /// It never falls below zero, so a long time in which the present partition was best does not delay a move once it
+    /// no longer is.
     pub total: Duration,
     /// The share of the wall time that would have been saved lately.
     pub gain: f64,
@@ -17,7 +18,7 @@ impl Regret {
         *self = Self { total: Duration::try_from_secs_f64(total).unwrap_or_default(), gain };
     }
 
-    /// Whether it has come to `price`, and is still growing.
+    /// Whether the time that would have been saved has reached the `price` of a move, and is still growing.
     pub fn is_worth(&self, price: Duration) -> bool {
         self.gain > 0.0 && self.total >= price
     }

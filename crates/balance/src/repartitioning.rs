@@ -13,15 +13,15 @@ use crate::regret::Regret;
 use crate::speeds::Speeds;
 use crate::{Placement, Sharing};
 
-/// The share of the busiest host's load that a move must take off it. Spread more widely, the same
-/// events need more messages.
+/// A move must take at least this share of the load off the busiest host. A smaller gain would be lost again, because
+/// events that are spread more widely need more messages.
 const MARGIN: f64 = 0.15;
-/// Dealing must have saved so many times as much as single ranges, since it needs still more messages.
+/// Dealing must have saved this many times as much as single ranges, since it needs still more messages.
 const MARGIN_OF_DEALING: f64 = 1.25;
-/// A host is taken to hold the others up for at most so many times as long as its average worker works. Beyond
-/// that it waits for one of its own blocks, and fewer blocks would not make it quicker.
+/// A host's busy time is capped at this multiple of its average worker's. Beyond that the host is waiting for one hot
+/// block of its own, and taking other blocks off it would not make it quicker.
 const MOST_UNEVEN_WORKERS: u32 = 2;
-/// When the rate of events falls by this factor, the traffic that caused any regret is over, and the run may soon be.
+/// When the rate of events falls by this factor, the traffic that was measured has ended, so the regret is forgotten.
 const THINNING: f64 = 4.0;
 /// About what a round of GVT within a host costs.
 const ROUND: Duration = Duration::from_micros(20);
@@ -36,11 +36,12 @@ pub(crate) struct Repartitioner {
     speeds: Speeds,
     /// The recent load, while it is uneven.
     profile: Option<Profile>,
-    /// With single ranges, and dealt.
+    /// The best partition with one range for each host, and the best in which LPs are dealt out.
     candidates: [Option<Candidate>; 2],
     /// The greatest rate of events since it last fell sharply.
     peak: f64,
-    /// How many reviews have begun with no regret, as the first two must.
+    /// How many reviews have begun with no regret. The first two always do, since nothing has been measured before
+    /// them.
     even_reviews: u32,
 }
 
@@ -51,7 +52,7 @@ struct Candidate {
     regret: Regret,
 }
 
-/// What matters here of a partition.
+/// The facts about a partition that decide what it costs.
 struct PartitionSummary {
     owners: Owners,
     /// How many rounds it needs for a picosecond: within a host, and between hosts.
@@ -123,7 +124,7 @@ impl Repartitioner {
                 (division.rounds - current.rounds).max(0.0) * loads[0].stride.0 as f64 * ROUND.as_secs_f64();
             let added_exchanges = waiting * (division.exchanges / current.exchanges - 1.0);
             regret.add(busy * (1.0 - would_be / most - MARGIN) - added_rounds - added_exchanges, span);
-            // The worse the old measurements have foretold this one, the less they are worth.
+            // Old measurements fade faster if they predicted this one badly.
             fading = fading.max(1.0 - mean / would_be);
         }
         self.profile = Some(self.profile.as_ref().unwrap_or(&latest).blend(&latest, fading, GRAIN));

@@ -28,12 +28,12 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    /// For a run that is to start with so many hosts at most, and has measured only its network's `round_trip`.
+    /// For a run that is to start with this many hosts at most, and has measured only its network's `round_trip`.
     pub fn among(most_working: usize, round_trip: Duration) -> Self {
         Self { most_working: Some(most_working), round_trip, ..Self::default() }
     }
 
-    /// Divides the LPs among the `working` hosts, each of which has so many workers.
+    /// Divides the LPs among the `working` hosts, each of which has this many workers.
     pub fn partition(&self, layout: &[Segment], working: &[(HostId, usize)]) -> Partition {
         let shape = self.shape(working);
         match &self.profile {

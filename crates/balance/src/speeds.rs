@@ -4,8 +4,8 @@ use warpsim_engine::Load;
 
 use crate::sharing::{SPEEDS, USUAL_SPEED};
 
-/// Events cost more where the network is congested, and where they are few. So a host's speed is measured only
-/// while it has at most so many times as many as the median host, and at least that part of them.
+/// Events cost more where the network is congested, and where they are few. So a host's speed is measured only while
+/// its number of events is within this factor of the median host's.
 const COMPARABLE: f64 = 2.0;
 
 /// The hosts' speeds by rank, as percentages of the median's.

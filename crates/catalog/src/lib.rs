@@ -47,8 +47,8 @@ pub struct CheckpointFileId {
     pub rank: u32,
     /// How many files it has.
     pub of: u32,
-    /// The place of its first LP, if the LPs of all the files are counted in the order of their ranks. Which LPs
-    /// those are is said inside every file.
+    /// The position of its first LP in a list of all files' LPs, in the order of the files' ranks. Every file says
+    /// which LPs those are.
     pub first_lp: u32,
     /// One past the place of its last.
     pub end_lp: u32,
@@ -65,7 +65,7 @@ pub struct Inventory {
     pub commits: Vec<Commit>,
     /// The latest time that a record is named for, even one that is damaged.
     pub recorded: Time,
-    /// Whether its host has ever worked in the run, though perhaps not as far as a checkpoint.
+    /// Whether this disk's host has ever worked in the run, even if it never stored a checkpoint.
     pub has_joined: bool,
 }
 

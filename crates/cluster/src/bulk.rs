@@ -18,7 +18,7 @@ pub(crate) enum Request {
     Put(FileId),
     /// Send me this file, or only its shards of these LPs.
     Get(FileId, Option<Vec<Range<u32>>>),
-    /// Here is what my workers have left.
+    /// Here is the result of my workers.
     HostResult(EpochId),
     /// Send me the files that you have published, by a [`transfer`](crate::transfer).
     Publication,

@@ -1,4 +1,4 @@
-//! What a host's tasks share, and how they report back.
+//! The state that a host's async tasks share, and the events that they send to the protocol's thread.
 
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
@@ -19,13 +19,13 @@ use crate::{Error, Publication, Settings};
 /// Something for the user to see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatusEvent {
-    /// Who says it, so that whoever hears many hosts can pick one.
+    /// The sender's role. A launcher gets the same news from many hosts, and shows only the leader's.
     pub source: Source,
     /// What it says.
     pub status: Status,
 }
 
-/// A host's role when it speaks.
+/// The role of the host that sends a [`StatusEvent`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     /// It leads most of the hosts.
@@ -78,7 +78,7 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn raise(&self, event: Event) {
-        // It fails only once the host is on its way out.
+        // Sending fails only when the host is shutting down.
         _ = self.events.send(event);
     }
 

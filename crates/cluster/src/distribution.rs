@@ -16,7 +16,7 @@ use crate::{Completion, Error, Publication, PublicationWriter, Status};
 
 /// How many hosts get the files, however large.
 const KEEPERS: usize = 3;
-/// As many more get them as can for this many bytes.
+/// Further hosts get the files too, as long as their copies of the tables add up to no more than this many bytes.
 const TABLE_BUDGET: u64 = 8 << 20;
 
 /// Publishes here with `write`, and then lets the protocol tell all hosts.
@@ -46,8 +46,9 @@ pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
     Ok(Completion { keepers: vec![context.me], summary, table_bytes })
 }
 
-/// A host that has missed the ending may still find it, in a folder that it shares. One that was `told` of it
-/// when it last ran has by now given the keepers a chance to offer the files.
+/// Looks for the run's result in this host's folder, which it may share with the host that published. Failing that, it
+/// uses the completion that the host was `told` of before it restarted: by now the keepers have had time to offer their
+/// files.
 pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) -> JoinHandle<()> {
     let look = move || {
         if let Some(found) = show_published(&context).ok().or(told) {
@@ -58,7 +59,7 @@ pub(crate) fn look_for_result(context: Arc<Context>, told: Option<Completion>) -
 }
 
 impl Completion {
-    /// How many hosts are to have the files. They are the first, since users look on host 0.
+    /// How many hosts are to have the files. They are the first in the hosts file, since users look on host 0.
     fn quota(&self) -> usize {
         KEEPERS + (TABLE_BUDGET / self.table_bytes.max(1)) as usize
     }

@@ -26,7 +26,7 @@ use crate::{Status, replication, results};
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A network with a shorter round trip than this carries a byte in less time than it takes to save one.
+/// On a network with a shorter round trip than this, compressing frames takes more time than it saves.
 const FAST_NETWORK: Duration = Duration::from_micros(100);
 
 pub(crate) struct EpochTask {
@@ -72,7 +72,7 @@ fn own_pids(workers: Vec<u32>) -> Pids {
     Pids { host: std::process::id(), workers }
 }
 
-/// What waits for the rows before it to be stored.
+/// A checkpoint or the end of the run. It is passed on only after all earlier rows of tables are stored.
 enum Marker {
     /// With the time that each worker has lately spent on a checkpoint.
     Checkpoint(Checkpoint, Duration),
@@ -171,8 +171,9 @@ impl Work {
         }
     }
 
-    /// A host that is seen to work must remember it after a power cut, to go on alone if need be. So this
-    /// report waits for the disk, and the workers don't. Returns whether it has been made.
+    /// Tells the protocol that the workers have started, once the disk has recorded that this host has joined the run.
+    /// A host needs that record after a power cut, to be allowed to go on alone. The workers do not wait for it. The
+    /// result turns true once the protocol has been told.
     fn report_start(&mut self, workers: Vec<u32>) -> watch::Receiver<bool> {
         let (context, epoch, (report, is_reported)) =
             (self.context.clone(), self.plan.epoch, watch::channel(false));
@@ -209,7 +210,7 @@ impl Work {
             };
             let send_result = async {
                 let Some((worker_result, pieces)) = ended.recv().await else { return Ok(()) };
-                // A short run is to have its `started` line too, unless the disk hangs.
+                // Even a very short run prints its `started` line before its result, unless the disk hangs.
                 _ = tokio::time::timeout(timeout, is_reported.wait_for(|&is_made| is_made)).await;
                 results::send_to_leader(&context, &plan, worker_result, pieces).await
             };

@@ -26,7 +26,8 @@ const MACHINE: &str = "machine";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
 
-/// How long a lock's holder gets to die, since a run may be started right after one was killed.
+/// How long to wait for a folder's lock. A run may be started right after another was killed, which may not have exited
+/// yet.
 const DYING_TIME: Duration = Duration::from_secs(3);
 
 /// A host's folder, which no other host may use meanwhile.

@@ -48,7 +48,7 @@ impl StopHandle {
         _ = self.0.send(Event::Fatal(Error::Stopped));
     }
 
-    /// Warns of a stop: from now on, if this host leads, one checkpoint follows another.
+    /// Says that the run will soon be stopped. From now on, if this host leads, it takes checkpoints without a pause.
     pub fn prepare_to_stop(&self) {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
     }
@@ -207,7 +207,7 @@ impl Supervisor {
             Event::Fatal(error) => return Err(error),
             Event::Show(status) => self.show(status),
             Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
-            // Whatever fails from here on, the outcome is right.
+            // The outcome is complete, so it is published even if the epoch fails from now on.
             Event::Collected(epoch, outcome) => {
                 if let Some(statistics) = self.collector.take(epoch).filter(|_| !self.is_publishing) {
                     let (plan, publisher) = (statistics.plan.clone(), self.host.publisher.clone());

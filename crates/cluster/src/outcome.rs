@@ -28,7 +28,7 @@ pub enum Outcome {
 pub struct RunStatistics {
     /// That epoch's plan.
     pub plan: Arc<Plan>,
-    /// What their workers left. Its processor time includes the hosts' own.
+    /// The results of their workers, merged. The processor time in it includes that of the hosts' own processes.
     pub worker_result: WorkerResult,
     /// When the first host started, of all that these have heard of.
     pub launch: Option<Instant>,
@@ -38,7 +38,7 @@ pub struct RunStatistics {
     pub traffic: Vec<(HostId, u64, u64)>,
 }
 
-/// What one host's workers have left.
+/// What one host sends to the leader when its workers are done.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HostResult {
     pub worker_result: WorkerResult,

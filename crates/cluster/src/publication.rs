@@ -62,7 +62,7 @@ impl TryFrom<String> for TableName {
     }
 }
 
-/// Reads something of each file whose name is an `N`.
+/// Calls `read` on each file whose name is a valid `N`, and skips the others.
 fn read_files<N: TryFrom<String>, T>(
     paths: impl Iterator<Item = PathBuf>,
     read: impl Fn(PathBuf) -> io::Result<T>,

@@ -17,7 +17,7 @@ pub struct TableChunks {
     open: Option<io::Take<File>>,
 }
 
-/// A publication on its way into a folder. If it is dropped before it is finished, it leaves nothing.
+/// Writes a publication into a folder as its chunks arrive. If it is dropped before it is finished, it leaves nothing.
 pub struct PublicationWriter {
     publication: Publication,
     out: PathBuf,
@@ -101,7 +101,7 @@ impl PublicationWriter {
         Ok(())
     }
 
-    /// Reveals the tables and then the other files, unless they are there.
+    /// Renames the tables into place, and then writes the other files. Files that the folder has already are kept.
     pub fn finish(self) -> io::Result<()> {
         if self.needs_chunk() {
             return Err(io::Error::other("the tables have not all arrived"));

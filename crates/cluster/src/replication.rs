@@ -129,8 +129,9 @@ pub(crate) async fn load(
     })
 }
 
-/// Makes up the lost copies of files that these hosts hold, if that falls to this host. It falls to one with
-/// workers, since only those report checkpoints, and so can hold one back until this is done.
+/// Replaces the lost copies of files that these hosts hold, if this host is responsible for that. The first holder with
+/// workers is, because only a host with workers reports checkpoints, and so can delay the next one until the copies
+/// exist.
 pub(crate) async fn repair(
     context: &Context,
     plan: &Plan,

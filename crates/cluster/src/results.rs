@@ -1,4 +1,4 @@
-//! The end of a run: each host sends what its workers have left to the leader, which adds it all up.
+//! The end of a run: each host sends its workers' result to the leader, which adds it all up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -55,7 +55,8 @@ pub(crate) struct Collector {
     plan: Option<Arc<Plan>>,
     pub launch: Option<Instant>,
     pub checkpoints: u64,
-    /// The events that moves of work have kept since the last failure. An evicted host can't tell its part of them.
+    /// The events that were committed in earlier epochs since the last failure. They are counted here because an
+    /// evicted host does not report its share of them.
     kept_events: u64,
     results: BTreeMap<HostId, HostResult>,
     /// The task that gathers the rows. It ends with the epoch, since a host that it waits for may be lost.

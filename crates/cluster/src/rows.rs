@@ -22,7 +22,7 @@ use warpsim_store::{DataFile, FileId};
 use crate::context::{Context, offload};
 use crate::replication::{self, FETCHES};
 
-/// The leader holds the rows that come with the hosts' results in memory, packed. They have at most so many cells.
+/// The leader holds the rows that come with the hosts' results in memory, packed. They have at most this many cells.
 const CELLS_WITH_RESULTS: usize = 64 << 20;
 
 /// What a host's workers produce, in order.

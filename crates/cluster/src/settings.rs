@@ -13,7 +13,8 @@ use warpsim_transport::{Hosts, Identity, Secret};
 
 use crate::Completion;
 
-/// So many machines get work in any case, if the run can't correct its forecast by measuring its rounds.
+/// At least this many machines get work in a run that can't change its number of hosts later, since the forecast may be
+/// wrong.
 const USED_UNMEASURED: usize = 8;
 
 /// What all hosts of a run are told alike.
@@ -97,7 +98,7 @@ impl Settings {
         hosts.min(useful.max(if config.may_resize { 1 } else { USED_UNMEASURED }) * hosts / machines)
     }
 
-    /// This host's share of the workers, or of its machine's cores. It is never none.
+    /// This host's share of the workers, or of its machine's cores. It is one at least.
     fn workers_of(&self, me: HostId, machines: &[HostId]) -> u32 {
         let share = |all: usize, among: usize, place: usize| all / among + usize::from(place < all % among);
         let neighbours = |hosts: &[HostId]| hosts.iter().filter(|&&at| at == machines[me.index()]).count();
@@ -110,7 +111,7 @@ impl Settings {
         workers.max(1) as u32
     }
 
-    /// What hosts must agree on, lest they compute nonsense together.
+    /// What all hosts of a run must have in common. A host that differs in any of it is refused.
     pub(crate) fn identity(&self, hosts: &Hosts) -> std::io::Result<Identity> {
         let mut build = blake3::Hasher::new();
         build.update_reader(std::fs::File::open("/proc/self/exe")?)?;

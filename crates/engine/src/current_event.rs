@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use warpsim_model::kernel::Key;
 use warpsim_model::{LpId, Model};
 
-/// The two halves of an event's key, and then a count of calls beside one more than the event's LP.
-/// Between calls, that LP is zero. A reading is sound only if the writer is stuck or dead.
+/// Three words: the two halves of the event's key, and then a count of calls in the high 32 bits and the event's LP
+/// plus one in the low 32. The low bits are zero between calls. The words are not written atomically together, so a
+/// reading is reliable only if the writer is stuck or dead.
 #[derive(Clone, Copy)]
 pub struct CurrentEvent<'w>(pub &'w [AtomicU64; 3]);
 
@@ -64,7 +65,7 @@ impl CurrentEvent<'static> {
         value
     }
 
-    /// What notes that a call begins. Calls for different events may share one.
+    /// Returns a function that records the start of a call. It may be used for several events in a row.
     #[inline(always)]
     pub(crate) fn marker(self) -> impl Fn(Key, LpId) {
         let [high, low, mark] = self.0;
@@ -85,7 +86,7 @@ impl CurrentEvent<'static> {
 }
 
 impl CurrentEvent<'_> {
-    /// The call in hand, if any.
+    /// The call that is running, if any.
     pub fn read(self) -> Option<Call> {
         let [high, low, mark] = self.0.each_ref().map(|word| word.load(Relaxed));
         let key = Key::from_bits(u128::from(high) << 64 | u128::from(low));

@@ -11,8 +11,8 @@ use crate::panics::hook;
 /// How many events ahead to fetch what an LP points to. The LP itself is fetched twice as far ahead.
 pub(crate) const AHEAD: usize = 4;
 
-/// Fetches for the events that are a few places away. `ahead` gives the one that has so many before it.
-/// The engine has `lps`, from the one that is numbered `first` on.
+/// Fetches for the events that are a few places away. `ahead(n)` gives the event that is `n` places after the next. The
+/// engine has `lps`, from the one that is numbered `first` on.
 #[inline(always)]
 pub(crate) fn fetch_ahead<'e, M: Model>(
     model: &M,

@@ -157,7 +157,7 @@ const SALT: u128 = 0xa076_1d64_78bd_642f_e703_7ed1_a0b4_28db;
 /// the halves. The key comes first, so that no common payload makes a factor zero.
 struct WideHasher {
     state: u128,
-    /// A word that waits for a second.
+    /// The first word of a pair, until the second comes.
     odd: Option<u64>,
 }
 

@@ -13,9 +13,10 @@ use crate::panics::hook;
 /// The lookahead from each of some consecutive LPs, the *senders*, to every LP of the model.
 pub(crate) struct Lookaheads {
     first_sender: u32,
-    /// By sender. They clear nearly all events without a search of `seams`.
+    /// By sender. With these, nearly all events pass the check without a search of `seams`.
     neighbours: Vec<Neighbours>,
-    /// The longest lookahead of any seam, the second longest, and none: enough for each closeness.
+    /// By [closeness](Neighbours::closeness), a delay that is always enough: the longest lookahead of any seam, the
+    /// second longest, and zero.
     pub by_closeness: [Time; 3],
     seams: Seams,
 }

@@ -73,7 +73,7 @@ fn reason_for_panic(name: &str) -> Impossible {
     }
 }
 
-/// Runs code of the model's on data that may be unsound. If it panics, there is no value.
+/// Runs code of the model's on a state that may be inconsistent. If it panics, there is no value.
 pub(crate) fn attempt<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
     catch_quietly(call)
         .inspect_err(|_| _ = (PANICKED_HOOK.take(), kernel::has_tally_panicked()))

@@ -1,8 +1,9 @@
-//! Finding who has an LP.
+//! Finding the range that holds an LP, and so the block or the link that its events go to.
 
 use warpsim_model::LpId;
 
-/// The index has up to so many entries, or twice as many as there are ranges, so that few stretches hold two ends.
+/// The index has up to this many entries, or two for each range if that is more, so that an entry seldom spans over two
+/// ranges.
 const INDEX_ENTRIES: u32 = 1024;
 
 /// Finds which of many consecutive ranges holds an LP, nearly always with one look.

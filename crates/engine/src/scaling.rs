@@ -9,19 +9,19 @@ use warpsim_model::{Segment, Time};
 
 use crate::gvt::Grid;
 
-/// Each step of an exchange waits anew for the slowest host, and takes so many round trips.
+/// Each step of an exchange waits anew for the slowest host, and takes this many round trips.
 const STEP: f64 = 3.0;
-/// So much of a round trip goes on each frame that a host sends and gets, and on each event that it runs.
+/// The cost, in round trips, of exchanging a frame with one peer, and of sending one event.
 const FRAME: f64 = 0.1;
 const EVENT: f64 = 1.2e-5;
 /// About how long a worker takes over an event, before that has been measured.
 const EVENT_TIME: Duration = Duration::from_nanos(70);
 /// The round trip between the VMs on which these figures were measured.
 const BETWEEN_VMS: Duration = Duration::from_micros(1400);
-/// For a model that can't say how many events it has: so many in a round for each unit of its weight.
+/// The events in a round for each unit of weight, which is assumed if a model can't say how many events it has.
 const EVENTS_BY_WEIGHT: f64 = 1.0;
 
-/// How many round trips the exchange after a round of so many `events` takes among so many `hosts`.
+/// How many round trips of the network it takes `hosts` hosts to exchange the frames of a round with `events` events.
 pub fn round_trips_in_a_round(events: f64, hosts: usize) -> f64 {
     let (grid, share) = (Grid::new(hosts), 1.0 / hosts as f64);
     let step = if hosts == 1 { 0.0 } else { STEP + EVENT * events * share * (1.0 - share) };
@@ -40,7 +40,7 @@ pub struct Scaling {
 }
 
 impl Scaling {
-    /// The model is `expected` to have so many events in so much virtual time, if that is known.
+    /// `expected` is the model's number of events and its end, if those are known.
     pub fn new(layout: &[Segment], expected: Option<(u64, Time)>) -> Self {
         let seams = layout.iter().rev().skip(1).map(|segment| segment.lookahead);
         let Some(lookahead) = seams.clone().filter(|&lookahead| lookahead < Time::MAX).max() else {
@@ -57,12 +57,13 @@ impl Scaling {
         }
     }
 
-    /// On how many eight-core VMs with a slow network the run should be quickest. It is for when none are at hand.
+    /// On how many eight-core VMs with a slow network the run should be quickest. `warpsim check` prints this, since it
+    /// has no network to measure.
     pub fn useful_vms(&self) -> usize {
         self.useful_hosts(1024, 8, BETWEEN_VMS)
     }
 
-    /// On how many of so many `hosts`, each with so many `workers`, the run should be quickest.
+    /// The number of hosts, up to `hosts`, on which the run should be quickest if each has this many `workers`.
     pub fn useful_hosts(&self, hosts: usize, workers: usize, round_trip: Duration) -> usize {
         let round = |&hosts: &usize| {
             EVENT_TIME.as_secs_f64() * self.events_in_a_round / (hosts * workers) as f64
@@ -78,7 +79,7 @@ impl Scaling {
 mod tests {
     use super::*;
 
-    /// For so many groups, which together have so many events in a lookahead, on a hundred hosts.
+    /// For this many groups, which together have this many events in a lookahead, on a hundred hosts.
     fn hosts(groups: usize, events: u64, round_trip: Duration) -> usize {
         let layout = vec![Segment { lps: 500, weight: 8000, lookahead: Time::from_ns(500) }; groups];
         Scaling::new(&layout, Some((400 * events, Time::from_ns(200_000)))).useful_hosts(100, 8, round_trip)

@@ -67,7 +67,7 @@ impl Connection {
     }
 }
 
-/// An entry of any kind, on one of so many links, with numbers of any size.
+/// An entry of any kind, on one of this many links, with numbers of any size.
 fn assorted(number: u64, links: u64) -> Entry<Sample> {
     let link = mix(mix(number) % links);
     let key = Key::from_plain([mix(!number) >> (number % 64), mix(number) << 36 | link >> 28]);

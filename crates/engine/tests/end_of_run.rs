@@ -13,7 +13,7 @@ enum Item {
     Work,
     /// Comes again every 10 ps.
     KeepAlive,
-    /// Schedules work for so many picoseconds later.
+    /// Schedules work for this many picoseconds later.
     Reminder(u64),
     Bug,
 }

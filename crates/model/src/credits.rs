@@ -98,7 +98,7 @@ impl From<Mark> for bool {
 }
 
 impl Credits {
-    /// So many channels are counted one by one. What a higher one spends counts only towards the total.
+    /// This many channels are counted one by one. What a higher one spends counts only towards the total.
     pub const CHANNELS: usize = 4;
 
     /// What a channel is owed now.
@@ -139,7 +139,7 @@ impl Credits {
         self.subtract(channel, amount)
     }
 
-    /// Has every credit from now on go to the handler, because something waits for one.
+    /// From now on, every credit goes to the handler. Call it when something waits for a credit.
     #[inline]
     pub fn await_credit<M: Model>(&mut self, cx: &mut Context<M>) {
         recall(self, cx.key, &mut cx.effects.quantum);
@@ -188,7 +188,8 @@ impl Credits {
     }
 }
 
-/// It is exact in the state that a diagnostic shows, and after the run. A handler must not go by it.
+/// What this shows is exact in a diagnostic, and after the run. In a handler it may include credits that are not due
+/// yet.
 impl fmt::Debug for Credits {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.owed.fmt(f)

@@ -20,7 +20,7 @@ impl Packed {
     /// The most fields that a form may have.
     pub const FIELDS: usize = 11;
 
-    /// So many fields, of one form.
+    /// This many fields, of one form.
     #[inline]
     pub fn new<const N: usize>(form: u8, used: [u32; N]) -> Self {
         let mut fields = [0; Self::FIELDS];

@@ -36,7 +36,7 @@ impl Random {
         mix(self.counter)
     }
 
-    /// Moves on as if so many numbers had been drawn, or back if `draws` is negative.
+    /// Moves on as if this many numbers had been drawn, or back if `draws` is negative.
     pub fn skip(&mut self, draws: i64) {
         self.counter = self.counter.wrapping_add(Self::STEP.wrapping_mul(draws as u64));
     }

@@ -65,7 +65,7 @@ impl TableSize {
         self.widest = self.widest.max(other.widest);
     }
 
-    /// The width of a row that does not fit a table of so many columns, if there was one.
+    /// The width of a row that does not fit a table of this many columns, if there was one.
     pub fn wrong_width(&self, columns: usize) -> Option<usize> {
         [self.narrowest, self.widest].into_iter().find(|&width| self.rows > 0 && width != columns)
     }

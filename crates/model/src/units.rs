@@ -257,7 +257,7 @@ quantity! {
 }
 
 impl Time {
-    /// So many nanoseconds.
+    /// This many nanoseconds.
     pub const fn from_ns(ns: u64) -> Self {
         Self(ns * KILO)
     }

@@ -53,7 +53,7 @@ pub enum Move {
     Retry,
     /// Some hosts have far more work than others.
     Uneven,
-    /// So many hosts would be quicker, for this reason.
+    /// This many hosts would be quicker, for this reason.
     Resize(usize, String),
 }
 

@@ -6,7 +6,7 @@ use crate::Config;
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 
-/// What the leader's steps have in common.
+/// The clock, this host's own state and settings, and the outbox.
 pub(crate) struct Context<'a> {
     pub now: Duration,
     pub me: &'a Participant,

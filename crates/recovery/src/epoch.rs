@@ -16,7 +16,7 @@ use crate::slow_hosts::SlowHostDetector;
 use crate::slowdown::SlowdownMeter;
 use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
 
-/// The interval between checkpoints is so many times the cost of one. A lone machine fails far less often.
+/// The interval between checkpoints is this many times the cost of one. A lone machine fails far less often.
 const INTERVAL_OVER_COST: u32 = 13;
 const INTERVAL_OVER_COST_ALONE: u32 = 100;
 
@@ -30,14 +30,14 @@ pub(crate) struct Epoch {
     pub is_up_to_date: bool,
     /// Whether every member has printed where it resumes. One that did so after a commit would seem to go back.
     have_all_resumed: bool,
-    /// The time of the last commit that another epoch has made. Only later ones are news.
+    /// The time of the last commit that another epoch has made. Only later commits are announced.
     pub floor: Time,
     /// When a checkpoint was last asked for.
     pub requested: Option<Duration>,
     /// The last commit that members were told to record, and the last that all have.
     pub recording: Option<Commit>,
     pub recorded: Option<Commit>,
-    /// When that was, or else when the epoch began.
+    /// When all members had recorded the last checkpoint, or else when the epoch began.
     pub recorded_at: Duration,
     pub retention: Option<Retention>,
     /// The last commit that etcd has accepted.
@@ -183,7 +183,7 @@ impl Epoch {
         Ok(())
     }
 
-    /// The recorded commit that etcd has yet to accept, unless it is no news or lacks copies.
+    /// The recorded commit that etcd has yet to accept, unless it is no later than the floor, or lacks copies.
     pub fn uncommitted(&self, config: &Config) -> Option<&Commit> {
         let commit = self.recorded.as_ref().filter(|_| self.is_durable)?;
         let is_news = commit.time() > self.floor || Some(commit.time()) == self.plan.stop(config.until);
@@ -207,7 +207,8 @@ impl Epoch {
         let Plan { epoch, leader, members, .. } = &*self.plan;
         if state.is_none_or(|state| state.epoch != *epoch) {
             let others = members.iter().map(|member| member.host).filter(|host| host != leader);
-            // A few hosts that can't commit must not take that right from the rest.
+            // A minority that can't commit anyway must not be granted an epoch, since that would fence out the hosts
+            // that can.
             let may_start = self.is_durable || config.is_majority(members.len());
             return may_start
                 .then(|| Proposal::StartEpoch(*epoch, [*leader].into_iter().chain(others).collect()));

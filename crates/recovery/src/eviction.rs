@@ -8,8 +8,9 @@ use warpsim_catalog::EpochId;
 
 use crate::{Announcement, HostId, Move, timeouts};
 
-/// The hosts that have offended lately. Heartbeats carry it, so it outlives the leader, and its times are
-/// therefore ages of the run. A host that restarts has a clean record.
+/// The hosts that have lately *offended*: they were slow, fell silent or made an epoch fail. Heartbeats carry this
+/// list, so that it survives a change of leader. Its times are therefore ages of the run, and not readings of one
+/// host's clock. A host that restarts has a clean record.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Evictions(BTreeMap<HostId, Record>);
 
@@ -35,7 +36,8 @@ pub(crate) enum Penalty {
 /// A host, and its incarnation.
 type Offender = (HostId, u64);
 
-/// If more hosts than this are slow, the trouble is not theirs.
+/// The most hosts that can be singled out. If more than this are slow, the cause is common to all, and evicting them
+/// would not help.
 pub(crate) fn max_outliers(hosts: usize) -> usize {
     (hosts / 4).max(1)
 }
@@ -79,7 +81,7 @@ impl Evictions {
         record
     }
 
-    /// Whether one more host may be evicted from so many that work. Only a few are out at once.
+    /// Whether one more host may be evicted while this many are `working`. Only a few are left out at once.
     pub fn has_room(&self, working: usize) -> bool {
         self.evicted().len() < max_outliers(working + self.evicted().len())
     }

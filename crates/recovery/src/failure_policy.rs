@@ -1,4 +1,4 @@
-//! What a leader makes of a failure: whether to try again, how cautiously, and who may be to blame.
+//! How a leader handles a failure: whether to try again, whether without speculation, and which hosts may be to blame.
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
@@ -7,9 +7,9 @@ use crate::{HostId, Plan};
 
 /// How many crashes with no checkpoint between them end the run. One host alone is quarantined before that.
 const CRASH_LIMIT: u32 = 5;
-/// And how many killed workers: machines that are short of memory would kill them for ever.
+/// How many killed workers end the run. Without a limit, machines that are short of memory would kill them for ever.
 const KILL_LIMIT: u32 = 100;
-/// A failure that any host may meet by chance is blamed on its host once so many epochs in a row have failed.
+/// A failure that any host may meet by chance is blamed on its host once this many epochs in a row have failed.
 const CHANCE_LIMIT: u32 = 10;
 
 /// Why an epoch can't go on.
@@ -25,7 +25,7 @@ pub enum Failure {
     Disconnected(HostId),
     /// This peer does not answer.
     Unreachable(HostId),
-    /// A handler looped or aborted.
+    /// A handler *ran away*: it looped, blocked, aborted or took too much memory.
     Runaway {
         /// The time of its event.
         time: Time,

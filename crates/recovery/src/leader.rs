@@ -245,7 +245,8 @@ impl Leader {
     fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
         let (why, suspects) = self.policy.examine(&epoch.plan, host, failure).map_err(Ending::Failed)?;
-        // A host that is alone has nobody to make way for. And a suspect that has fallen silent is explanation enough.
+        // Nobody is blamed if this host is alone, or if a suspect has fallen silent, since that already explains the
+        // failure.
         if self.followers.len() > 1 && suspects.iter().all(|suspect| self.followers.contains_key(suspect)) {
             let suspects = suspects.into_iter().map(|host| (host, self.followers[&host].incarnation));
             if let Some(worst) = self.evictions.blame(suspects, epoch.plan.epoch, cx.out.age) {

@@ -25,7 +25,8 @@ impl Epoch {
             } else if self.migration.is_some() {
                 return;
             } else if self.should_admit(followers, evictions, cx) {
-                // No work is given up for them, so a host that comes and goes can't stop all progress.
+                // New hosts wait for the next checkpoint, however long it takes, so a host that comes and goes can't
+                // stop all progress.
                 (Duration::MAX, None)
             } else if self.plan.conservative_until.is_none()
                 && self.plan.lost() <= self.recorded_time()
@@ -37,7 +38,7 @@ impl Epoch {
             } else {
                 return;
             };
-        // Each epoch that ends with no checkpoint makes the next more patient, so moves can't go on for ever.
+        // Each epoch that ends with no checkpoint makes the next wait longer for one, so moves can't go on for ever.
         let least = timeouts::FIRST_CHECKPOINT * ((1 << cx.me.recent_view_changes.min(16)) / 8);
         self.migration = Some(Migration {
             decided: cx.now,

@@ -1,4 +1,4 @@
-//! One host's state machine. It follows the leader that etcd has favoured last, and leads if it hears none.
+//! One host's state machine. It follows the leader with the latest term in etcd, and leads if it hears of none.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +23,8 @@ pub struct Node {
     role: Role,
     /// The other hosts that claim to lead, each with its term and the time of its last heartbeat.
     leaders: BTreeMap<HostId, (Option<Term>, Duration)>,
-    /// The time for which this host has been awake. Its own pause is not the silence of others.
+    /// The time for which this host has been running. It leaves out the host's own pauses, so that they are not taken
+    /// for timeouts of its peers.
     now: Duration,
     clock: Duration,
     next_heartbeat: Duration,
@@ -174,7 +175,8 @@ impl Node {
                 self.role = Role::Fetching(from, self.followers());
             }
             (Body::Finished(ending), role) => {
-                // Another group's failure need not be this one's.
+                // A failure counts only if this host's own leader reports it. Hosts in another partition may fail while
+                // these go on.
                 let is_from_leader = matches!(role, Role::Following(leader, _) if *leader == from);
                 self.out.send(from, Body::Goodbye);
                 if matches!(ending, Ending::Reached(_))

@@ -34,7 +34,7 @@ impl Outbox {
         self.announce(Announcement::Notice(text));
     }
 
-    /// A number that no host has used before, as surely as incarnations are random.
+    /// A number that no host has used before. It is derived from this host's incarnation, which is random.
     pub fn unique(&mut self) -> u64 {
         self.count += 1;
         self.incarnation.wrapping_add(self.count)

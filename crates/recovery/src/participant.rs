@@ -21,7 +21,8 @@ pub(crate) struct Participant {
     pub etcd: LocalMember,
     /// The plan of this epoch, or else of the last that this host took part in.
     pub plan: Option<Arc<Plan>>,
-    /// As the last leader had them.
+    /// The evictions and the counts of failures in the last heartbeat, so that this host has them if it becomes the
+    /// leader.
     pub evictions: Evictions,
     pub failure_counts: FailureCounts,
     pub disk_silence: Duration,

@@ -177,7 +177,7 @@ impl Plan {
         until.map(|until| until.max(self.floor))
     }
 
-    /// Whether its members must know of the last commit. The site's etcd may know of one that other hosts made.
+    /// Whether some member is sure to know of the last commit. The site's etcd may know of one that other hosts made.
     pub(crate) fn has_every_record(&self, config: &Config) -> bool {
         self.members.len() == config.host_count() && config.etcd != EtcdMode::Site
     }

@@ -1,4 +1,5 @@
-//! A host's last moments: it stays up until those it has told of the ending have what they need.
+//! A host's shutdown. It stays up until the hosts that it has told of the ending have acknowledged that, and have
+//! fetched the files.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,9 +12,9 @@ pub(crate) struct Shutdown {
     ending: Ending,
     /// The hosts that have been told, and have yet to say goodbye.
     pub awaited: BTreeSet<HostId>,
-    /// It stays until then, even if nobody is awaited.
+    /// It stays up until this time, even if nobody is awaited.
     earliest: Duration,
-    /// And for those who are, until then.
+    /// It waits for the awaited hosts until this time at most.
     latest: Duration,
 }
 

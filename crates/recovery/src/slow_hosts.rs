@@ -9,9 +9,9 @@ use crate::message::Measurements;
 
 /// A host is slow once starving its workers has cost the run this much, which is about what a new epoch costs.
 const STARVATION_LIMIT: Duration = Duration::from_millis(600);
-/// A host's copies are late if they lose so many times what the median copy takes, and this much more.
+/// A host's copies are late if their delay exceeds the median time of a copy times this factor, plus this margin.
 const LATE_COPIES: (u32, Duration) = (2, Duration::from_millis(50));
-/// A host is slow if its copies are late at so many checkpoints in a row, or once by this much.
+/// A host is slow if its copies are late at this many checkpoints in a row, or late once by this much.
 const LATE_LIMIT: (u32, Duration) = (3, Duration::from_millis(1500));
 
 /// Finds the member that holds an epoch up, from the measurements of the working members.
@@ -95,8 +95,8 @@ fn copy_times_at_equal_sizes(measured: &[(HostId, &Measurements)]) -> Vec<([Host
 mod tests {
     use super::*;
 
-    /// Who is found slow among eight hosts, if the file of host 2 is so many times as large as the others, and all
-    /// copies to it and from it take so many times as long.
+    /// Who is found slow among eight hosts, if the file of host 2 is this many times as large as the others, and all
+    /// copies to it and from it take this many times as long.
     fn slow_host(larger: u64, longer: u32) -> Option<HostId> {
         let measure = |from: u32| {
             let time = |to: u32| Duration::from_millis(400) * if from == 2 || to == 2 { longer } else { 1 };

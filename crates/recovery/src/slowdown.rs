@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The rate before a checkpoint is taken from so many readings at most, since a run's pace changes.
+/// The rate before a checkpoint is taken from this many readings at most, since a run's pace changes.
 const READINGS: usize = 10;
 
-/// A run's pace varies by about one part in so many by itself, so no smaller slowdown can be told from none.
+/// A run's rate of events varies by about `1 / NOISE` anyway, so a smaller slowdown can't be measured.
 const NOISE: u32 = 4;
 
 /// A time, and how many events the whole run had committed by then.

@@ -16,7 +16,7 @@ pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
 }
 
-/// A link that is silent for so many times the [`suspicion`] timeout is broken.
+/// A link that is silent for this many times the [`suspicion`] timeout is broken.
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.
 pub const SUCCESSION: Duration = millis(40);
@@ -36,7 +36,8 @@ pub const MINORITY: Duration = millis(10_000);
 pub const RESTARTED_MINORITY: Duration = millis(30_000);
 /// How long hosts that have never taken part wait for the others, and a host for its port.
 pub const GIVE_UP: Duration = millis(120_000);
-/// A host that arrives waits this long for each that works, by when its share is worth a new epoch.
+/// A new host is admitted once it has waited this long, times the number of working hosts. By then the work that it
+/// could have done is worth a new epoch.
 pub const ADMISSION: Duration = millis(400);
 /// The least and the most time between checkpoints, unless the user sets it.
 pub const CHECKPOINT_INTERVAL: [Duration; 2] = [millis(500), millis(60_000)];

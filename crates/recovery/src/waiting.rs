@@ -49,7 +49,7 @@ impl WaitNotice {
 }
 
 impl ViewChange {
-    /// Other hosts' disks are not waited for so long.
+    /// The step that the view change is waiting for. Other hosts' disks time out before the user would be told of them.
     pub fn wait(&self, followers: &Followers, leader: HostId) -> Option<Wait> {
         let task = match followers.get(&leader)?.status.activity {
             _ if self.store.is_none() => "list the shared store",

@@ -88,7 +88,7 @@ impl Block {
     }
 }
 
-/// The most bytes that so many cells take before compression, with the count that precedes them.
+/// The most bytes that this many cells take before compression, with the count that precedes them.
 fn longest_body(cells: usize) -> usize {
     (cells + 1) * LONGEST_VARINT
 }

@@ -121,7 +121,7 @@ impl Unread<'_> {
         self.heap.peek().map(|Reverse((block, _))| block.first_row.as_slice())
     }
 
-    /// Takes the blocks that begin first, until they have so many cells.
+    /// Takes the blocks that begin first, until they have this many cells.
     fn take(&mut self, mut cells: usize) -> io::Result<Vec<Block>> {
         let mut blocks = Vec::new();
         while cells > 0

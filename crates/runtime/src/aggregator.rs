@@ -20,9 +20,10 @@ struct State {
     /// The parts of checkpoints and of the result that have come so far, each with their count.
     checkpoints: BTreeMap<Time, (usize, Vec<Shard>)>,
     done: Option<(usize, WorkerResult)>,
-    /// For each worker, of how many checkpoints it has handed in its part while others have yet to.
+    /// For each worker, how many checkpoints it is ahead: it has sent its part of them, and some other worker has not.
     checkpoints_ahead: Vec<usize>,
-    /// Rows that are later than so many of those checkpoints, and must not be taken for theirs.
+    /// Rows from workers that are ahead, each with the number of checkpoints that must be emitted first. A checkpoint
+    /// includes all rows that are emitted before it, so later rows have to wait.
     held_rows: Vec<(usize, RowBatch)>,
 }
 

@@ -50,7 +50,7 @@ pub(crate) enum WorkerMessage {
     Rows(Rows),
     Checkpoint(Checkpoint),
     Halted(Diagnostic),
-    /// It met input that no sound run makes, and exits.
+    /// The worker has received a corrupt frame or checkpoint, and exits.
     Failed(String),
     /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, and it exits.
     HookPanicked(String),

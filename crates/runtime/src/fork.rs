@@ -27,9 +27,9 @@ use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
-/// A template that is stopped for so long is killed, and the epoch starts again.
+/// A template that is stopped for this long is killed, and the epoch starts again.
 const LONGEST_STOP: Duration = Duration::from_secs(2);
-/// One that is blocked for so long is killed too, and the run ends.
+/// One that is blocked for this long is killed too, and the run ends.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A worker process, as its host sees it. It is killed when this is dropped.
@@ -88,7 +88,8 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
         {
             workers.push(worker);
         }
-        // Its id must stay its own for as long as the watchdog may use it.
+        // The template is not reaped yet, so that its process id can't be reused while the watchdog may still signal
+        // it.
         let exit = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
         Ok(rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), exit)).map(drop)?)
     });
@@ -158,7 +159,7 @@ fn receive_worker(template: &UnixStream) -> io::Result<Option<(WorkerProcess, Op
     Ok(worker.map(|worker| (worker, socket.map(UnixStream::from))))
 }
 
-/// For the template: forks so many workers. In each of them it returns its number and its socket to the host,
+/// For the template: forks this many workers. In each of them it returns its number and its socket to the host,
 /// and in the template nothing.
 pub(crate) fn fork_workers(host: UnixStream, workers: usize) -> io::Result<Option<(usize, UnixStream)>> {
     if !threads::is_alone() {

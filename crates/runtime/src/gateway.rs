@@ -49,7 +49,8 @@ impl Transport for WorkerTransport<'_> {
         while !push_chunks(&mut ring, channel, frame, &mut sent) {
             self.region.gateway().wake();
             if backoff.is_completed() {
-                // On its futex, or a slow network would make this host look short of cores.
+                // It sleeps on its futex, so that it counts as asleep. Otherwise a slow network would make this host
+                // look short of cores.
                 self.region.futex(self.worker).sleep(Sleep::Deep, RETRY, || false);
             }
             backoff.snooze();

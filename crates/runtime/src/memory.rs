@@ -17,7 +17,7 @@ pub const MEMORY_ADVICE: &str = "That is no verdict on the design, and nothing w
 /// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
 pub const OUT_OF_MEMORY_STATUS: u8 = 12;
 
-/// So much memory is set aside, so that the handler can allocate.
+/// This much memory is set aside, so that the handler can allocate.
 const RESERVE_BYTES: usize = 4 << 20;
 
 type Handler = Box<dyn FnOnce() -> u8 + Send>;
@@ -134,8 +134,7 @@ pub(crate) fn headroom() -> Option<u64> {
     Some(least?.saturating_add(swap.unwrap_or(0)))
 }
 
-/// The least headroom of a process's control groups and their ancestors. Cached files can be dropped, and
-/// so don't count.
+/// The least headroom of a process's cgroups and their ancestors. Cached files can be dropped, and so don't count.
 fn headroom_in_groups(groups: &str, root: &Path) -> Option<u64> {
     let of_line = |line: &str| {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;

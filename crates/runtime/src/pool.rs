@@ -124,7 +124,7 @@ impl WorkerPool {
         if config.plan.has_peers() {
             pool.start_starvation_monitor()?;
             let shared = pool.shared.clone();
-            // A peer's channels share one connection, so a frame's last byte says which it is of.
+            // A peer's channels share one connection, so a frame's last byte says which channel it belongs to.
             let send_by_channel = move |channel, mut frame: Vec<u8>| {
                 let (peer, place) = grid.peer_of(channel);
                 frame.push(place as u8);

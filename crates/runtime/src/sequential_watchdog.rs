@@ -13,7 +13,8 @@ use crate::procfs::Stat;
 use crate::{ProcessFailure, Watchdog, WatchdogLimits, memory};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// The kernel kills without a word, so the run stops itself once it can grow by less than one part in this many.
+/// The kernel's OOM killer gives no message, so the run stops itself once it can grow by less than `1 / LEAST_HEADROOM`
+/// of its size.
 const LEAST_HEADROOM: u64 = 32;
 
 static WORDS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crate::procfs::ran_and_waited;
 use crate::shared::Region;
 
-/// The period is an odd one, so that samples do not keep step with that of a CPU quota.
+/// The period is not a round number, so that samples do not fall in step with the period of a CPU quota.
 const SAMPLE_EVERY: Duration = Duration::from_micros(9700);
 /// If a sample comes later than this, the whole host was stopped, and all workers count as having wanted to run.
 const LATE: Duration = Duration::from_millis(20);

@@ -24,15 +24,15 @@ const SPIN_ALONE: Duration = Duration::from_millis(5);
 const SPIN_IN_A_CLUSTER: Duration = Duration::from_micros(100);
 /// While a few workers are crowded, the rest soon sleep, to leave them cores to move to.
 const SPIN_WHILE_CROWDED: Duration = Duration::from_micros(200);
-/// After so long, a spinning worker offers its core to other threads between looks.
+/// After this long, a spinning worker offers its core to other threads between looks.
 const YIELD_AFTER: Duration = Duration::from_micros(30);
 /// A block is slower in another core's cache, so it is stolen only from a worker that is this late.
 const STEAL_AFTER: Duration = Duration::from_micros(15);
 
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
-/// A worker is crowded if it has no core for one part in this many of the time that it is awake.
+/// A worker is *crowded* if it waits for a core for `1 / CROWDED` of the time that it is awake.
 const CROWDED: u32 = 3;
-/// One worker in so many may sit out at a time.
+/// At most `1 / MOST_RESTING` of the workers may sit out at a time.
 const MOST_RESTING: u64 = 8;
 /// How long a crowded worker sits out. The time doubles for as long as it finds itself crowded again.
 const REST: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(1600));
@@ -49,7 +49,7 @@ pub(crate) struct CorePolicy {
 }
 
 impl CorePolicy {
-    /// For a machine with so many `cores`, which run so many workers of this host and others.
+    /// For a machine with this many `cores`, which run this many workers of this host and others.
     pub fn new(plan: &HostPlan, workers_on_machine: usize, cores: usize) -> Self {
         let spin = if plan.has_peers() { SPIN_IN_A_CLUSTER } else { SPIN_ALONE };
         let is_alone = !plan.has_peers();
@@ -184,7 +184,7 @@ impl<'r> Waiter<'r> {
     }
 }
 
-/// Returns true if it `is_ready` within so long of `start`.
+/// Returns true if it `is_ready` within this long of `start`.
 fn spin(start: Instant, longest: Duration, is_ready: impl Fn() -> bool) -> bool {
     let mut elapsed = Duration::ZERO;
     while elapsed < longest {

@@ -8,9 +8,9 @@ use warpsim_engine::current_event::Call;
 use crate::ProcessFailure;
 use crate::procfs::{Stat, ran_and_waited};
 
-/// A speculative call that is seen to take so much memory is stopped, before it takes all of the machine's.
+/// A speculative call that is seen to take this much memory is stopped, before it takes all of the machine's.
 const GROWTH_LIMIT: u64 = 1 << 30;
-/// A longer gap between two samples means that the watchdog was held up too, so it counts as only so long.
+/// A longer gap between two samples means that the watchdog was held up too, so it counts as only this long.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
 /// The limits that a [`Watchdog`] enforces.
@@ -94,7 +94,7 @@ impl Watchdog {
         });
     }
 
-    /// Whether the main thread has been asleep for so long, while no other thread was at work for it.
+    /// Whether the main thread has been asleep for this long, while no other thread was at work for it.
     pub(crate) fn is_blocked_for(&self, limit: Duration) -> bool {
         self.sleep.is_some_and(|Sleep { length, cpu: [began, now], .. }| {
             length >= limit && now.saturating_sub(began) < length / 20

@@ -20,14 +20,14 @@ pub(crate) fn make_folder_with(folder: &Path, parts: &[&str]) -> io::Result<()> 
 
 fn make_and_sync(folder: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
     fs::create_dir_all(folder)?;
-    // Even those that were there: another host may have made them a moment ago.
+    // Folders that existed already are synced too, since another host may have made them a moment ago.
     for step in folder.canonicalize()?.ancestors() {
         sync(step).or_else(excuse)?;
     }
     Ok(())
 }
 
-/// Passes over a folder that no run could have changed, such as an automounter's.
+/// Ignores the failure to sync a folder that no run could have changed, such as an automounter's.
 fn excuse(error: io::Error) -> io::Result<()> {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
     match error.kind() {

@@ -141,7 +141,8 @@ impl Store {
         self.objects.head(&name::JOINED.into()).await.is_ok()
     }
 
-    /// Returns once the store has answered, in whatever way. The number is to be new, so that no cache answers.
+    /// Returns once the store has answered, in whatever way. Give it a new number each time, so that the answer can't
+    /// come from a cache.
     pub async fn probe(&self, number: u64) {
         _ = self.objects.head(&format!("probe-{number}").into()).await;
     }

@@ -25,7 +25,7 @@ const NEARBY: Duration = Duration::from_millis(5);
 /// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Why there is no link. Nothing that a stranger says is a reason to stop: the peer may yet come.
+/// Why there is no link. Another program at the peer's address is no reason to give up, since the peer may still start.
 #[derive(Debug, thiserror::Error)]
 pub enum DialError {
     /// The machine answered that nothing listens there.
@@ -68,7 +68,7 @@ impl Network {
                     location.choice.store(choice, Relaxed);
                     return Ok(link);
                 }
-                // A port that is silent may be the peer's, so it can't be said not to run.
+                // A port that does not answer may be the peer's, so the peer is not reported as not running.
                 (Err(other @ DialError::Other(_)), DialError::NotRunning | DialError::Stranger { .. })
                 | (Err(other @ DialError::Stranger { .. }), DialError::NotRunning) => error = other,
                 _ => {}

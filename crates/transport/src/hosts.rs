@@ -11,8 +11,8 @@ use warpsim_engine::HostId;
 /// Where the ports begin for lines that give none.
 const DEFAULT_PORT: u16 = 7411;
 
-/// A machine's name or IP address. It can't be taken for an option, a path or shell syntax, so it is
-/// safe to put into a command.
+/// A machine's name or IP address. It is validated so that it can't be mistaken for an option, a path or shell syntax,
+/// so it is safe to put into a command.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct HostName(String);

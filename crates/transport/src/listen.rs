@@ -18,8 +18,8 @@ use crate::{Channel, Link, Network, Secret, round_trip};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
 const MAX_HANDSHAKES: u64 = 2048;
-/// Nor may they take more than one in so many of the files that this process may open. It needs the rest for
-/// its workers, its checkpoints and its links.
+/// Unfinished handshakes may also take at most `1 / FILES_PER_HANDSHAKE` of the files that this process may open. It
+/// needs the rest for its workers, its checkpoints and its links.
 const FILES_PER_HANDSHAKE: u64 = 4;
 /// How long the holder of a port gets to say who it is.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -12,7 +12,8 @@ use crate::scenario::{Finding, ModelKind, Scenario, Source, memory};
 
 /// What an event of the main job costs one core of a recent server, with its share of waiting and checkpoints.
 const SECONDS_AN_EVENT: f64 = 95e-9;
-/// The events of a congested network cost about so many times as much, and so do those of one whose workers often wait.
+/// The events of a congested network cost about this many times as much. The same goes for a run whose workers often
+/// wait.
 const SLOW_RUN: f64 = 4.0;
 
 #[derive(clap::Args)]

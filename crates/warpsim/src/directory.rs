@@ -61,7 +61,7 @@ pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
         Ok(found) => format!("the run of another scenario{}", list_differences(&found, job)),
         Err(_) if has_our_checkpoints() => return write_job(out, job),
         Err(_) if is_used => format!("a run whose {JOB} is missing or damaged"),
-        // They would be taken for this run's, and kept.
+        // Such tables would be mistaken for this run's, and published with its result.
         Err(_) if has_tables => "tables from elsewhere".to_owned(),
         Err(_) if out.join(SWEEP).exists() => "a sweep".to_owned(),
         Err(_) => return write_job(out, job),
@@ -125,7 +125,8 @@ fn holds_only_output(out: &Path) -> bool {
     is_ours && fs::read_dir(out).is_ok_and(|mut entries| entries.all(is_output))
 }
 
-/// Makes the folder if need be, and locks it: against all others, or against those who need it all.
+/// Makes the folder if need be, and locks it. An `exclusive` lock keeps every other process out, and a shared one only
+/// those that want it exclusively.
 pub(crate) fn lock(out: &Path, exclusive: bool) -> Result<fs::File, Failure> {
     warpsim_store::make_folder(out).map_err(|error| {
         let help = "give --out a folder that you can write to";

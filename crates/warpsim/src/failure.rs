@@ -15,7 +15,7 @@ pub(crate) enum Failure {
     BadInput(miette::Report),
     /// The model reached an impossible state.
     Impossible(Box<Diagnostic>),
-    /// So it did in some runs of a sweep.
+    /// The model reached an impossible state in some runs of a sweep.
     Bugs(String),
     /// The check mode found a handler that breaks the model API's rules.
     Handler(Box<Diagnostic>),

@@ -46,7 +46,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }
-    // No one host may stop the run, so it catches no signal. And each may have another folder, so that can't name it.
+    // A signal to one host must not stop the whole run, so none is caught. The run's default name in etcd is empty,
+    // because each host may have a different folder.
     let (settings, signals) = (work.settings(&scenario, "")?, StopSignals::default());
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
@@ -120,8 +121,8 @@ pub(crate) fn supervise(
     Ok(ending)
 }
 
-/// It takes all of a checkpoint's files, so of many hosts that share a folder only a few should try: those that hold
-/// its first file.
+/// Whether this host should write `partial.json`. That means reading all of a checkpoint's files, so if many hosts
+/// share a folder, only those that hold its first file do it.
 fn writes_partial_result(me: HostId, checkpoint: CheckpointId, folder: &Folder, settings: &Settings) -> bool {
     if settings.store.is_some() {
         return me == HostId(0);

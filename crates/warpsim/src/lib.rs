@@ -46,7 +46,7 @@ static ALLOCATOR: warpsim_runtime::Allocator = warpsim_runtime::Allocator;
 pub fn main(models: &[ModelKind]) -> ExitCode {
     warpsim_runtime::catch_failed_threads();
     match Arguments::parse().command {
-        // Whoever started these tells a panic from other failures by its exit status.
+        // The parent of a host or a worker recognises a panic by Rust's own exit status, so it is not caught here.
         command @ (Command::Host(_) | Command::Worker) => execute(command, models),
         command => catch_unwind(AssertUnwindSafe(|| execute(command, models))).unwrap_or(ExitCode::FAILURE),
     }
@@ -90,7 +90,7 @@ pub fn load<'a>(
 }
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {
-    // Its host needs it for the last checkpoint.
+    // A worker must survive a stop signal, because its host needs it for the last checkpoint.
     preemption::StopSignals::for_part_of_run()?;
     preemption::ignore_interrupt()?;
     let template = Template::receive().while_("waiting for a host's orders")?;

@@ -46,7 +46,7 @@ impl Part {
     }
 }
 
-/// Parts as they come, with copies counted once.
+/// The parts that have arrived so far. A part that arrives from several hosts is kept once.
 #[derive(Default)]
 pub(crate) struct Parts(BTreeMap<(CheckpointId, u32), Part>);
 
@@ -78,7 +78,8 @@ impl Parts {
     }
 }
 
-/// A model may take for granted that its run has ended when it is finished. That is no bug in the design.
+/// A model's `finish` or `conclude` may assume that the run has ended, and panic on a partial one. That is reported as
+/// a missing partial result, and not as a bug in the design.
 pub(crate) fn unless_panicked(verdict: Verdict) -> Result<Conclusion, String> {
     verdict.map_err(|panic| format!("the model can't sum up a run that has not ended: {}", panic.reason))
 }

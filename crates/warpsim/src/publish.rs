@@ -31,7 +31,7 @@ pub(crate) struct RunMetrics {
     pub events_rolled_back: u64,
     pub anti_messages: u64,
     pub suspensions: u64,
-    /// Events that a suspended LP was spared.
+    /// Events that were not run, because their LP was suspended.
     pub events_deferred: u64,
     pub gvt_rounds: u64,
     /// How often the memory limit stopped a block of LPs speculating in a round.
@@ -46,7 +46,7 @@ pub(crate) struct RunMetrics {
     pub moves: u64,
     /// The hosts that had no work at the end, because they were slow.
     pub relieved_hosts: Vec<HostId>,
-    /// The hosts that had none because the scenario can't use so many.
+    /// The hosts that had no work because the scenario can't use them all.
     pub spare_hosts: Vec<HostId>,
     pub peak_worker_rss_bytes: u64,
     /// The workers' peaks added up, with shared memory counted once.
@@ -65,7 +65,7 @@ pub(crate) struct Traffic {
 }
 
 impl RunMetrics {
-    /// The account of workers on one host that was never interrupted.
+    /// The metrics of a run on one host that was never interrupted.
     pub fn new(workers: usize, activity: Activity, usage: Usage) -> Self {
         Self {
             cpu_s: usage.cpu.as_secs_f64(),
@@ -88,7 +88,7 @@ impl RunMetrics {
     }
 }
 
-/// Publishes what a run's hosts have come to.
+/// Publishes the outcome of a parallel run.
 pub(crate) fn outcome(
     out: &Path,
     simulation: &dyn Simulation,
@@ -144,7 +144,8 @@ pub(crate) fn result(
     write(out, "result.json", result_json(conclusion))
 }
 
-/// Publishes a real bug. The end of virtual time is none, so that fails with advice and leaves nothing.
+/// Publishes `diagnostic.json`. Running out of virtual time is no bug in the design, so it fails with advice and
+/// publishes nothing.
 pub(crate) fn diagnostic(
     out: &Path,
     diagnostic: &Diagnostic,

@@ -1,4 +1,4 @@
-//! The commit records and checkpoints in a run's folder, for those who are not its hosts.
+//! The commit records and checkpoints in a run's folder, as the launcher, `verify` and `report` read them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};

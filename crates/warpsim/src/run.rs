@@ -15,7 +15,7 @@ use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     let signals = match arguments.hosts {
-        // It has no checkpoints.
+        // A sequential run has no checkpoints, so it catches no signal.
         _ if arguments.is_sequential() => StopSignals::default(),
         // These hosts outlive their launcher.
         Some(HostsFlag::File(_)) => StopSignals::for_part_of_run()?,

@@ -47,7 +47,7 @@ pub(crate) fn run(
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 display.commit(until, totals);
-                // A finished run's folder keeps its own account, and needs no partial result.
+                // A finished run's folder keeps its own `run.json`, and needs no partial result.
                 if !Publication::is_in(&out) {
                     partial::publish(
                         &out,

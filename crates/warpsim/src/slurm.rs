@@ -26,7 +26,7 @@ const UNWANTED_VARIABLES: [&str; 8] = [
 
 /// The resources of the job.
 pub(crate) enum Allocation {
-    /// So many cores of the machine that this process is on.
+    /// This many cores of the machine that this process is on.
     Here(usize),
     /// Several nodes, or one that this process is not on.
     Nodes(Vec<Node>),

@@ -16,7 +16,7 @@ const WAITED: u8 = 0;
 
 #[derive(Deserialize, JsonSchema)]
 pub struct HaloKeys {
-    /// The neighbours of the i-th endpoint are so many places ahead and behind, wrapping round, as in `[1, 16]`.
+    /// The neighbours of the i-th endpoint are this many places ahead and behind, wrapping round, as in `[1, 16]`.
     offsets: Vec<u64>,
     /// What one endpoint sends to one other.
     size: Size,

@@ -49,8 +49,8 @@ pub fn peer_url(hosts: &Hosts, member: &EtcdMember) -> String {
     url(hosts, member, member.ports.peer)
 }
 
-/// Reserves a free TCP port. It is unbound between members, so the UDP port of the same number is what tells
-/// this machine's other hosts that it is taken.
+/// Reserves a free TCP port. Nothing listens on it while no member runs, so the UDP port of the same number is held as
+/// a lock against this machine's other hosts.
 fn reserve(address: IpAddr, port: u16) -> Option<(u16, UdpSocket)> {
     let token = UdpSocket::bind((address, port)).ok()?;
     TcpListener::bind((address, port)).ok().map(|_| (port, token))
@@ -59,7 +59,8 @@ fn reserve(address: IpAddr, port: u16) -> Option<(u16, UdpSocket)> {
 /// The member to run in place of the last, if any, and whom to tell if it stops.
 type Order = (Option<(EtcdCluster, EtcdMember)>, Arc<Context>);
 
-/// Two ports, and a thread that runs one member after another. It outlives each, since they are tethered to it.
+/// Two ports, and a thread that runs one member after another. The thread outlives each member, since a member is
+/// killed when the thread that spawned it ends.
 pub struct MemberRunner {
     pub ports: Ports,
     orders: mpsc::Sender<Order>,
@@ -131,7 +132,7 @@ impl Launcher {
                 if let Some((mut etcd, member, context)) =
                     running.take_if(|(etcd, ..)| !matches!(etcd.try_wait(), Ok(None)))
                 {
-                    // One that was killed, or removed from its etcd, has nothing to complain of.
+                    // A member that was killed, or removed from its cluster, has not failed, so the user is not warned.
                     let has_failed =
                         etcd.wait().is_ok_and(|status| status.code().is_some_and(|code| code != 0));
                     report_stop(member, has_failed.then(|| self.last_error()), &context);

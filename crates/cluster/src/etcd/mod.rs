@@ -47,7 +47,7 @@ impl Etcd {
         folder: &Path,
     ) -> Result<Self, Error> {
         let site = &settings.etcd;
-        // What is remembered names hosts by their places in one hosts file.
+        // The stored cluster names hosts by their lines in the hosts file, so it is dropped if that file has changed.
         let fingerprint = blake3::hash(format!("{hosts:?} {site:?}").as_bytes()).to_string();
         if fs::read_to_string(folder.join(HOSTS)).ok().as_ref() != Some(&fingerprint) {
             _ = fs::remove_file(folder.join(CLUSTER));

@@ -1,5 +1,5 @@
-//! Who talks to whom. Sending a frame at all costs as much as fifteen thousand bytes in it, so where
-//! there are many hosts, they relay over a grid.
+//! Which hosts exchange frames directly. Each frame has a fixed cost that equals that of fifteen thousand bytes, so
+//! where there are many hosts, they relay over a grid.
 //!
 //! Where there are few, one worker could not keep up with all that a peer is sent. So the frames between two hosts
 //! go by several *channels*, each for some of their ranges of LPs. A channel is named by its peer and its place among them.
@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use crate::owners::Owners;
 
-/// Up to so many hosts, each talks to all the others directly; and up to so many, they form a square.
+/// Up to `MOST_DIRECT` hosts, each talks to all the others. Up to `MOST_IN_A_SQUARE` they form a square, and beyond
+/// that a cube.
 const MOST_DIRECT: usize = 48;
 const MOST_IN_A_SQUARE: usize = 256;
 /// The most channels between two hosts.
@@ -29,7 +30,7 @@ pub struct Grid {
 }
 
 impl Grid {
-    /// The grid for so many hosts.
+    /// The grid for this many hosts.
     pub fn new(hosts: usize) -> Self {
         Self::with_dimensions(
             hosts,
@@ -37,14 +38,14 @@ impl Grid {
         )
     }
 
-    /// The most even grid with so many dimensions.
+    /// The most even grid with this many dimensions.
     pub fn with_dimensions(hosts: usize, steps: usize) -> Self {
         let peers = |side: usize| (steps - 1) * side + hosts.div_ceil(side.pow(steps as u32 - 1));
         let sides = (1..=hosts).take_while(|side| side.pow(steps as u32 - 1) <= hosts);
         Self { hosts, side: sides.min_by_key(|&side| peers(side)).unwrap_or(1), steps, channels: 1 }
     }
 
-    /// The same, with as many channels as so many `workers` on each host can serve at once.
+    /// The same, with as many channels as this many `workers` on each host can serve at once.
     #[must_use]
     pub fn for_workers(self, workers: usize) -> Self {
         Self { channels: (workers / self.most_peers().max(1)).clamp(1, MOST_CHANNELS), ..self }

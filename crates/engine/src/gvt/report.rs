@@ -7,7 +7,8 @@ use warpsim_model::kernel::Key;
 /// What some workers have to say in a round. Reports merge in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// The earliest event that is pending, or event or anti-message that may still be on its way.
+    /// The local virtual time of those who report: the earliest event that is pending, or event or anti-message that
+    /// may still be in flight.
     pub floor: Key,
     /// The earliest event or anti-message that was sent to another host since the last report.
     pub exported: Key,
@@ -26,12 +27,12 @@ pub struct Report {
     pub rolled_back: u64,
     /// The bytes of the frames that have been sent so far in this epoch.
     pub frame_bytes: u64,
-    /// How long that has taken.
+    /// How much wall time this epoch has taken, and how much of it went on waiting.
     pub pace: Pace,
 }
 
 impl Report {
-    /// The report of nobody.
+    /// The report that changes nothing when it is merged with another.
     pub const EMPTY: Report = Report {
         floor: Key::MAX,
         exported: Key::MAX,
@@ -45,7 +46,7 @@ impl Report {
         pace: Pace { workers: 0, elapsed: 0, waited: 0 },
     };
 
-    /// The report of both.
+    /// Combines two reports.
     #[must_use]
     #[inline]
     pub fn merge(self, other: Report) -> Report {

@@ -1,4 +1,5 @@
-//! Dealing a model's LPs out to hosts like cards, so that neighbours go to different hosts.
+//! A block-cyclic partition: ranges of LPs are dealt out to the hosts in turn, so that neighbours go to different
+//! hosts.
 //!
 //! Load is seldom even, and busy LPs tend to be neighbours: the nodes of one job, or one stage of a pipeline. A host
 //! that has one long range may have all of them. A host that has several short ranges has a part of each hot spot.
@@ -10,14 +11,14 @@ use warpsim_model::Time;
 
 use super::seams::Seams;
 
-/// A host gets about so many ranges. More would be fairer, but would send more events between hosts where
+/// A host gets about this many ranges. More would be fairer, but would send more events between hosts where
 /// neighbours talk most, and a host that takes over from others would have to read more of their files.
 const RANGES_FOR_A_HOST: usize = 8;
 /// Fewer hosts than this keep one range each, until they are divided by a measured load. A job then mostly lies
 /// within one host, which can run far ahead of the others without waiting for rounds between them.
 const FEWEST_HOSTS: usize = 8;
-/// They are dealt all the same if each range would have so many groups. Most jobs then still lie within one, and
-/// ranges let several workers share the frames for a peer.
+/// Even fewer hosts are dealt several ranges if each range would have this many groups. Most jobs then still lie within
+/// one, and ranges let several workers share the frames for a peer.
 const GROUPS_IN_A_LONG_RANGE: usize = 8;
 
 /// Ranges of segments, ascending, each with the rank of its host.
@@ -31,7 +32,7 @@ impl Seams {
         self.lookahead[1..self.lookahead.len().max(2) - 1].iter().any(|&seam| seam < lookahead)
     }
 
-    /// Whether so many `hosts` should be dealt the groups that `lookahead` parts, before any load is measured.
+    /// Whether this many `hosts` should be dealt the groups that `lookahead` parts, before any load is measured.
     pub(super) fn is_worth_dealing(&self, hosts: usize, lookahead: Time) -> bool {
         let groups = self.lookahead.iter().filter(|&&seam| seam >= lookahead).count();
         hosts >= FEWEST_HOSTS || groups >= hosts * RANGES_FOR_A_HOST * GROUPS_IN_A_LONG_RANGE
@@ -86,7 +87,7 @@ mod tests {
     use super::*;
     use crate::Profile;
 
-    /// So many groups of four LPs, with 500 ns between them and `inside` within them.
+    /// This many groups of four LPs, with 500 ns between them and `inside` within them.
     fn groups(count: usize, inside: u64) -> Vec<Segment> {
         let lookahead = |lp| Time::from_ns(if lp % 4 == 3 { 500 } else { inside });
         (0..4 * count).map(|lp| Segment { lps: 1, weight: 100, lookahead: lookahead(lp) }).collect()

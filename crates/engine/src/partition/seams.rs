@@ -14,7 +14,8 @@ const PRIOR: f64 = 0.2;
 #[derive(Clone)]
 pub(super) struct Seams {
     pub lps: Vec<u32>,
-    /// The model's weights, which blocks are cut by, and the load, which shares are.
+    /// Blocks are cut by the model's weights. The shares of hosts and workers are cut by the load, which may have been
+    /// measured.
     pub weight: Vec<u64>,
     pub load: Vec<u64>,
     pub lookahead: Vec<Time>,

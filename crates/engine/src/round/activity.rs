@@ -1,4 +1,4 @@
-//! What workers count of their own doings.
+//! The counters that workers keep: events, rollbacks, anti-messages and so on.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! What a worker is told.
+//! The settings of a parallel run.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -17,7 +17,7 @@ pub struct Options {
     pub until: Option<Time>,
     /// Cut at these times too, besides when asked.
     pub cut_at: Vec<Time>,
-    /// The grain of the work.
+    /// Sizes and thresholds that affect only speed.
     pub tuning: Tuning,
 }
 
@@ -62,7 +62,7 @@ impl FromStr for Optimism {
     }
 }
 
-/// The grain of a worker's work. Amounts of work are in events.
+/// Sizes and thresholds that affect only speed. Amounts of work are in events.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tuning {
     /// The weight of a block of LPs.
@@ -83,7 +83,7 @@ pub struct Tuning {
     pub round_time: u64,
     /// About how many it takes to move a unit of weight to another block, with its pending events.
     pub move_time: u64,
-    /// The blocks are reviewed when workers have waited so many nanoseconds for each of them.
+    /// The blocks are reviewed when workers have waited this many nanoseconds for each of them.
     pub review_time: u64,
     /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
     pub shortest_period: Duration,

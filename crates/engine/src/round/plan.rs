@@ -21,7 +21,7 @@ pub(crate) struct RoundPlan {
     pub barrier: Key,
     /// The latest real event that is known to belong to the run.
     pub last_real: Key,
-    /// Whether so much has been undone that blocks may speculate only a little in each round of GVT.
+    /// Whether there is a rollback storm, in which blocks may speculate only a little in each round of GVT.
     pub is_storm: bool,
     /// How often GVT has been computed for the whole run.
     pub gvt_rounds: u64,

@@ -8,7 +8,7 @@ use crate::range_index::RangeIndex;
 
 pub(crate) struct Routes {
     index: RangeIndex,
-    /// The first so many tasks are links, and the rest are blocks.
+    /// The first this many tasks are links, and the rest are blocks.
     links: usize,
     /// The end of each range of other hosts' LPs, and the link that leads there.
     remote: Vec<(u32, u32)>,

@@ -42,7 +42,7 @@ pub struct Dictionary {
 }
 
 impl Dictionary {
-    /// For a run on so many hosts. The two ends of a connection must agree on that.
+    /// For a run on this many hosts. The two ends of a connection must agree on that.
     pub fn new(hosts: usize) -> Self {
         let most = LINKS_OF_A_HOST / hosts.max(1) + MOST_ROWS;
         Self { narrow: from_fn(|_| Links::new(most)), wide: from_fn(|_| Links::new(most)) }

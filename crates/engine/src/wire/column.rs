@@ -9,9 +9,9 @@
 
 use super::bits::{Reader, Writer};
 
-/// The selectors of so many rows fit in one number.
+/// The selectors of this many rows fit in one number.
 const GROUP: usize = 16;
-/// The widths are chosen by about so many of the numbers.
+/// The widths are chosen by about this many of the numbers.
 const SAMPLE: usize = 96;
 
 /// Writes one column of `rows`. `any` has every bit that is set in any of its numbers, and is not zero.

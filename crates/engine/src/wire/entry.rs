@@ -27,7 +27,7 @@ impl<E: Copy> Entry<E> {
     }
 }
 
-/// A batch or a frame that no sound worker sends. Part of it may have been taken, so the epoch must end.
+/// A corrupt batch or frame. Part of it may have been delivered already, so the epoch must end.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Malformed {

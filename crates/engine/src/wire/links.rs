@@ -4,7 +4,7 @@ use warpsim_model::prefetch_one;
 
 use super::row::LINK_COLUMNS;
 
-/// A link's number has so many bits.
+/// A link's number has this many bits.
 pub(super) const LINK_BITS: u32 = 18;
 const NUMBER_MASK: u32 = (1 << LINK_BITS) - 1;
 const EMPTY: u32 = 0;
@@ -18,7 +18,7 @@ pub(super) struct Links<const N: usize> {
     /// Links with the same bits are taken for one, which only makes their rows longer. So the index is a quarter of
     /// the size of a map, which matters because it has left the cache by the next round.
     slots: Vec<u32>,
-    /// It forgets all links rather than remember more than so many.
+    /// It forgets all links rather than remember more than this many.
     most: usize,
 }
 
@@ -63,7 +63,7 @@ impl<const N: usize> Links<N> {
         None
     }
 
-    /// Forgets all links, unless so many more would fit.
+    /// Forgets all links, unless this many more would fit.
     pub fn make_room_for(&mut self, links: usize) {
         if self.last_rows.len() + links > self.most {
             *self = Self::new(self.most);

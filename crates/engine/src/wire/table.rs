@@ -31,7 +31,7 @@ pub(super) struct Table<const N: usize> {
     pub rows: Vec<[u32; N]>,
     pub rows_read: Vec<[u32; N]>,
     literals: Vec<[u32; N]>,
-    /// For each row on a known link, the link's number and then its own, in one number.
+    /// For each row on a known link: the link's number in the high bits, and the row's index in the low bits.
     order: Vec<u32>,
     spare_order: Vec<u32>,
     steps: Vec<[u32; 1]>,

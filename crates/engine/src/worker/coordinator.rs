@@ -19,7 +19,7 @@ use crate::round::scheduler::{Demand, Outputs};
 
 /// About how many rounds make up the moving average of their work.
 const RECENT: u64 = 8;
-/// With so many bytes in a round's frames, it pays to wake all workers to read them.
+/// With this many bytes in a round's frames, it pays to wake all workers to read them.
 const WORTH_SHARING: u64 = 32 << 10;
 
 pub(super) struct Coordinator {
@@ -35,7 +35,8 @@ pub(super) struct Coordinator {
     exchange: Option<Exchange>,
     /// No other host can send anything before this.
     safe: Key,
-    /// The host reports when its own GVT reaches this goal, or gets no further than it had.
+    /// The host reports when its own GVT reaches the `goal`, or makes no progress past what it had `reached` in the
+    /// round before.
     goal: Key,
     reached: Key,
     /// The bytes that it had sent at the last GVT, and a moving average of those between two, times [`RECENT`].

@@ -115,7 +115,7 @@ pub enum Step<S> {
     AwaitsFrames,
     /// It opened a round. Sleeping workers should be woken for it.
     Opened(Demand),
-    /// It has its part of something that every worker has a part of.
+    /// It has finished its part of a checkpoint, or of the end of the run.
     Outcome(Outcome<S>),
 }
 
@@ -129,7 +129,7 @@ pub enum Outcome<S> {
     Halted(Option<Diagnostic>),
 }
 
-/// Input that no sound run makes. The epoch can't go on.
+/// A corrupt frame or checkpoint. The epoch can't go on.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum BadInput {
@@ -406,7 +406,7 @@ impl<'p, M: Model> Worker<'p, M> {
         self.enter_arena = enter;
     }
 
-    /// Takes out the time that it has spent saving LPs' states for rollbacks, but `at_most` so much. It is
+    /// Takes out the time that it has spent saving LPs' states for rollbacks, but `at_most` this much. It is
     /// estimated from samples, so it comes in lumps.
     pub fn take_saving_time(&mut self, at_most: Duration) -> Duration {
         let total = &mut self.workspace.saving_time.total;
@@ -415,7 +415,7 @@ impl<'p, M: Model> Worker<'p, M> {
         taken
     }
 
-    /// Takes out the rows of tables that have been committed, if they have at least so many cells. Shards hold
+    /// Takes out the rows of tables that have been committed, if they have at least this many cells. Shards hold
     /// no rows, so whoever stores a cut must take all of them out before the worker goes on.
     pub fn take_rows(&mut self, least_cells: usize) -> Option<Rows> {
         let output = &mut self.workspace.ledger.output;

@@ -16,7 +16,7 @@ use crate::progress::Progress;
 use crate::setup::{Setup, Timing};
 use crate::tangle::Tangle;
 
-/// A worker that misses so many rounds has been away for long.
+/// A worker that misses this many rounds has been away for long.
 const LONG_ABSENCE: u64 = 32;
 
 pub struct Host<'m> {

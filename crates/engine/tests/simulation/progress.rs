@@ -3,9 +3,9 @@
 use warpsim_model::Time;
 use warpsim_model::kernel::Key;
 
-/// The run's GVT must move within so many of its rounds.
+/// The run's GVT must move within this many of its rounds.
 const PATIENCE_ROUNDS: u64 = 8;
-/// It must move within so many turns of each actor, unless some host is getting through its safe work.
+/// It must move within this many turns of each actor, unless some host is getting through its safe work.
 /// With no lookahead between the host's blocks, that may take thousands of its own rounds.
 const PATIENCE_TURNS: usize = 50_000;
 

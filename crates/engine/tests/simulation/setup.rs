@@ -78,7 +78,7 @@ impl Setup {
         self.options.optimism = random.pick(&[Optimism::None, a_little, a_little]);
     }
 
-    /// Makes up a measured load for so many LPs: none at all, an even one, or a few hot spots.
+    /// Makes up a measured load for this many LPs: none at all, an even one, or a few hot spots.
     pub fn measure_load(&mut self, lps: u32, random: &mut Random) {
         let (busy, most) = (random.pick(&[0.0, 0.1, 1.0]), random.pick(&[2, 1000, 1 << 32]));
         let loads =

@@ -101,7 +101,7 @@ impl Event for Message {
     }
 }
 
-/// So many bytes on the wire, which fill batches and frames.
+/// This many bytes on the wire, which fill batches and frames.
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize, Portable)]
 #[serde(into = "String", from = "String")]
 pub struct Padding(u16);

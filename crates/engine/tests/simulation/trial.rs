@@ -12,7 +12,7 @@ use crate::dice::{Dice, LOAD_STREAM, TRIAL_STREAM};
 use crate::setup::Setup;
 use crate::tangle::{EVENTS, Row, STATES, Tangle, Witness};
 
-/// After so many epochs, the next is left to finish.
+/// After this many epochs, the next is left to finish.
 const RESTARTS: usize = 4;
 
 struct Trial {

@@ -5,7 +5,7 @@ use warpsim_model::{Context, Credit, Credits, Model, Portable, Random};
 
 use crate::dice::Dice;
 
-/// An LP has so many wallets, so that it can wait for one while the other's credits are counted early.
+/// An LP has this many wallets, so that it can wait for one while the other's credits are counted early.
 pub const WALLETS: usize = 2;
 const CHANNELS: usize = 2;
 /// The most that a credit is worth, and that a channel may owe.

@@ -23,7 +23,8 @@ pub struct Series<S: Statistics> {
     chunks: Vec<SharedBytes>,
     /// The latest start that has been packed.
     packed_until: Time,
-    /// How many more intervals than usual stay open, because packed ones were often opened again.
+    /// How many extra intervals are kept unpacked, because the model has often added to intervals that were already
+    /// packed.
     extra_room: usize,
 }
 

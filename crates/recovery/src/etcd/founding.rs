@@ -22,7 +22,7 @@ impl Founders {
     fn succeeding(last: Option<&EtcdCluster>, followers: &Followers, config: &Config) -> Self {
         let all = config.host_count();
         let (count, last_voters) = match last {
-            // So many share three hosts with any majority.
+            // A group of this size shares three hosts with any majority, so one of them has the last commit.
             Some(last) if last.is_founded() => (all.div_ceil(2) + LOST_DISKS, &last.voters[..]),
             // Any two such groups share three hosts, so one of them would remember an earlier etcd.
             None if latest_floor(followers) == Time::ZERO => ((all + LOST_DISKS) / 2 + 1, &[][..]),
@@ -33,7 +33,7 @@ impl Founders {
         Self { count: count.min(all), last_voters: last_voters.iter().map(|voter| voter.host).collect() }
     }
 
-    /// Whether the followers that have listed their disks and pass the test are enough. If not, it says why.
+    /// Checks that enough followers have listed their disks and pass the test. The error says what is missing.
     fn check(&self, followers: &Followers, test: impl Fn(&Status) -> bool) -> Result<(), String> {
         let counts = |status: &Status| status.floor.is_some() && test(status);
         let present = followers.values().filter(|follower| counts(&follower.status)).count();

@@ -22,7 +22,7 @@ fn wanted_size(config: &Config) -> usize {
     if config.host_count() >= 5 { 5 } else { config.host_count().min(3) }
 }
 
-/// A member that is listed while it is still offered is about to run.
+/// Whether a member runs, or is about to: one that the cluster lists and its host still offers will be started next.
 fn is_running(member: &EtcdMember, followers: &Followers) -> bool {
     let status = followers.get(&member.host).map(|follower| &follower.status.etcd);
     status.is_some_and(|status| [status.running, status.offered].contains(&Some(*member)))
@@ -102,7 +102,7 @@ impl Membership {
         } else if etcd.voters.len() < wanted_size(config) {
             next.learner = Some(offer?);
         } else {
-            // The offer may be better placed than a member, as when a rack has come back.
+            // An offered member may be in a better place than one that runs, for example when a rack has come back.
             let drawback = |member: &EtcdMember| {
                 let others = Vec::from_iter(etcd.voters.iter().copied().filter(|other| other != member));
                 let rank = |host| {

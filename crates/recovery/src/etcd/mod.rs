@@ -90,7 +90,8 @@ impl EtcdCluster {
 pub struct Founders {
     /// How many they must be.
     count: usize,
-    /// The hosts of the last etcd's voters. Half of them must be founders, so that it can't go on out of sight.
+    /// The hosts of the last etcd's voters. Half of them must be founders, so that the old etcd can't keep a quorum
+    /// behind a partition.
     last_voters: Vec<HostId>,
 }
 

@@ -8,7 +8,7 @@ use crate::eviction::Evictions;
 use crate::followers::Followers;
 use crate::{Action, Config, EtcdCluster, EtcdMode, Proposal, RunState, timeouts};
 
-/// A leader is to blame once so many of its requests have failed after another host's has succeeded.
+/// A leader is to blame once this many of its requests have failed after another host's has succeeded.
 const LONE_FAILURES: u32 = 3;
 
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(crate) struct Session {
     /// The latest etcd of the run's own that any follower remembers, and when it became that.
     pub cluster: Option<EtcdCluster>,
     adopted_at: Duration,
-    /// What that etcd needs before it can have a quorum.
+    /// Why that etcd can't have a quorum yet, in words for the user.
     obstacle: Option<String>,
     /// What that etcd held when it last answered.
     pub state: Option<RunState>,
@@ -32,7 +32,7 @@ pub(crate) struct Session {
     turn: usize,
 }
 
-/// A time in which etcd is needed in vain.
+/// A period in which the leader's requests to etcd fail.
 #[derive(Default)]
 pub(crate) struct Outage {
     pub why: String,

@@ -69,7 +69,7 @@ impl World {
         }
     }
 
-    /// Damages the last so many records, on every disk.
+    /// Damages the last this many records, on every disk.
     pub fn damage_records(&mut self, count: usize) {
         self.log(format_args!("the last {count} records are damaged"));
         for disk in self.machines.iter_mut().map(|machine| &mut machine.disk).chain([&mut self.store]) {

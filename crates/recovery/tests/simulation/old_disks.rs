@@ -47,7 +47,7 @@ fn lose_disks_in_power_cuts(world: &mut World, count: usize) {
     commit_with_every_host(world);
 }
 
-/// So many of the hosts that have seen the last commits lose their disks, and few of the rest come back.
+/// This many of the hosts that have seen the last commits lose their disks, and few of the rest come back.
 fn cut_power_and_lose_disks(world: &mut World, mut witnesses: Vec<HostId>, count: usize, old_disks: &[Disk]) {
     world.cut_power();
     // A heartbeat that was still on its way would tell the hosts what their disks have forgotten.

@@ -121,7 +121,7 @@ impl Promises {
         );
     }
 
-    /// In the store, or else on three machines in two racks, as far as the run has so many.
+    /// In the store, or else on three machines in two racks, as far as the run has this many.
     fn is_durable(&self, holders: Option<&BTreeSet<Option<HostId>>>) -> bool {
         let Some(holders) = holders else { return false };
         let held = Vec::from_iter(holders.iter().flatten().map(|host| self.locations[host.index()]));

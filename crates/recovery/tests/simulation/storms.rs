@@ -84,7 +84,7 @@ fn end_after_storm(world: &mut World, each_step: impl Fn(&mut World)) {
     assert!(keep_running(world, is_published), "the run never ends");
 }
 
-/// Strikes for so long, and then mends everything.
+/// Strikes for this long, and then mends everything.
 fn storm(world: &mut World, span: Duration, each_step: impl Fn(&mut World)) {
     let (end, longest_wait) = (world.now + span, 10 << world.random.below(5));
     world.loss = [0.0, 0.01, 0.2][world.random.below(3) as usize];

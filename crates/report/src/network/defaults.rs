@@ -1,4 +1,4 @@
-//! What the model takes for a key that a scenario leaves out. Its published schema says.
+//! The default of a key that a scenario leaves out, as the model's published schema gives it.
 
 use std::sync::LazyLock;
 

@@ -4,7 +4,7 @@ use toml::Value;
 
 use super::heat_map::Layout;
 
-/// Beyond so many routers, a dragonfly's from–to map is of groups.
+/// Beyond this many routers, a dragonfly's from–to map is of groups.
 const FEW: usize = 96;
 
 pub enum FloorPlan {

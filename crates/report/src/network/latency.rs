@@ -26,7 +26,7 @@ pub struct Distribution {
     traffic: Option<usize>,
     /// The middle of each bar, and its share. The bars are equally wide on a logarithmic axis.
     body: Vec<[f64; 2]>,
-    /// For one in so many, the latency that it exceeds.
+    /// Pairs of a number `n`, and the latency that one in `n` exceeds.
     tail: Vec<[f64; 2]>,
 }
 

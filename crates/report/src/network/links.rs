@@ -44,7 +44,7 @@ struct Spread {
 }
 
 impl Charts {
-    /// No map has more than so many `cells`.
+    /// No map has more than this many `cells`.
     pub fn new(links: &[Link], plan: &FloorPlan, cells: usize) -> Self {
         let (edge, fabric): (Vec<_>, Vec<_>) = links.iter().partition(|link| link.kind == "endpoint");
         let (unit, size) = plan.unit();

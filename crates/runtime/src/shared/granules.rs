@@ -18,7 +18,7 @@ const COLLAPSE: libc::c_int = 25;
 
 #[derive(Clone, Copy)]
 pub(super) struct Granules {
-    /// The granules begin at `base`, and so many have been handed out.
+    /// The granules begin at `base`, and this many have been handed out.
     base: *mut u8,
     used: &'static AtomicUsize,
     /// The arena that each granule belongs to.
@@ -48,7 +48,7 @@ impl Granules {
         Ok(Self { base, used, owners: shared_slice(count, |_| AtomicU32::new(0))? })
     }
 
-    /// Gives an arena so many granules in a row, if there are that many left.
+    /// Gives an arena `count` granules in a row, if enough are left.
     pub fn take(&self, count: usize, arena: usize, wants_huge_page: bool) -> Option<*mut u8> {
         let after = |used: usize| used.checked_add(count).filter(|&end| end <= self.owners.len());
         let first = self.used.fetch_update(Relaxed, Relaxed, after).ok()?;

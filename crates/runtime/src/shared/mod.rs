@@ -121,12 +121,12 @@ impl Region {
         self.line(Line::LoadReading as usize).first_chunk().expect("a line is longer")
     }
 
-    /// The time for which the whole host has waited for frames.
+    /// The nanoseconds for which the whole host has waited for frames.
     pub fn awaited_nanoseconds(&self) -> &AtomicU64 {
         &self.line(Line::Receiver as usize)[1]
     }
 
-    /// Where a worker marks the event in hand.
+    /// Where a worker records which event it is handling, for the watchdog.
     pub fn current_event(&self, worker: usize) -> CurrentEvent<'_> {
         CurrentEvent(self.line(Line::FirstWorker as usize + worker).first_chunk().expect("a line is longer"))
     }

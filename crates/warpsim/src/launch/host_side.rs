@@ -86,7 +86,8 @@ fn serve(
     let folder = Folder::open(&out, me)?;
     let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
 
-    // A launcher needs the result's files, so if the hosts that had them are lost, they are computed again.
+    // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
+    // the run must compute them again.
     let place = Place { me, cluster: Some((hosts, secret.clone())), completion: None };
     let on_start = |stop_handle: StopHandle| {
         let handler = RequestHandler { stop_handle, grace_period: grace_period.clone() };

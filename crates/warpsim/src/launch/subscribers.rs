@@ -76,7 +76,7 @@ impl Subscribers {
     /// Broadcasts a status event. If it lists published files, their tables in `out` follow it.
     pub fn broadcast_status(&self, status: StatusEvent, out: &Path) {
         let tables = match &status.status {
-            // Its processes are gone, and another host may lead by the time that a launcher comes.
+            // The epoch's processes are gone, so a launcher that attaches later must not be told of them.
             Status::EpochOver => return self.state().replay[PROCESSES] = None,
             Status::Files(files) => Some(Output::Tables(out.to_owned(), files.clone())),
             _ => None,

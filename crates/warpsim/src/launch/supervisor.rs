@@ -36,7 +36,7 @@ pub(super) struct Supervisor {
     backoff: Duration,
     has_ever_run: bool,
     failures: u32,
-    /// How often it has run out of memory. A host that starts well may do so again, so that does not reset this.
+    /// How often it has run out of memory. Unlike `failures`, this is not reset when the host starts successfully.
     memory_failures: u32,
     last_error: Option<Error>,
 }

@@ -186,7 +186,7 @@ impl Scenario {
         self.memory.model
     }
 
-    /// Refuses a scenario that can't fit on so many machines like this one.
+    /// Refuses a scenario that can't fit on this many machines like this one.
     pub fn require_memory(&self, machines: usize) -> Result<(), Failure> {
         let system = rustix::system::sysinfo();
         let available = system.totalram * u64::from(system.mem_unit) * machines as u64;

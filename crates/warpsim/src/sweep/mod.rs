@@ -51,7 +51,7 @@ struct Sweep<'a> {
     progress: Progress<'a>,
     /// Places in the plan.
     waiting: VecDeque<usize>,
-    /// Each with its claim.
+    /// Each run under way, with the locked file that keeps other processes from starting it.
     running: Vec<(ChildRun, File)>,
     /// How many runs this process has given up, because of a signal.
     abandoned: usize,

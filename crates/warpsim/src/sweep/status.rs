@@ -1,4 +1,4 @@
-//! How far a run has got. Only its folder knows, since other processes may work on the same sweep.
+//! How far a run has got. That is read from its folder, since other processes may work on the same sweep.
 
 use std::fs::{self, File, TryLockError};
 use std::io;

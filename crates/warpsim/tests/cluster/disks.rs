@@ -23,7 +23,7 @@ fn copies(site: &Site, time: u64) -> Vec<usize> {
     copies
 }
 
-/// A relieved host stores no file. If it is relieved after the first so many `reliefs`, it may still have a
+/// A relieved host stores no file. If it is relieved after the first this many `reliefs`, it may still have a
 /// copy, for which the others make up.
 fn has_three_copies(site: &Site, time: u64, reliefs: usize) -> bool {
     let (copies, relieved) = (copies(site, time), site.relieved());

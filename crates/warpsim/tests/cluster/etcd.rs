@@ -26,7 +26,7 @@ fn remembered(site: &Site, host: usize) -> Value {
     json_in(&site.disk(host).join(format!("hosts/{host}/etcd.json"))).unwrap_or_default()
 }
 
-/// Waits until so many members vote, none of them on these hosts. Returns their hosts.
+/// Waits until this many members vote, none of them on these hosts. Returns their hosts.
 fn await_voters(site: &mut Site, count: usize, not_on: &[usize]) -> Vec<usize> {
     site.wait_until("etcd has its members", |site| {
         let voters = remembered(site, site.leader())["voters"].as_array()?.clone();

@@ -100,7 +100,7 @@ impl Site {
         self.path(&format!("machine{host}"))
     }
 
-    /// Rewrites the hosts file, with the first so many machines.
+    /// Rewrites the hosts file, with the first this many machines.
     pub fn list_hosts(&self, hosts: usize) {
         self.list_racks(&vec![""; hosts]);
     }
@@ -253,7 +253,7 @@ impl Site {
         });
     }
 
-    /// Cuts the power of the `old` machines, wipes their disks, and starts so many `new` ones.
+    /// Cuts the power of the `old` machines, wipes their disks, and starts this many `new` ones.
     pub fn replace_all_machines(&mut self, old: usize, new: usize) {
         self.cut_power();
         (0..old).for_each(|host| fs::remove_dir_all(self.disk(host)).unwrap());
@@ -301,7 +301,7 @@ impl Site {
         self.roster()["leader"].as_u64().unwrap() as usize
     }
 
-    /// Waits for the next epoch of so many hosts. Those that a busy machine has starved, and that the run has
+    /// Waits for the next epoch of this many hosts. Those that a busy machine has starved, and that the run has
     /// rightly left out and said so, count too.
     pub fn await_epoch(&mut self, hosts: usize, wanted: impl Fn(&Value) -> bool) {
         let mut line = self.await_line("started", &wanted);
@@ -318,7 +318,7 @@ impl Site {
         }
     }
 
-    /// Does a fault, and waits until so many hosts have gone on from the last commit to a new one.
+    /// Does a fault, and waits until this many hosts have gone on from the last commit to a new one.
     pub fn survive(&mut self, hosts: usize, fault: impl FnOnce(&mut Self)) {
         let (before, earlier) = (self.committed(), self.lines());
         fault(self);

@@ -76,7 +76,7 @@ impl Workdir {
         assert_eq!(of_type(&lines, "commit"), [commit]);
     }
 
-    /// Checks that the sweep has so many runs, and that each has the result of its own values.
+    /// Checks that the sweep has this many runs, and that each has the result of its own values.
     pub fn assert_runs_match_sequential(&self, runs: usize) {
         let manifest: Value = serde_json::from_str(&self.read("out/sweep.json")).unwrap();
         assert_eq!(manifest["runs"].as_array().unwrap().len(), runs);

@@ -16,13 +16,13 @@ use crate::round::options::Tuning;
 
 /// About what an event takes.
 pub(super) const EVENT_TIME: u64 = 100;
-/// Workers are taken to wait for one part in so many of an even round, so that reviews never cease.
+/// Even in a balanced round, workers are assumed to wait for `1 / LEAST_WAIT` of it, so that reviews never stop.
 const LEAST_WAIT: u64 = 16;
-/// Rounds are even if the busiest worker has less than one part in so many above its share.
+/// Rounds are even if the busiest worker exceeds its share by less than `1 / EVEN`.
 const EVEN: u64 = 7;
-/// Reviews that change nothing are made up to so many times less often.
+/// Reviews that change nothing are made up to this many times less often.
 const MOST_BACKOFF: u64 = 16;
-/// To make a block takes as long as to move so much weight into it.
+/// Creating a block takes as long as moving this much weight into it.
 const EMPTY_BLOCK: u64 = 1024;
 /// How much of a block's peak cost is remembered from one review to the next.
 const PEAK_DECAY: f64 = 0.9;
@@ -99,7 +99,8 @@ impl Balancer {
         let is_even = self.most - self.share < self.share / EVEN;
         (self.waited, self.most, self.share) = (0, 0, 0);
         let works = Vec::from_iter(self.parts.iter().map(|part| part.task.map_or((0, 0.0), &mut work_of)));
-        // Times only say how dear a block's events are beside the others'. A block that was never timed has usual ones.
+        // Measured times only scale a block's events relative to those of other blocks. A block that was never timed
+        // gets the mean.
         let timed = works.iter().filter(|&&(events, time)| events > 0 && time > 0.0);
         let usual = timed.clone().map(|&(events, time)| events as f64 * time).sum::<f64>()
             / timed.map(|&(events, _)| events as f64).sum::<f64>();

@@ -12,17 +12,17 @@ use super::queues::deal;
 use crate::partition::HostPlan;
 use crate::round::options::Tuning;
 
-/// So many blocks for each worker let stealing even out a round.
+/// This many blocks for each worker let stealing even out a round.
 const BLOCKS_A_WORKER: f64 = 6.0;
 /// The time of an empty turn, as a share of that of an empty round.
 const TURN: f64 = 0.4;
-/// A worker's share is split only into parts whose work takes at least as long as so many empty rounds.
+/// A worker's share is split only into parts whose work takes at least as long as this many empty rounds.
 const LEAST_PART: f64 = 4.0;
-/// How much dearer a block's events are for each factor of two between its weight and the best. A large block
+/// How much more a block's events cost for each factor of two between its weight and the ideal weight. A large block
 /// outgrows the cache, and a small one sends more of its events by mail.
 const MISFIT: f64 = 0.05;
-/// How much dearer all events are in rounds that are shorter than they could be, since a block then has less to do
-/// each time that it is brought into the cache.
+/// How much more all events cost in rounds that are shorter than they could be, since a block then has less to do each
+/// time that it is brought into the cache.
 const SHORT_ROUNDS: f64 = 1.1;
 /// The same in a cluster, where the network has a use for the cores that long rounds leave idle.
 const SHORT_ROUNDS_IN_A_CLUSTER: f64 = 2.0;

@@ -16,7 +16,7 @@ struct Host {
 }
 
 impl Host {
-    /// So many groups of 32 LPs, with `inside` between the LPs of a group.
+    /// This many groups of 32 LPs, with `inside` between the LPs of a group.
     fn new(groups: u32, inside: Time) -> Self {
         let segment =
             |lp| Segment { lps: 1, weight: 250, lookahead: if lp % 32 == 31 { GLOBAL } else { inside } };
@@ -25,7 +25,7 @@ impl Host {
         Self { balancer: Balancer::new(&layout, &plan, 0, tuning, Time::ZERO), now: Time::ZERO, recuts: 0 }
     }
 
-    /// Runs for so many microseconds, in each of which an LP has `load` events. Returns the share of the
+    /// Runs for this many microseconds, in each of which an LP has `load` events. Returns the share of the
     /// last round's events that the busiest worker had, as a multiple of the fair one.
     fn run(&mut self, microseconds: u64, load: impl Fn(u32) -> u64) -> f64 {
         let (end, balancer) = (self.now + Time::from_ns(1000 * microseconds), &mut self.balancer);
