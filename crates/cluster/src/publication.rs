@@ -125,12 +125,21 @@ impl Publication {
         })
     }
 
-    /// Makes a draft folder the run's tables. Any that are there already have the same rows.
+    /// Makes a draft folder the run's tables. Any that are there already have the same rows, and are kept.
     pub fn reveal_tables(draft: &Path, out: &Path) -> io::Result<()> {
-        match fs::rename(draft, out.join(TABLES)) {
-            Err(_) if out.join(TABLES).is_dir() => fs::remove_dir_all(draft),
-            renamed => renamed,
+        let tables = out.join(TABLES);
+        match fs::rename(draft, &tables) {
+            Err(_) if tables.is_dir() => {}
+            renamed => return renamed,
         }
+        for entry in fs::read_dir(draft)? {
+            let name = entry?.file_name();
+            if !tables.join(&name).exists() {
+                fs::rename(draft.join(&name), tables.join(&name))?;
+                File::open(&tables)?.sync_all()?;
+            }
+        }
+        fs::remove_dir_all(draft)
     }
 
     /// The contents of a file other than a table.

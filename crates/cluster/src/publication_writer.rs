@@ -59,7 +59,8 @@ impl PublicationWriter {
     /// Begins to publish in another folder.
     pub fn begin(publication: Publication, out: &Path) -> io::Result<Self> {
         warpsim_store::make_folder(out)?;
-        let needs_tables = !publication.tables.is_empty() && !Publication::has_tables(out);
+        let is_missing = |name: &str| !out.join(TABLES).join(name).exists();
+        let needs_tables = publication.tables.iter().any(|(name, _)| is_missing(name.as_str()));
         let draft = needs_tables.then(|| draft_of(out, TABLES));
         draft.as_ref().map_or(Ok(()), fs::create_dir)?;
         let mut writer =
@@ -162,6 +163,16 @@ mod tests {
         let table = |out: &TempDir, name| fs::read(out.path().join(TABLES).join(name)).unwrap();
         assert!(SIZES.iter().all(|(name, _)| table(&from, name) == table(&to, name)));
         assert!(Publication::is_in(to.path()));
+    }
+
+    #[test]
+    fn a_folder_that_lacks_one_table_gets_it() {
+        let (from, to) = (published(), TempDir::new().unwrap());
+        copy(from.path(), to.path(), usize::MAX).unwrap();
+        let table = to.path().join(TABLES).join(SIZES[0].0);
+        fs::remove_file(&table).unwrap();
+        copy(from.path(), to.path(), usize::MAX).unwrap();
+        assert!(table.exists());
     }
 
     #[test]

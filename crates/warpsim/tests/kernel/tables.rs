@@ -15,3 +15,16 @@ fn a_workers_memory_does_not_grow_with_the_rows_that_it_records() {
     assert_eq!(with.result(), sequential.result());
     assert!(with.file("tables/events.parquet").unwrap() == sequential.file("tables/events.parquet").unwrap());
 }
+
+#[test]
+fn a_run_that_is_repeated_replaces_a_table_that_was_removed() {
+    for flags in ["--sequential", "--workers 2"] {
+        let program = Program::warpsim("../../examples/failing-link.toml".as_ref());
+        let first = program.run(flags);
+        let links = first.file("tables/links.parquet");
+        for name in ["result.json", "tables/links.parquet"] {
+            std::fs::remove_file(first.folder().join(name)).unwrap();
+        }
+        assert!(program.run_after(first, flags).file("tables/links.parquet") == links, "{flags}");
+    }
+}
