@@ -55,6 +55,20 @@ fn every_combination_gets_its_own_result_and_a_row_in_each_table() {
 }
 
 #[test]
+fn a_figure_in_the_table_has_every_digit_of_its_result() {
+    let workdir = Workdir::new();
+    assert!(workdir.command("sweep", "--out out --seeds 12 --workers 2").output().unwrap().status.success());
+    let mut csv = csv::Reader::from_path(workdir.path("out/results.csv")).unwrap();
+    for row in csv.deserialize::<HashMap<String, String>>().map(Result::unwrap) {
+        let result = workdir.read(&format!("out/{}/result.json", row["folder"]));
+        for key in ["mean_hops", "accepted_load"] {
+            let line = format!("\"{key}\": {},", row[&format!("network.{key}")]);
+            assert!(result.contains(&line), "{line}");
+        }
+    }
+}
+
+#[test]
 fn one_bad_combination_is_named_and_nothing_is_run() {
     for (flags, complaint) in [
         ("--vary seed=1,2 --vary routing.kind=ugal,psychic", "seed=1 routing.kind=psychic"),
