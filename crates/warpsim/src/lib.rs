@@ -5,6 +5,7 @@ mod check;
 mod commands;
 mod directory;
 mod display;
+mod examples;
 mod explain;
 mod failure;
 mod forecast;
@@ -63,6 +64,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Saturate(flags) => sweep::saturate::command(&flags, models),
         Command::Verify(arguments) => verify::verify(&arguments, models),
         Command::Explain(arguments) => explain::command(&arguments, models),
+        Command::Examples(arguments) => examples::command(&arguments),
         Command::Check(arguments) => check::command(&arguments, models),
         Command::Schema(arguments) => scenario::schema::print(&arguments, models),
         Command::Report { folders } => report::report(&folders, models),

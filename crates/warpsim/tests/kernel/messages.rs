@@ -241,3 +241,20 @@ fn verify_finds_a_table_that_is_swapped_spoilt_missing_or_added() {
     fs::write(table("out/tables/messages"), &sound).unwrap();
     terminal.expect(1, "verify out", &["messages.parquet is there"]);
 }
+
+#[test]
+fn the_program_writes_every_example_and_keeps_one_that_was_edited() {
+    let terminal = Terminal::new();
+    terminal.expect(0, "examples", &["torus.toml A torus", "warpsim run examples/dragonfly.toml"]);
+    let sources = fs::read_dir("../../examples").unwrap().map(|entry| entry.unwrap().file_name());
+    for name in sources.filter_map(|name| name.into_string().ok()).filter(|name| name.ends_with(".toml")) {
+        terminal.expect(0, &format!("check examples/{name}"), &["is a valid"]);
+    }
+    let read = |name: &str| fs::read_to_string(terminal.path().join("examples").join(name)).unwrap();
+    let schema = read("torus.toml").lines().next().unwrap().replace("#:schema ", "");
+    assert!(read(&schema).contains("$schema"));
+
+    terminal.write("examples/torus.toml", DESIGN);
+    terminal.expect(0, "examples", &[]);
+    assert_eq!(read("torus.toml"), DESIGN);
+}
