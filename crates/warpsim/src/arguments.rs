@@ -120,7 +120,7 @@ pub(crate) struct Work {
     #[arg(long, value_name = "TIME")]
     pub until: Option<Time>,
 
-    /// Wall time between checkpoints, such as 500ms [default: from what one costs, and 5s at most]
+    /// Wall time between checkpoints, such as 500ms [default: from what one costs, and a minute at most]
     #[arg(long, value_name = "WALL", value_parser = wall_time)]
     pub checkpoint_every: Option<Duration>,
 

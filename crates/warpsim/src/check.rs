@@ -40,14 +40,14 @@ pub(crate) fn command(Arguments { source, json }: &Arguments, models: &[ModelKin
 
 fn as_text(scenario: &Scenario) -> String {
     let lps = count_lps(&scenario.simulation.layout());
-    let mut lines = vec![
-        format!("{} is a valid {} scenario", scenario.name(), scenario.job.model),
-        format!("{lps} logical processes, in about {}", HumanBytes(scenario.memory.total().0)),
-        format!(
-            "in a parallel run each worker adds about {}, and up to --memory for speculation",
-            HumanBytes(memory::PROCESS.0)
-        ),
-    ];
+    let mut lines = vec![format!("{} is a valid {} scenario", scenario.name(), scenario.job.model)];
+    lines.extend_from_slice(&scenario.description);
+    lines.push(format!("{lps} logical processes, in about {}", HumanBytes(scenario.memory.total().0)));
+    lines.push(format!(
+        "in a parallel run each worker adds about {}, and up to --memory for speculation",
+        HumanBytes(memory::PROCESS.0)
+    ));
+    lines.extend(scenario.memory.caveats.iter().map(|caveat| format!("memory is uncertain: {caveat}")));
     lines.extend(scenario.simulation.expected_events().map(|events| {
         let core_s = core_seconds(events);
         format!(
@@ -65,8 +65,6 @@ fn as_text(scenario: &Scenario) -> String {
             reason(scaling)
         ),
     });
-    lines.extend(scenario.memory.caveats.iter().map(|caveat| format!("memory is uncertain: {caveat}")));
-    lines.extend_from_slice(&scenario.description);
     lines.extend(scenario.model_warnings.iter().map(Warning::to_string));
     lines.join("\n  ")
 }

@@ -149,6 +149,18 @@ pub(crate) fn job_in(out: &Path) -> io::Result<Job> {
     read_json(&out.join(JOB))
 }
 
+/// The same, for a folder that the user has named as a run's.
+pub(crate) fn require_job(out: &Path) -> Result<Job, Failure> {
+    job_in(out).map_err(|error| {
+        let help = match out.join(SWEEP).exists() {
+            true => format!("this is a sweep; give one of the folders in {}", out.join("runs").display()),
+            false => "give the folder that was a run's --out".to_owned(),
+        };
+        let problem = format!("{} holds no run: can't read its {JOB}: {error}", out.display());
+        Failure::BadInput(miette!(help = help, "{problem}"))
+    })
+}
+
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
 pub(crate) fn of_launcher(out: &Path) -> PathBuf {
     out.join("launcher")

@@ -175,6 +175,7 @@ impl Display {
     /// Prints a partial result's summary, and where the result is.
     pub fn partial_result(&self, summary: &str, file: &Path) {
         summary.lines().for_each(|line| self.print_final(line));
+        let file = std::env::current_dir().ok().and_then(|here| file.strip_prefix(here).ok()).unwrap_or(file);
         self.print_final(&format!("These figures are partial, and are in {}", file.display()));
     }
 

@@ -23,6 +23,8 @@ use crate::scenario::{self, ModelKind};
 
 const EXPLANATION: &str = "explanation.json";
 const TRACE: &str = "explanation.trace.json";
+const DEADLOCKED: &str = "This run DEADLOCKED, and `deadlock_cycle` in its result.json names the buffers that wait for each other.\n\
+    What follows is only the congestion before that.\n\n";
 
 #[derive(Args)]
 pub(crate) struct Arguments {
@@ -41,9 +43,7 @@ pub(crate) struct Arguments {
 
 pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
-    let job = directory::job_in(out).map_err(|error| {
-        Failure::BadInput(miette!("{} holds no run that can be read: {error}", out.display()))
-    })?;
+    let job = directory::require_job(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut bar = Display::new(false, Forecast::new(&*simulation, None));
     let progress = &mut |time, events| {
@@ -77,7 +77,8 @@ fn explain_delay(
     let totals = totals.ok().filter(|totals| result["digest"] == totals.digest.to_string());
     let findings = tracer.finish(totals.ok_or_else(diverged)?.end);
     save(&arguments.folder, TRACE, &findings.trace());
-    Ok((json!(findings), findings.to_string()))
+    let preface = if result["network"]["deadlocked"] == true { DEADLOCKED } else { "" };
+    Ok((json!(findings), format!("{preface}{findings}")))
 }
 
 fn explain_bug(

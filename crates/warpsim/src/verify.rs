@@ -25,9 +25,7 @@ const STORING: &str = "writing the replay's tables to a temporary folder, which 
 
 pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
-    let job = directory::job_in(out).map_err(|error| {
-        Failure::BadInput(miette!("{} holds no run that can be read: {error}", out.display()))
-    })?;
+    let job = directory::require_job(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let commits = records::audit(out, &job)?;
     let has_result = Publication::is_in(out);

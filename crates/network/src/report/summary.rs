@@ -173,7 +173,8 @@ impl<'a> Findings<'a> {
             format!(
                 "packets          {delivered} of {sent} delivered, {dropped} dropped, {retransmitted} retransmitted"
             ),
-            format!("accepted load    {accepted_load:.3}, over {mean_hops:.2} routers a packet"),
+            format!("accepted load    {accepted_load:.3}"),
+            format!("mean path        {mean_hops:.2} routers"),
             format!("packet latency   {}", spread(&totals.packet_latency)),
         ];
         if network.ethernet.is_some() {

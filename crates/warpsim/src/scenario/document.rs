@@ -24,9 +24,13 @@ impl Document {
             Ok(text) => Ok(Self { name, text, overrides: source.overrides.clone() }),
             Err(error) => {
                 let likely = source.scenario.with_extension("toml");
-                let help = match likely != source.scenario && likely.is_file() {
-                    true => format!("did you mean {}?", likely.display()),
-                    false => "give the path of a TOML file; warpsim's examples folder has some".to_owned(),
+                let help = if likely != source.scenario && likely.is_file() {
+                    format!("did you mean {}?", likely.display())
+                } else if source.scenario.is_dir() {
+                    format!("give the scenario's TOML file first; to resume a run, add --out {name}")
+                } else {
+                    "give the path of a TOML file; the command `examples` writes some to start from"
+                        .to_owned()
                 };
                 Err(Failure::BadInput(miette!(help = help, "can't read {name}: {error}")))
             }

@@ -120,9 +120,11 @@ pub(crate) struct Scenario {
 impl Scenario {
     /// Reads and validates a scenario, and prints its warnings.
     pub fn load(source: &Source, models: &[ModelKind]) -> Result<Self, Failure> {
-        let scenario = Self::read(source, models)?;
-        scenario.warnings().iter().for_each(|warning| display::warn(&warning.render()));
-        Ok(scenario)
+        Self::read(source, models).inspect(Self::print_warnings)
+    }
+
+    pub fn print_warnings(&self) {
+        self.warnings().iter().for_each(|warning| display::warn(&warning.render()));
     }
 
     /// Reads and validates a scenario, and prints nothing.
@@ -133,9 +135,11 @@ impl Scenario {
         let mut ignored = kind.remove_other_models(&mut table, models);
         let scenario = table.to_string();
         let mut inputs = Files { folder: source.scenario.parent().map(Path::to_owned), ..Files::default() };
+        let schema = (kind.schema)();
         let Built { simulation, description, inventory, model_warnings, memory } =
-            table_check::refuse_lists_for_tables(&table, &(kind.schema)(), "")
+            table_check::refuse_lists_for_tables(&table, &schema, "")
                 .and_then(|()| (kind.build)(table, &mut inputs))
+                .map_err(|invalid| describe_missing_key(invalid, &schema))
                 .map_err(|invalid| document.refuse(&explain_missing_table(invalid, &ignored)))?;
         ignored.extend(inputs.ignored);
         let is_set = |ignored: &&IgnoredKey| source.overrides.iter().any(|set| ignored.covers(&set.key));
@@ -201,6 +205,16 @@ impl Scenario {
         );
         Err(self.document.refuse(&Invalid::new(key, problem, "make it smaller, or run it on more machines")))
     }
+}
+
+/// Adds what the reference says of a missing key, so that the user need not look it up.
+fn describe_missing_key(mut invalid: Invalid, schema: &Value) -> Invalid {
+    let key = keys::at(schema, &Vec::from_iter(invalid.key.split('.').map(str::to_owned)));
+    let (_, meaning) = keys::split_description(key);
+    if invalid.problem.ends_with(" is missing") && !meaning.is_empty() {
+        invalid.fix += &format!("\n{}: {meaning}", invalid.key);
+    }
+    invalid
 }
 
 /// A scenario that lacks a whole table and has another model's has probably forgotten its `model` key.

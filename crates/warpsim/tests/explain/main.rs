@@ -101,6 +101,12 @@ fn buffers_that_are_too_small_for_a_round_trip_are_named() {
 }
 
 #[test]
+fn a_deadlock_is_named_before_any_congestion() {
+    let run = example("torus", "--sequential --set router.virtual_channels=1");
+    assert!(try_to_explain(&run, "").stdout.starts_with(b"This run DEADLOCKED"));
+}
+
+#[test]
 fn after_an_impossible_state_the_chain_shows_who_sent_a_credit_twice() {
     let run = example("protocol-bug", "--workers 2");
     assert_eq!(run.status, Some(3));

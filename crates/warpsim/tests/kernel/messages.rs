@@ -243,6 +243,24 @@ fn verify_finds_a_table_that_is_swapped_spoilt_missing_or_added() {
 }
 
 #[test]
+fn a_missing_key_is_described() {
+    let terminal = Terminal::new();
+    terminal.write("design.toml", &DESIGN.replace(", buffer = \"16KiB\"", ""));
+    terminal.expect(2, "check design.toml", &["`buffer` is missing", "room in each virtual channel"]);
+}
+
+#[test]
+fn whoever_gives_the_wrong_kind_of_folder_is_told_which_to_give() {
+    let terminal = Terminal::new();
+    terminal.expect(0, "sweep design.toml --vary seed=1 --workers 1 --out seeds", &[]);
+    terminal.expect(2, "run seeds", &["TOML file first", "--out seeds"]);
+    for command in ["explain", "verify"] {
+        terminal.expect(2, &format!("{command} seeds"), &["this is a sweep", "seeds/runs"]);
+        terminal.expect(2, &format!("{command} nowhere"), &["nowhere holds no run", "--out"]);
+    }
+}
+
+#[test]
 fn the_program_writes_every_example_and_keeps_one_that_was_edited() {
     let terminal = Terminal::new();
     terminal.expect(0, "examples", &["torus.toml A torus", "warpsim run examples/dragonfly.toml"]);

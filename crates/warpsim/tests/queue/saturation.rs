@@ -60,4 +60,6 @@ fn traffic_that_has_no_load_is_refused() {
     let workdir = Workdir::new();
     let output = saturate(&workdir, "fifo-switch", "--set traffic.0.arrivals=together");
     assert_eq!((output.status.code(), workdir.path("out").exists()), (Some(2), false));
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("no load to raise") && !said.contains("--set traffic.0.load"), "{said}");
 }
