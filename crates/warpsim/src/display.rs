@@ -55,7 +55,8 @@ pub(crate) struct Display {
     forecast: Forecast,
     /// The first progress since the workers last started, from which rates are measured.
     first_progress: Option<(Instant, Progress)>,
-    next_line: Instant,
+    /// When the next `progress` line is due. None is before the `started` line, which scripts expect first.
+    next_line: Option<Instant>,
     /// Whether the run was over before this command began.
     was_finished: bool,
 }
@@ -63,7 +64,7 @@ pub(crate) struct Display {
 impl Display {
     pub fn new(json: bool, forecast: Forecast) -> Self {
         let bar = (!json).then(|| ProgressBar::new(BAR_STEPS).with_style(bar_style(None)));
-        Self { bar, forecast, first_progress: None, next_line: Instant::now(), was_finished: false }
+        Self { bar, forecast, first_progress: None, next_line: None, was_finished: false }
     }
 
     /// Notes that an earlier command finished the run, so that its timing is not shown as new.
@@ -102,6 +103,7 @@ impl Display {
 
     pub fn started(&mut self, leader: HostId, hosts: &[Process], workers: &[Process]) {
         self.first_progress = None;
+        self.next_line.get_or_insert_with(Instant::now);
         self.print_json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
     }
 
@@ -142,8 +144,8 @@ impl Display {
             bar.set_message(format!("{time:.2} µs · {rate:.1} M events/s · {percent:.1}% rolled back{left}"));
             bar.set_style(bar_style(share));
             bar.set_position((share.unwrap_or(0.0) * BAR_STEPS as f64) as u64);
-        } else if now >= self.next_line {
-            self.next_line = now + JSON_PROGRESS_EVERY;
+        } else if self.next_line.is_some_and(|due| now >= due) {
+            self.next_line = Some(now + JSON_PROGRESS_EVERY);
             self.print_json(&json!({
                 "type": "progress",
                 "time_ps": progress.time.0,

@@ -276,3 +276,13 @@ fn the_program_writes_every_example_and_keeps_one_that_was_edited() {
     terminal.expect(0, "examples", &[]);
     assert_eq!(read("torus.toml"), DESIGN);
 }
+
+#[test]
+fn the_first_json_line_is_started_even_if_one_host_is_at_work_before_another() {
+    let terminal = Terminal::new();
+    for out in 0..6 {
+        let [lines, _] =
+            terminal.streams(0, &format!("run design.toml --hosts 3 --workers 3 --json --out {out}"));
+        assert!(lines.starts_with(r#"{"type":"started""#), "{lines}");
+    }
+}
