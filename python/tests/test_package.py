@@ -73,6 +73,11 @@ def test_a_sweep_is_a_frame_of_runs_or_of_their_means(design, capsys):
     assert means["network.mean_hops"][1] == pytest.approx(runs["network.mean_hops"][2:].mean())
 
 
+def test_a_key_that_the_scenario_has_set_can_be_varied(design):
+    runs = warpsim.sweep(design.set({"traffic.0.load": 0.6}), {"traffic.0.load": [0.1, 0.2]}, workers=2)
+    assert list(runs["traffic.0.load"]) == [0.1, 0.2]
+
+
 def test_the_results_warnings_are_pythons(design):
     with pytest.warns(UserWarning, match="not_steady"):
         warpsim.run(design, workers=1)

@@ -105,6 +105,7 @@ def sweep(
     A key's values are a list, or text as for `--vary`, such as "0.1:0.9:0.1". `designs` are overrides by name, or
     a file of them. The frame's `attrs["folder"]` is the sweep's folder.
     """
+    scenario = scenario.without(vary or {})  # The program refuses a key that is both set and varied.
     axes = [
         f"--vary={key}={values if isinstance(values, str) else ','.join(map(to_toml, values))}"
         for key, values in (vary or {}).items()

@@ -42,6 +42,11 @@ class Scenario:
         more = tuple(f"{key}={to_toml(value)}" for key, value in values.items())
         return Scenario(self.path, self.overrides + more)
 
+    def without(self, keys: Iterable[str]) -> "Scenario":
+        """A copy in which these keys are no longer overridden."""
+        prefixes = tuple(f"{key}=" for key in keys)
+        return Scenario(self.path, tuple(item for item in self.overrides if not item.startswith(prefixes)))
+
     def arguments(self) -> list[str]:
         """How the command line names it."""
         return [str(self.path), *(f"--set={override}" for override in self.overrides)]

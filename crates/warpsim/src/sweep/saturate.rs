@@ -136,7 +136,9 @@ fn describe(probe: &Probe) -> String {
             100.0 * probe.carried_share,
             stop as f64 / 1e6
         ),
-        None if probe.saturated => "saturated  in a part of the network, or deadlocked".into(),
+        None if probe.saturated => {
+            "saturated  at least one link is overloaded, or the network deadlocked".into()
+        }
         None => {
             format!("carried    latency {:.3} µs, p99 {:.3} µs", microseconds("mean"), microseconds("p99"))
         }
