@@ -1,7 +1,7 @@
 # Moving work
 
-Every round waits for its slowest worker. Three things make one slow: its machine, its LPs, and its neighbours on the core. The first two are
-met in the same way, by a new epoch, since that needs no code that a failure does not need too. The question is only when.
+Every round waits for its slowest worker. A worker can be slow because its machine is slow, because its LPs are busy, or because other programs share its core.
+The first two are cured in the same way, by starting a new epoch with the work divided afresh. Recovery from a failure does that already, so the only question is when it pays.
 
 ## A slow machine
 
@@ -13,7 +13,7 @@ One VM of 100, shared with 24 busy programs, made the main job five times as slo
 | --- | --- |
 | who reports last in a round | So does a host with the hot LPs. On the grid, the slow host's whole row is late too. |
 | the scheduler's count of time spent waiting for a core | It misses stop signals and a stalled VM, and a hot host waits for its own threads. |
-| time awake, against time on a processor | Chosen. A thread samples the workers' bells 100 times a second, and counts its own oversleeping against them all. It knows nothing of rounds. |
+| time awake, against time on a processor | Chosen. A thread checks 100 times a second whether each worker is awake, and counts its own oversleeping against them all. It knows nothing of rounds. |
 
 **What to do.** A smaller share would not help: a host that is stopped for 75 ms in each 100 holds up every round that it is in, with any
 share. So it is left out, and stays a member without workers only where commits need its disk.
@@ -28,13 +28,13 @@ share. So it is left out, and stays a member without workers only where commits 
 | given a quota of a quarter, 3 s in | 0.9 s | 0.7 s | a fresh checkpoint | 14.1 s |
 
 **What was wrong.** At first a host spoke up only when its starvation was costly. On one overloaded machine all hosts were just under that line, the one that crossed it
-seemed alone, and was relieved: two cluster tests failed. Now a host also tells of starvation that costs little, and nobody goes while many do.
+seemed alone, and was evicted: two cluster tests failed. Now a host also reports starvation that costs little, and no host is evicted while many are starving.
 
 ### On 100 eight-core VMs
 
-The fear was that relief fires on ordinary noise, and only redoes work. The main job at `44b6446`, with the sequential result every time:
+We feared that ordinary noise would get hosts evicted, and only cause work to be redone. The main job at `44b6446`, with the sequential result every time:
 
-| | wall, s | relieved |
+| | wall, s | evicted |
 | --- | --- | --- |
 | nothing added (the third run with tracing) | 17.1, 15.1, 14.1, 13.9 | host 82 in each, after 11.9, 2.4, 2.1 and 4.5 s |
 | a build that never moves work, one run among those | 15.0 | |
@@ -72,7 +72,7 @@ So it wins threefold or more on a lasting imbalance, and loses up to a fifth on 
 **Wrong guesses.**
 
 - Loads were smoothed as rates. But the run is fastest when it is balanced, so an old, balanced phase outweighed the new one, and a hot spot that had moved
-  was followed 2 s late. They are now smoothed as shares, and the old ones fade as fast as they foretell badly.
+  was followed 2 s late. They are now smoothed as shares, and the worse old measurements predict new ones, the faster they are forgotten.
 - The price was the same for every move. The collectives on a fat tree then moved four times in their last 6 s, and took 15.5 s in place of 14.3. It now doubles with each.
 - A checkpoint was guessed to cost what the start did. The main job starts in 0.1 s and takes 1.6 s for one, so the guess is now by the model's weight.
 - Going back to zero was priced as if the new partition suited all the work before it. In the third row above that threw 3.6 s away. Going back over

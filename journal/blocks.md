@@ -16,9 +16,9 @@ build gave the same digest.
 The worker that closes a round now and then *reviews* the blocks (`worker/balancer`).
 
 - **A block's cost** is its count of events, weighed by a slow average of what one takes in its long turns. By counts alone, `aurora-day` waited for 22% of the time in place of 18.
-- **Dealing.** Blocks go to the workers dearest first, and each stays where it is if it fits. Stealing is as it was.
+- **Dealing.** The most expensive blocks are given to the workers first, and each stays where it is if it fits. Stealing is as it was.
 - **Cutting.** A block that costs much more than a sixth of a worker's share is split, and cold neighbours are merged. That happens in place:
-  the closer moves the LPs, and each new block fetches its own events in its first turn. A block with open speculation is first left to settle.
+  the worker that closes the round moves the LPs, and each new block fetches its own events in its first turn. A block with open speculation is first left to settle.
 - **The lookahead** is that of the shortest seam that is cut, so it changes during a run. One plan is made for the present lookahead, one for the next
   shorter and one for the next longer, and an estimate of each one's speed chooses. This replaced the fixed rule of
   [work stealing](work-stealing.md) that cut pods.
@@ -55,6 +55,7 @@ These were timed a little earlier, when a block's cost was its count of events a
 | `phold-local` | 1.17 and 1.17 | 1.35 and 1.32 |
 
 PHOLD lost because its blocks were halved for the sake of stealing. So no block is now split while the busiest worker has less than a seventh above its share. That rule has a test, but was not timed.
+
 ## Lookahead
 
 A credit leaves only after its packet's last bit, and a packet goes through the router's delay. So the lookahead is now a link's latency plus the least of
@@ -77,7 +78,7 @@ These were switches of a few lines in builds that were not committed.
 | Offer the planner a coarse plan too, with two blocks for each worker | It chose blocks of 0.8 shares for `llama-24k`, and saved no time. |
 | Let no crowded worker sit out while rounds are long | `aurora-day` waited for 28% of its first 80 µs either way. |
 | Pay for a cut afterwards, by not cutting for a while | A moving hot spot was left with blocks of 8 to 12 shares for most of the run. |
-| Have the closer move the events too | `moving-hot-spot` spent 210 to 580 ms in cutting, against 25 to 40 now. |
+| Have the worker that closes the round move the events too | `moving-hot-spot` spent 210 to 580 ms in cutting, against 25 to 40 now. |
 
 Steps of the local lookahead for a hot group alone, with a barrier of its own, were not built. They need a second scheduler and a second kind of mail. They would
 spare the other groups the short rounds, which cost them 20 to 25% more work on a dragonfly of 1,600 routers.

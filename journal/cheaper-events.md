@@ -1,5 +1,7 @@
 # Credits that are counted late, and cheaper events
 
+[Lanes](lanes.md) have replaced this design. The baseline here is `47b31c8`.
+
 ## The problem
 
 Once [no worker waits](work-stealing.md), the main job's time is its 2.2 billion events. The aim was 2.5 times the baseline's speed on 32 cores.

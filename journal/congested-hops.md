@@ -1,14 +1,14 @@
 # Hops that have a choice, or have to wait
 
-**The problem.** Lanes made the hop with one way out short, but on a congested dragonfly an event still took 706 instructions, and on a model of `aurora-day` 821.
+**The problem.** [Lanes](lanes.md) made a hop cheap where the packet has only one way out. But on a congested dragonfly an event still took 706 instructions, and on a model of `aurora-day` 821.
 Routing was 380 of those 821.
 
 **How it was measured.** The machine was overloaded, so equal runs differed by a fifth in time. The work was done on models of the benchmarks, most with 2,000 to 10,000
-endpoints, in one process. Instructions are Callgrind's, over a few microseconds of steady traffic. Times are from `perf`, as the time in some functions for each 100
-in all those that were not being changed, which repeats to within about 1.5. Results and digests are the same as before on 112 small scenarios that cross twelve networks
+endpoints, in one process. Instructions are Callgrind's, over a few microseconds of steady traffic. Times are from `perf`. To cancel the noise, each is given as a percentage
+of the time in the functions that were not being changed, and that repeats to within about 1.5 points. Results and digests are the same as before on 112 small scenarios that cross twelve networks
 with every rule, and so are the digests of ten larger runs.
 
-| for each 100 of other work | routing, before | after | queues, before | after |
+| time, as a percentage of other work | routing, before | after | queues, before | after |
 | --- | --- | --- | --- | --- |
 | `aurora-day`, 5,248 endpoints | 27.1 | 19.8 | 15.5 | 11.1 |
 | a congested dragonfly, 33,280 endpoints | 13.0 | 10.6 | 33.1 | 17.8 |
@@ -26,7 +26,7 @@ with every rule, and so are the digests of ten larger runs.
 - **Nothing is read just after it was written in other pieces.** A processor can't forward several small stores to one wide load, and then waits for all earlier stores, which
   include the last event's cache misses. 84% of the time in `choose` was one copy of a `Trip`. Trips now cross the dynamic call in registers, a `PortSet` is built in
   registers, and a packet is copied only when its leg changes.
-- **Among three ports or fewer,** each load and lot is read, with no branch on either. Among more, the lot is still drawn first.
+- **Among three ports or fewer,** each port's load and its random tie-breaker (its *lot*) are read, with no branch on either. Among more ports, the lot is still drawn first.
 - **A lattice's first dimension** was looked up in a table of a byte for each router. That took few instructions, but 41% of `sole_hop`'s time went in missing the cache. Two tables of
   a digit each halved the time.
 
@@ -40,7 +40,7 @@ must add back credits that were counted early. Skipping that where a port has lo
 A router's waiting packets were in a small map of rings, with a tree beyond eight. The guess was that searching and allocating were the cost. They were not: three fifths of the time in a credit's handler
 was the first read of a waiting packet.
 
-| on `aurora-day` | queues, for each 100 |
+| on `aurora-day` | queues, as a percentage of other work |
 | --- | --- |
 | a small map of rings | 15.5 |
 | lists in one pool of cells ("Link a router's waiting packets through one pool of cells") | about 19, worked out from two profiles |

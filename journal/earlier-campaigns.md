@@ -91,7 +91,7 @@ faults, and with default flags, the same VMs took 14.4 to 16.4 s; their speeds a
 Both results were byte for byte the sequential one. All hosts agreed on each commit. No `commit` or `resumed` line was below an earlier commit, within a log or,
 by the machines' clocks, between logs. Every host but the destroyed one ended with status 0; that one's log went with it.
 No host or etcd was left running. Stray workers were looked for only later, on 20 of the VMs, which had none.
-In the first run the ten neighbours took every copy of some parcels with them, so the rest [recomputed](../docs/cluster.md#when-something-fails) the first 149 µs.
+In the first run the ten neighbours took every copy of some checkpoint files with them, so the rest [recomputed](../docs/cluster.md#when-something-fails) the first 149 µs.
 
 594473a was checked in the same way, on other VMs. With two power cuts (one to host 0, with an empty disk after), ten scattered hosts cut off for 6 s and a
 pause, it took 27.1 s and 7 recoveries; with one VM destroyed, 24.6 s. Both results were the sequential one, no line went back, and no process was left on any VM.
@@ -122,7 +122,7 @@ These tests were wrong, and were replaced. Each replacement was checked independ
 | the reading of logs | It took the rest of a half-written line for a line. | 3eda578 |
 | `alone_with_a_slow_disk` | It waited for a line that a short run never prints. | c6f803d |
 | the checker's test of records | On a busy machine its run could have no commit to spoil. | a85cd95 to 25c46aa |
-| two cluster tests, of copies and of tables | They took for granted that no host is relieved. | eb1745e, 9250e66 |
+| two cluster tests, of copies and of tables | They took for granted that no host is evicted. | eb1745e, 9250e66 |
 | the cluster test of damaged records | It passed without the fix that it was for. | 58e9a7c |
 
 ## On b5021c1, before recovery was rebuilt

@@ -9,7 +9,7 @@ members for good, and with a restart on other machines altogether.
 second mechanism, which founds a new cluster. But once there is one, it covers the first case too. So it is the only one, and learners were not built:
 
 - A member always starts empty and dies with its host. No old disk ever votes.
-- Three members go on as two. When fewer are left, or none answers for four seconds, a quorum of hosts founds a new *council* and enters the last
+- Three members go on as two. When fewer are left, or none answers for four seconds, a quorum of hosts founds a new etcd and enters the last
   commit that it knows. Every commit is synced by a majority of hosts before etcd sees it, so they do know.
 
 etcd holds the epoch, its leader and members, and the list of commits. Its transaction shuts out a leader that has been replaced. Work does not wait for

@@ -3,7 +3,7 @@
 **The problem.** A credit port books a packet's departure, its arrival and its credit at once, which a later pause or a more urgent packet can't undo. An
 Ethernet switch needs real queues, and its transports need per-flow state that the credit NIC lacks. Neither was to slow the main job, whose `Event` is 36 bytes.
 
-The model was written from a prose description of uet-htsim and conweave-ns3, and compared with 20 cases measured on them ([the comparison](../docs/ethernet.md#how-it-compares)).
+The model was written from notes on how uet-htsim and conweave-ns3 behave (*the description* below), and not from their code. It was then compared with 20 cases measured on them ([the comparison](../docs/ethernet.md#how-it-compares)).
 
 ## Events
 

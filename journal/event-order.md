@@ -14,10 +14,10 @@ sends (28).
 - The count wraps. Two events collide only if one LP aims both at the same picosecond with 268 million of its own sends
   between them. That was documented and not checked, and is [now impossible](verdicts.md).
 
-**Anti-messages.** The count rolls back, so a key can recur with another payload. The starting design gave events a second
+**Anti-messages.** The count rolls back, so a key can recur with another payload. Our first plan gave events a second
 identity that does not roll back. It turned out not to be needed: GVT already needs first-in, first-out routes, and on those an
 anti-message always falls between its own event and the next with that key. It costs eager removal from the queue, which the
-calendar does by searching one day.
+calendar does by searching one bucket.
 
 **Stragglers are found late,** when they reach the front of their block's queue and not on arrival. Arrival then never touches
 the LP's memory, and since the queue runs earliest first, a straggler is next anyway.

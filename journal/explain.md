@@ -7,7 +7,7 @@ because an endpoint needs no credits. Totals for each link can't say who waited 
 so no handler had to change, except that the cold paths that drop a packet now say which one and where. One pass is enough: the packets that fill a buffer leave it before
 the credit or resume that frees the link behind it, so their roots are known by the time that they are asked for. [The guide](../docs/explain.md#how-the-blame-is-found) has the rules.
 
-The `events` table was considered and not used. It names no packet and no port, and the main job would write two thousand million rows.
+The `events` table was considered and not used. It names no packet and no port, and the main job would write two billion rows.
 
 **Planted causes** (`crates/warpsim/tests/explain/planted.rs`). Each case is a random network of 128 endpoints under uniform traffic at a load of 0.15 to 0.3: one of four topologies with
 one of four credit routers, or a fat tree with one of four Ethernet designs. The first cause must be the planted link. Except for a slow router, it must also begin within 20 µs of the plant; and a flood must be named as its traffic.
@@ -29,7 +29,7 @@ dated rightly. It is now dated by the stretch in which the sum of its waits most
 **Random scenarios.** The generator's first 550 were explained without a fault, but 5 of the next 3,000 divided by zero: in a FIFO, a packet that had not waited could be given a root.
 With that mended, all pass but seed 3219, whose own run is too long to have been tried.
 
-**What it costs other runs.** No digest changed. Under Cachegrind, sequential runs took 0.35% more instructions on `corvane-1k` (10.653 to 10.690 thousand million) and 1.0% fewer on `examples/ethernet.toml`.
+**What it costs other runs.** No digest changed. Under Cachegrind, sequential runs took 0.35% more instructions on `corvane-1k` (10.653 to 10.690 billion) and 1.0% fewer on `examples/ethernet.toml`.
 Parallel runs were not counted.
 
 **A miss.** The aim was at most three times the run's own time on the main job. The replay is on one core, and follows every packet. On a loaded machine, in one run each:

@@ -3,6 +3,9 @@
 The black-box harness (`scripts/faults`) was written from the documents alone. These are the bugs that it found, and why the tests
 written with the code had missed them. None gave a wrong `result.json`.
 
+They are in the order in which they were found, and the protocol was [rebuilt](one-authority.md) along the way, so the early ones speak of rules that have gone.
+[The recovery protocol](../docs/recovery.md) explains epochs, view changes and commits. A *cold* start is one in which all hosts have just started, as after a power cut.
+
 ## A commit was announced with two copies
 
 A run of three hosts that lost one kept announcing. The protocol asked for a quorum, and copied to "three members, or all": it read
@@ -10,7 +13,7 @@ A run of three hosts that lost one kept announcing. The protocol asked for a quo
 the run's machines, and the simulation checks that in every seed. Work and checkpoints go on, so no progress is lost. The price: a run
 of three is silent while one is away, and two real-process tests that awaited commits from two of three now use three of four.
 
-A checkpoint at `--until` is not even recorded with too few copies, since the next roll call would take it for the commit asked for.
+A checkpoint at `--until` is not even recorded with too few copies, since the next view change would take it for the commit asked for.
 
 Tests: `two_hosts_of_three_keep_their_work_but_announce_it_only_when_the_third_is_back`,
 `the_time_to_stop_at_is_committed_only_once_it_can_have_three_copies`.
@@ -34,7 +37,7 @@ The tests asked for tables in one folder at least. The options:
 
 - Tables to everyone: the main job's are tens of MB and a host sends under 100 MB/s, so by estimate 100 copies outlast the run.
 - Tables inside the news: it is repeated at every heartbeat, and it does nothing for large runs.
-- Chosen: a host that is due the files fetches them before it ends, and its informant stays up for that. Any other host writes no
+- Chosen: a host that is due the files fetches them before it ends, and its *informant*, the host that told it of the end, stays up for that. Any other host writes no
   result, names those that have it, and keeps a note so that it does not start work again. Hosts under a launcher keep no note: if all
   keepers are lost, the launcher still needs the files.
 
@@ -55,7 +58,7 @@ Tests: `a_host_that_restarts_after_the_others_have_finished_finishes_alone`,
 
 ## `wall_s` was one host's uptime
 
-Seen on real machines: 15 s for a run of 165 s, published by a host that had restarted. Each letter now carries the greatest age that its
+Seen on real machines: 15 s for a run of 165 s, published by a host that had restarted. Each message now carries the greatest age that its
 sender knows of. Spans, not dates, so a wrong clock does no harm.
 
 Test: `the_age_of_a_run_outlives_every_host_that_began_it`.
@@ -75,7 +78,7 @@ The simulation test used to excuse a lower commit after any lost disk, and now o
 | A host's GVT is progress only during safe work | Stricter: it only takes an excuse away, and the limits are the same. |
 | The paused worker's test sets `--pause-limit 1h` | Right, and stricter. Without it the worker is replaced after 1 s, and no pause is measured. Replacement has its own test. |
 | Simulated workers wait for *synced*, not *intact* | Right: `parcels::save` waits for the writes and never reads back. Loading still needs an intact copy. The old form was never committed, so only the new one was read. |
-| Two real-process tests, from 2 of 3 hosts to 3 of 4 | Right: they awaited commits with two copies, which the interface forbids. The fault and the checks are the same. |
+| Two real-process tests, from 2 of 3 hosts to 3 of 4 | Right: they awaited commits with two copies, where three are promised. The fault and the checks are the same. |
 | Two cold starts, from 3 of 4 hosts to 6 of 7 and 5 of 6 | Needed, but a retreat: three hosts of four used to announce, and no longer do. They can't tell whether their disks were lost, so it is the price of the rule. Both tests sit at the new threshold, and the first still fails if plans forget that they are cold. |
 | `malformed.rs` on the new layout | As strict: each case spoils the same field, and wants the same error. |
 
@@ -93,7 +96,7 @@ The rule's arithmetic holds from four hosts up. These gaps remain:
 
 ## A commit of three hosts had two records
 
-Found by the independent review above. A commit's parcels were on three disks, but its record needed only a majority, which of three hosts
+Found by the independent review above. A commit's checkpoint files were on three disks, but its record needed only a majority, which of three hosts
 is two. If the third died before recording and the other two lost their disks, the run resumed below the commit. The seeded test missed it
 because it loses fewer than half of the disks. Records now need three disks too; `a_commit_of_three_hosts_outlives_any_two_of_their_disks`
 failed before the change, and passes after it.
@@ -114,10 +117,10 @@ plans now answer it (`is_informed`). The options:
 - Chosen: a quorum, or so many hosts that have caught up that every majority has one of them, which adds exactly half. The others print neither
   `resumed` nor `recomputing`. They do print `started`, which names processes and claims no time.
 
-Reading the code showed a second way: a commit did not wait for members to get the roster, so one whose letter was lost could print `resumed` after
+Reading the code showed a second way: a commit did not wait for members to get the list of its processes, so one whose message was lost could print `resumed` after
 the epoch's first commit, and likewise after a recomputation. The leader now proposes no commit until every member has printed the line that is due.
 
-The simulation now holds every `resumed` line to all commits announced before its roll call, and to all announced so far in its epoch or an earlier one.
+The simulation now holds every `resumed` line to all commits announced before its view change, and to all announced so far in its epoch or an earlier one.
 It fails without the fix (seeds 108, 430, 629 and more), and passes seeds 0 to 199,999 with it. What no protocol can exclude is a host that is paused
 between deciding on a line and writing it, while the others go on without it; docs/cluster.md lists that.
 
@@ -125,22 +128,22 @@ Test: `a_minority_that_a_restarted_host_joins_does_not_claim_to_resume`.
 
 ## A run that moved for ever
 
-Found by reading. A move waits for its checkpoint only so long, and then goes back to the last one. Each relief doubles the loss that the next one takes,
+Found by reading. A move waits for its checkpoint only so long, and then goes back to the last one. Each eviction doubles the loss that the next one takes,
 but four times at most. So if checkpoints took longer than that wait, and slowness followed the work from host to host, every epoch was given up whole: in the
 simulation, a run of 20 s had moved 13 times after 400 s and gained nothing. Now, after a run's third move, an epoch is left only once it has settled a checkpoint.
 
 Test: `slowness_that_follows_the_work_around_does_not_keep_a_run_with_slow_checkpoints_from_ending`.
 
-## A relieved leader that wrote `run.json`
+## An evicted leader that wrote `run.json`
 
-Found by reading. At `--until`, every host whose last epoch was one that it led wrote `run.json`. A leader that had been relieved, and left out since, so wrote
+Found by reading. At `--until`, every host whose last epoch was one that it led wrote `run.json`. A leader that had been evicted, and left out since, so wrote
 the account of its old epoch, with no events, and in a shared folder could overwrite the true one. Now only the leader of the epoch that cut the commit writes it.
 
 Test: `a_relieved_leader_leaves_the_account_of_until_to_its_heir`.
 
-## A silent host, relieved on a machine where all were starved
+## A silent host, evicted on a machine where all were starved
 
-Found by reading. Nobody is to be relieved while many hosts are starved, but the rule for a host that falls silent twice did not look at the others. Now it does.
+Found by reading. Nobody is to be evicted while many hosts are starved, but the rule for a host that falls silent twice did not look at the others. Now it does.
 The other rule was tried on the cluster tests' scenario, with four and five hosts: no move in 24 runs on 32 cores at a load average near 100, in 6 that shared two
 cores four at a time, or in 6 beside four busy programs on four cores. It stays possible, and right, when a scheduler starves one host for 0.6 s and no other at all.
 
@@ -205,11 +208,11 @@ A second review found that a host, which refuses a plan older than its own recor
 
 ## The commit at `--until` was announced with one record
 
-Found by `scripts/faults commits 6 44`, once the harness counted the copies of records and aimed faults at the last checkpoint. A roll call that found a record at or
+Found by `scripts/faults commits 6 44`, once the harness counted the copies of records and aimed faults at the last checkpoint. A view change that found a record at or
 past `--until` on any disk printed it and ended the run. The guess was that a record implies a finished commit; but a crash may have come between the first record and the
 rest, or the run may since have been given more hosts or a store.
 
-We could have counted the copies at the roll call and repaired what was missing, which is a second way to commit. We took the short cut out instead: such a run loads the checkpoint, cuts
+We could have counted the copies at the view change and repaired what was missing, which is a second way to commit. We took the short cut out instead: such a run loads the checkpoint, cuts
 it again at once, and commits it like any other. That costs one checkpoint, and removed two special endings. The simulation had never mixed `--until` with faults; now it does, in every seed.
 
 Tests: `no_faults_keep_a_run_from_stopping_at_a_durable_commit`, `a_run_that_is_already_past_its_until_copies_that_commit_to_three_disks_before_it_prints_it`.
@@ -279,8 +282,8 @@ Test: `a_checkpoint_that_was_resumed_from_but_never_announced_is_followed_by_one
 
 ## A host worked twice in one epoch
 
-Found by the simulation, in one seed of a million in each of two tests of `--until`, and never on real processes. A host drops letters that were overtaken, by their numbers, and kept one number
-for each sender. A late letter from the sender's former life reset it, so a late roll call got in, and the host stopped and began the same epoch again. The last cut went with its first attempt,
+Found by the simulation, in one seed of a million in each of two tests of `--until`, and never on real processes. A host drops messages that were overtaken, by their numbers, and kept one number
+for each sender. A late message from the sender's former life reset it, so a late view change got in, and the host stopped and began the same epoch again. The last cut went with its first attempt,
 and the simulated run hung. Real links would have closed and ended the epoch. There is now a number for each incarnation.
 
 Test: `so_is_an_overtaken_letter_even_after_one_from_its_senders_former_life`.

@@ -1,6 +1,6 @@
 # The first version that does the whole job
 
-Commit `09e5b04`, tagged `first-version`. Later versions are measured against it. Each figure is from one run, with default
+Commit `09e5b04` was the first to run the main job on a cluster, and later versions are measured against it. Each figure is from one run, with default
 flags, timed from the leader's launch to the published result. The VMs' traffic goes through tunnels that use their cores, and
 their processors differ by up to 2×.
 

@@ -31,7 +31,7 @@ Bad input must give an error: never a panic, a hang or a huge allocation. `scrip
 The flood aimed 2,500 connections a second at each of two hosts out of three; each figure is one trial, on a noisy machine.
 
 Two wrong guesses. Times near 2⁶⁴ were already right: a run may end in the last picosecond, is cut and resumed near it, and
-halts as the reference does if an event would fall past it. And a parcel that claims to unpack to 4 GiB is already refused
+halts as the reference does if an event would fall past it. And a checkpoint file that claims to unpack to 4 GiB is already refused
 by `lz4_flex`, so a check written for that was dropped.
 
 ## Strangers

@@ -27,7 +27,7 @@ fault too, the missing key is now named first. The comparison also found an old 
 
 ## Choosing among ports
 
-A topology used to call back for each port, and each port's load and lot were both worked out. It now returns a set of bits. A rule draws the
+A topology used to call back for each port, and each port's load and its random tie-breaker (its *lot*) were both worked out. It now returns a set of bits. A rule draws the
 lot first, and if the winner is idle, no other port can beat it, so one port is read in place of dozens. The hash is one to one, so the lowest lot
 names its port, and AVX-512 finds that minimum for eight ports at a time where the processor has it.
 

@@ -1,8 +1,8 @@
 # Lanes, and one hop written once
 
-**The problem.** The last round made the main job 1.6 times as fast with a second copy of the router (`express.rs`), a `shortcut` in the model API, and credits that were
-deferred and caught up with. The gain did not travel: each adaptive hop walked all of a spine's deferred credits, and a Clos was five times slower. Meanwhile a bare program
-that gives exactly the main job's packets took a third of the core-seconds. It runs 50 ns at a time, routers and endpoints in separate loops, with credits unsorted.
+**The problem.** [The previous design](cheaper-events.md) made the main job 1.6 times as fast as at `47b31c8`, with a second copy of the router (`express.rs`), a `shortcut` in the model API, and credits that were
+deferred and caught up with. The gain did not carry over to other networks: each adaptive hop walked all of a spine's deferred credits, and a Clos was five times slower. Meanwhile we had a *bare program*
+for comparison: a prototype, not in this repository, that simulates only the main job's packets. It gave the same latencies in a third of the core-seconds. It runs 50 ns at a time, routers and endpoints in separate loops, with credits unsorted.
 
 ## The design
 

@@ -7,7 +7,7 @@ Times run from launch to published result, with default flags and checkpoints on
 ## 100 eight-core VMs, 800 workers
 
 Each VM ran `warpsim host scenarios/corvane.toml --out DIR --hosts FILE --index I --json`. Their processors differ, their traffic goes through tunnels, and
-in every set one or two lost so much time to their neighbours that they were relieved of work. The main job's results were all the sequential one. At `594473a`:
+in every set one or two lost so much time to their neighbours that they were evicted. The main job's results were all the sequential one. At `594473a`:
 
 | run | wall | core-seconds used | largest worker | target |
 | --- | --- | --- | --- | --- |
@@ -27,7 +27,7 @@ More from that last set:
 | one VM's processes stopped for 75 ms in each 100: likewise | 17.4 s, 15.9 s | 1.5×: met, at 1.15× |
 | `corvane-long`, for two minutes | 255 M events a second | 123 M: met |
 
-On a quiet set, `first-version` took 9.5 s (worst 10.0 s, 1,460 core-seconds), which is less than any figure above. No later version has been timed on such a set, so
+On a quiet set, the first version (`09e5b04`) took 9.5 s (worst 10.0 s, 1,460 core-seconds), which is less than any figure above. No later version has been timed on such a set, so
 what is shown is a gain in bearing noisy VMs. A run holds all 800 cores while it lasts: 12,000 to 15,000 core-seconds for the main job, of which it uses a tenth or less.
 All of `corvane-long` took 17.4 minutes and 49,500 core-seconds on just 20 VMs, at `52229ef`.
 

@@ -54,7 +54,7 @@ and a nearly empty round takes 10 ms. There are 410 dense rounds. With default f
 ## Dealing
 
 The busiest of 25 hosts had up to 18% of a workload's events, because busy LPs are neighbours. A host now gets about eight ranges.
-A layout does not say who talks to whom, so the rule goes by its seams: groups behind longer seams are dealt from the start, and a torus keeps single ranges until
+A layout does not say who talks to whom, so the rule goes by the delays between its parts (its *seams*). Groups that are far from each other are dealt out to the hosts in turn from the start, and a torus keeps single ranges until
 measurements show that dealing would save a quarter more than new ranges would. On `fugaku-faults` the hosts' time on events went from 0 to 16.9 s to 5.0 to 7.2.
 
 Every checkpoint file says which file has each LP, so a host that takes over reads any one and then only those that it needs. The alternative, a table in the commit, would have gone into every heartbeat.
@@ -62,7 +62,7 @@ Every checkpoint file says which file has each LP, so a host that takes over rea
 **Wrong guesses.** "No balance is worth shorter lookahead" left one of 8 hosts with 84 s of `llama-24k`'s events, where the median had 6.5, since one pod is hot.
 A group may now be cut, with the added exchanges priced at what they were measured to cost, and that gave 27 s against 15. And a move was priced at half of its measured cost. The main job
 then moved after 5 to 6 s to spare a slow VM, which cost 0.7 s and gained little. At the full price it still moved in two runs of five, a second before its end.
-So regret is now forgotten when the traffic thins out, which has only been simulated.
+So the time that a move would have saved so far is now forgotten when the traffic thins out. That rule has only been simulated.
 
 ## How many hosts
 

@@ -1,6 +1,7 @@
 # A window for each run, warnings that name the cause, and partial results
 
-Seven ordinary studies gave misleading figures. Each was run before and after.
+In seven ordinary studies, `8592cfd` gave figures that were correct but would have misled an architect. This entry is about the warnings and the
+measuring window that mend those. Each study was run before and after.
 
 | study | before | now |
 | --- | --- | --- |

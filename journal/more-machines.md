@@ -1,9 +1,9 @@
 # Half the bytes, overlapping rounds and spares, and why clusters got no faster
 
-**The problem.** The main job took 10.6 s on 16 eight-core VMs and 13.7 s on 100. The aim was half of the baseline's time at every size.
+**The problem.** The main job took 10.6 s on 16 eight-core VMs and 13.7 s on 100. The aim was to halve the time of `47b31c8`, the baseline here, at every size.
 **It was missed at every size**: see [the figures](#the-figures). This entry says what was built, and where the time goes.
 
-**The wrong guess** was that bytes and messages bound a round. On most sets of VMs that we had this time the network was quicker than before, and a round waited for the slowest processor.
+**The wrong guess** was that bytes and messages bound a round. On most of these sets of VMs the network was quicker than on earlier ones, and a round waited for the slowest processor.
 
 ## A timeline
 
@@ -17,7 +17,7 @@
 | 32 | 0.2 s | 421: 7.3 s, 15.2 ms | 92: 1.0 s, 7.3 ms | 239: 1.7 s, 5.7 ms | 0.4 s | 3.8 s |
 | 100, in a square | 0.2 s | 444: 8.9 s, 18.5 ms | 93: 1.3 s, 9.6 ms | 284: 2.3 s, 7.1 ms | 0.2 s | not run |
 
-The skeleton is the dense phase alone, with 200 core-seconds of arithmetic and 3.2 GB. Our dense phase takes 1.5 times as long on 16 or 24 VMs, and about twice on 8 or 32.
+The *skeleton* was a separate program, not in this repository, that only imitated the main job's dense phase, with 200 core-seconds of arithmetic and 3.2 GB of messages. Our dense phase takes 1.5 times as long on 16 or 24 VMs, and about twice on 8 or 32.
 
 - **Computing is not much cheaper here.** On 16 VMs events take 300 core-seconds and messaging 95. The baseline's take 400 and 34, and its gateways more besides.
 - **The slowest host sets the pace.** In a run on 16 VMs, safe events took 5.2 ms of a round on the mean host and 7.1 ms on the slowest, and one round in ten took over 29 ms.

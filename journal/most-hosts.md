@@ -19,14 +19,14 @@ Six new random tests came first, and all failed on the old rules within 2,000 se
 
 ## The rule, and what it costs
 
-With the run's own etcd, a commit needs its record on most hosts. Every member of an epoch already synced the record, side by side, so the rule is only that the epoch be a majority.
+With the run's own etcd, a commit now needs its record on most hosts. Every member of an epoch already synced the record, side by side, so the rule is only that the epoch be a majority.
 A commit sends no message that it did not send before.
 
 | | before | now |
 | --- | --- | --- |
 | a rack with most of the hosts is lost | commits go on | the run finishes without `commit` lines, unless the site runs etcd |
-| after a power cut, commits resume with | four of etcd's members and half of the hosts and two; or all five members; or four and a `--store` | half of the hosts and two, among them three members' hosts |
-| etcd's members have lost their disks | all hosts must be there | the same half and two |
+| after a power cut, commits resume with | four of etcd's members, and two more than half of the hosts; or all five members; or four and a `--store` | two more than half of the hosts, among them three members' hosts |
+| etcd's members have lost their disks | all hosts must be there | two more than half, as above |
 | from restarting six hosts to the next commit, five tries | 1.2 to 1.3 s | 1.2 s |
 
 Four hosts of five that return from a power cut still announce nothing, and now say why. That can't be mended: three of the five may have committed, with one of those still away and the
@@ -38,7 +38,7 @@ Only the last was built here.
 
 | | for | against |
 | --- | --- | --- |
-| No etcd. The only thing to agree on is the highest commit, so majorities alone would do. | A trial elsewhere was 1,170 lines shorter and passed 37 fault runs. The project's tests were not ported to it. | Fencing and ordering would be ours alone. We would rather leave them to a system that others have tested, and that sites already run. |
+| No etcd. The only thing to agree on is the highest commit, so majorities alone would do. | A prototype, which was not kept, was 1,170 lines shorter and passed 37 fault runs. The project's tests were not ported to it. | Fencing and ordering would be ours alone. We would rather leave them to a system that others have tested, and that sites already run. |
 | Keep restarting members from their disks, once enough hosts are there. | The least change. | The restarted etcd can't be believed, so the hosts' records decide anyway. That is two ways to get an etcd, where one does. |
 | Count only the hosts that have restarted as possibly old: `absent + min(restarted, 2) ≤ hosts / 2`. | One or two hosts fewer, if etcd stops while its hosts don't. | It needs a notion of having caught up, and gains nothing after a power cut, when all have restarted. |
 | **Never restart a member. Found a new etcd from the records.** | No member votes with an old log, so a running etcd can always be believed. Stopped members, their restart, the floor that went with it and the exception for `--store` are gone. | etcd's own data are worth nothing after a power cut. With a `--store`, a restart needs more hosts than it did. |
@@ -60,7 +60,7 @@ A rule that one host's crashes never end a run was written, and weakening it cha
 **One probe finds a hung disk.** A run waits for disks in at least eight places: listing, loading, serving a copy, storing, recording, collecting rows, publishing and fetching. Some of those rightly take minutes,
 so a timeout on each would be wrong as well as tedious. Each host syncs one byte a second instead. A disk that takes that byte and hangs on something else is not found, though the run says whom it waits for.
 
-**Cousins** that were found on the way, and mended:
+**Related bugs** that were found on the way, and mended:
 
 - A host with a hung disk kept the one that had the result from ever leaving, by saying that it was still fetching.
 - A hundred killed workers on one host ended the run, and so a single machine that was short of memory could.

@@ -12,7 +12,7 @@ These were weighed on paper, and only the chosen ones were built.
 
 | question | chosen | the other way, and why not |
 | --- | --- | --- |
-| where are the parcels? | each roll call lists the disks | A manifest of holders is wrong as soon as a disk is wiped, swapped or renumbered, so it needs the listing anyway. By estimate it is also 40 kB to each of 800 hosts at every commit. |
+| where are the checkpoint files? | each view change lists the disks | A manifest of holders is wrong as soon as a disk is wiped, swapped or renumbered, so it needs the listing anyway. By estimate it is also 40 kB to each of 800 hosts at every commit. |
 | what do messages say? | the sender's whole state, repeated as its heartbeat | Requests and replies need a retry rule each, and a link that loses nothing. |
 | who leads? | every host, until it meets a stronger one: a majority first, then the lowest index | With the lowest index alone, a host 0 that keeps crashing unseats a working leader each time. |
 | what do survivors do that are no majority? | go on after ten seconds, without announcing | If they wait, one survivor of two never finishes, and a host that wakes after the end never exits. |
@@ -46,7 +46,7 @@ With `--hosts 100 --workers 800` the scenario gave the sequential result and tab
   now runs on through recoveries.
 - **One bad machine could end the run,** by failing to start workers five times running, or cost ten seconds at every commit, by a disk that hung. It
   now sits out, like one of two hosts that can't reach each other.
-- **The simulated workers, not the protocol, hung on three seeds of 200,000.** They waited for a parcel to be *intact* on three disks, where a real host
+- **The simulated workers, not the protocol, hung on three seeds of 200,000.** They waited for a checkpoint file to be *intact* on three disks, where a real host
   waits for it to be *synced*, and a bit had flipped in between. The model now does what the host does.
 
 To see that the simulation test can fail, two bugs were planted: restarted hosts counted as a quorum, and a minority announced. It caught both.

@@ -1,5 +1,7 @@
 # A routing rule in one file
 
+[Kinds that another crate can add](kinds.md) have replaced this design.
+
 **The problem.** Writing the routing tutorial showed that a new kind had to be added to an enum and to six matches on it,
 of which the compiler would have caught none: all had a default arm.
 

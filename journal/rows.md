@@ -4,7 +4,7 @@
 
 With `output.records`, rows stayed in each worker's ledger until the end. Every checkpoint wrote them all again, and the leader sorted them in
 memory, read the finished files back, and sent them whole. The main job with `records = ["messages"]` has 28 million rows. At `47b31c8` it needed
-6,027 MiB in all processes together, where a run without records now needs about 2,100, and its last parcels took 1,198 MiB.
+6,027 MiB in all processes together, where a run without records now needs about 2,100, and its last checkpoint files took 1,198 MiB.
 
 ## The design
 
@@ -16,7 +16,7 @@ memory, read the finished files back, and sent them whole. The main job with `re
   within an epoch, so the list grows only with the number of epochs.
 - **Pieces are never removed.** A host that was paused, or is cut off, can't know which pieces some other epoch's commit lists. What a failure leaves
   behind is at most the rows of the work that it lost.
-- **Lost copies must be made again before the next commit.** For parcels that is only a courtesy, since the next checkpoint is whole by itself. Rows are
+- **Lost copies must be made again before the next commit.** For checkpoint files that is not essential, since the next checkpoint is whole by itself. Rows are
   inherited, so a commit is only as durable as its oldest piece. For the same reason a host checks at each checkpoint that its pieces are still there.
 - **The ledger counts the rows.** Whatever goes wrong with the files, a table with another count is not published.
 - **The merge takes blocks, and not rows.** A heap of rows would use one core. Blocks of 1,024 rows are read in the order of their first rows, 64 MiB at a

@@ -12,7 +12,7 @@ The same binary took between 159 and 236 ns an event within one minute. Two thin
 - Cachegrind counts instructions, which do not vary. The VMs have no hardware counters.
 
 Small experiments gave the prices: a wrong branch 9 ns, a wide read of narrow writes 5 ns, a read from memory 150 to 250 ns. The shared cache is
-all but useless here, since other tenants fill it.
+all but useless here, since other VMs on the same server fill it.
 
 ## Instructions
 
@@ -21,7 +21,7 @@ all but useless here, since other tenants fill it.
 | step | instructions an event | main job, ns |
 | --- | --- | --- |
 | events run in *streaks*, and their sends are filed together afterwards | 844 | 188 |
-| a packet of plain fields, a quick way through routing where there is one port to take, a radix sort of each day | 721 | 167 |
+| a packet of plain fields, a quick way through routing where there is one port to take, a radix sort of each bucket | 721 | 167 |
 | the digest inlined, no floating point in a port, windows itemised only when one could be full | 685 | 157 |
 | that, compiled for x86-64-v3 | 652 | 157 |
 
@@ -74,7 +74,7 @@ That is exact, and would spare about a fifth of the events, but each port would 
 ## Why workers are idle for a third of the run
 
 Every round waits for the slowest worker. In one round of equal work, the 32 took between 16 and 51 ms, and the slowest took 1.54 times the mean. When
-workers were moved one core along in each round, the slowness stayed with the *core*, for some tenths of a second at a time: other tenants share
+workers were moved one core along in each round, the slowness stayed with the *core*, for some tenths of a second at a time: other VMs share
 the physical cores. Running ahead can't help a slow worker, and moving blocks at checkpoints is too slow for this. Replaying the measured times with a
 round of slack gained a tenth. What would cure it is workers that take each other's blocks within a round, which needs all LPs in shared memory. On
 cores of one's own there should be little to cure.

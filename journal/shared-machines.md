@@ -9,7 +9,7 @@ Tried as an attacker and as a second user would, 47b31c8 had these holes:
 - Hosts and etcd listened on all interfaces, and a host named `-Fevil` reached `ssh` as an option.
 - Two runs on the same machines met on port 7411. A host that dialled a running stranger exited for good, so one host that outlived its run by a second ended 30 of the next run's 32.
 
-Reading for cousins found one more. A launch of *another* scenario into the same path on a remote machine stopped the host there, before it was itself refused the folder.
+Looking for related holes found one more. A launch of *another* scenario into the same path on a remote machine stopped the host there, before it was itself refused the folder.
 
 ## Names are types
 

@@ -6,10 +6,10 @@ tasks of an array share a sweep. Times are from Slurm 22.05 with five nodes on o
 ## One step for each host
 
 One `srun` for all nodes would be one request to the controller in place of a hundred. But Slurm can't restart one task of a step, and a
-step's tasks share one standard input. A step for each host is just what `--launch` already does, with its restarts and its briefing, so the secret stays off
+step's tasks share one standard input. A step for each host is just what `--launch` already does, with its restarts and its instructions on standard input, so the secret stays off
 command lines at no cost. It has not been tried on a large allocation.
 
-- `--unbuffered` looked right for a line protocol. It gives the task a terminal, which would echo the briefing, secret and all.
+- `--unbuffered` looked right for a line protocol. It gives the task a terminal, which would echo those instructions, secret and all.
 - `--cpu-bind=none` is there because a site may bind each task to one core, and all of a host's workers would inherit that.
 - Ports are random, since two jobs can share a node. Addresses come from `NodeAddr`, since a node's name need not be in the DNS.
 
@@ -26,8 +26,8 @@ promises rest on what they rested on before. At first any next commit would do, 
 | `scancel --signal=TERM` | hosts, workers, etcd | 4.7 s |
 | `scontrol requeue` (as for pre-emption) | all of those, the launcher and each `srun` | 4.9 s |
 
-The difference is etcd, which installs its own SIGTERM handler whatever it inherits. All three members exit; the hosts find them gone, seat a new
-council, and announce the next checkpoint. That is the ordinary path for a lost council, and it fits in the usual 30 s of `KillWait`. The first
+The difference is etcd, which installs its own SIGTERM handler whatever it inherits. All three members exit; the hosts find them gone, start a new
+etcd, and announce the next checkpoint. That is the ordinary path for a lost etcd, and it fits in the usual 30 s of `KillWait`. The first
 checkpoint is recorded on the hosts' disks before etcd is asked, so a shorter wait should lose only the line.
 
 We expected `srun` to be the trouble, since it answers SIGTERM with "forcing job termination". Once the job is ending, its steps in fact live out
@@ -37,7 +37,7 @@ A host can't tell a job that is ending from its own node being shut down: both a
 a host reports the signal and the launcher stops the run only for a majority, or for a signal of its own. Workers and hosts catch SIGTERM only inside a job, so
 that elsewhere `kill` means what it did.
 
-The exit status stays 1, since the interface fixes the statuses. A script then can't tell a warning from a failure, so `--requeue` has warpsim
+The exit status stays 1, since scripts rely on what the four statuses mean. A script then can't tell a warning from a failure, so `--requeue` has warpsim
 call `scontrol requeue` itself. It never does so after SIGTERM, which `scancel` sends too. One task of an array has the whole array's job number, and so must be named as `ARRAY_TASK`.
 
 Real time limits, with and without `--signal`, were tried by hand. Slurm counts them in minutes, so the tests send the same signals with `scancel`.

@@ -1,8 +1,9 @@
 # The first work on speed
 
-What came of it is in [the cost of a safe event](safe-events.md), which corrects the guess below.
+We tried to make [the first version](first-version.md) faster through its use of the cache, the bytes between hosts, and how workers wait.
+[The next entry](safe-events.md) corrects the main guess below.
 
-In short: it helped other topologies and crowded machines, and did nothing measurable for the main job. The figures that count are in
+This work helped other topologies and crowded machines, and did nothing measurable for the main job. The figures that count are in
 [performance](../docs/performance.md). Those below are single runs of quarter-size scenarios on 8 workers, on an otherwise idle eight-core VM, in
 nanoseconds of a worker's time for each event, with variants switched in one binary that was not kept.
 

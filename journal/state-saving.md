@@ -2,7 +2,7 @@
 
 **The problem.** Modellers write forward handlers only, and a router is too big to copy for each event.
 
-The starting design was an undo log. What first decided against it is how few events speculate: on 32 workers the main job ran 247 thousand of its
+Our first plan was an undo log. What first decided against it was how few events speculate: on 32 workers the main job ran 247 thousand of its
 2.2 billion events on speculation. So state is serialised now and then, and a rollback loads it and coasts forward. That was reasoning; the rest is measured.
 
 ## Five ways
@@ -56,7 +56,7 @@ The price is memory: an undone event keeps its place until its whole page is set
 
 ## Streaks, and snapshots in bulk
 
-Once safe events ran in streaks, a speculative one cost several times as much: 560 ns on the 5 ns dragonfly (8 workers of a shared machine), of which 210 went on saving. Four things changed together.
+Once safe events ran in *streaks*, many at a time in one tight loop, a speculative one cost several times as much: 560 ns on the 5 ns dragonfly (8 workers of a shared machine), of which 210 went on saving. Four things changed together.
 
 - Speculative events run in streaks too, with the fast path for their sends. Only an LP that has been rolled back is compared with what is unconfirmed.
 - A list that a model marks with `in_bulk`, such as a router's ports, is saved by one copy of memory. The rest still goes through serde, so no field can be forgotten and the size is known.

@@ -1,7 +1,7 @@
 # Replaying traces
 
-**The problem.** Three formats, with dependencies inside a rank (GOAL) and between ranks (htsim's triggers), millions of lines, and
-a rank's state serialised whenever it speculates. And the complaint heard most of other simulators: a schedule that stops in silence.
+**The problem.** Traces come in three formats, with dependencies inside a rank (GOAL) and between ranks (htsim's triggers). They can have millions of lines, yet
+a rank's state must stay small, because it is saved whenever it speculates. And a schedule that can't finish must not stop in silence.
 Only the chosen options were built; the others are reasoning, not measurements.
 
 **One graph for all formats.** Flows, sends, receives, computations and triggers are all operations that count inputs. The graph
@@ -27,7 +27,7 @@ skip it.
 **Triggers between endpoints.** In htsim a trigger acts everywhere at once, which would leave no lookahead. Packets for them would add
 load that the file does not have. They travel as a manifest does: no bandwidth, and the least delay that the layout promises.
 
-**When a flow is sent.** htsim's `send_done` means acknowledged. Word from the receiver would have cost the main job nothing, but
+**When a flow is sent.** htsim's `send_done` means acknowledged. A notification from the receiver would have cost the main job nothing, but
 comes too early and ignores lost acknowledgements. The real thing costs one test of a flag for each acknowledgement.
 
 **Order.** Spraying and retries reorder messages, and a wildcard that takes the wrong one can strand a later receive. Each GOAL send

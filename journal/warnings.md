@@ -4,7 +4,7 @@
 
 ## Utilisation
 
-A link's bytes were divided by the time of the last real event, which is often an idle retransmission timer. In
+A link's utilisation used to be its bytes divided by the time of the last real event, which is often an idle retransmission timer. In
 `examples/ai-cluster.toml` the busiest link was given as 17.2%, and as 0.17% with `retransmit_after = "50ms"`. It is 70.1% in both.
 
 A port fills its cache line exactly, so a second counter for the window did not fit. Three ways round that were considered, and only the last was built.

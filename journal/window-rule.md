@@ -13,8 +13,8 @@ Unless it says otherwise, a figure is from one run on a busy 32-core machine, so
 - **There is no trial while rounds are full,** so the main job's dense phase never speculates.
 - **A host finishes its window before it reports,** and repairs the rollbacks in it.
 
-There are 11 named numbers, four of them in two pairs, and a few halves and thirds. That is fewer than 18, but not the handful that we hoped for. What did shrink is the state: three kinds of trial, their defeats,
-warm-ups and corrections have become two records of speed.
+There are 11 named numbers, four of them in two pairs, and a few halves and thirds. That is fewer than 18, but not the handful that we hoped for. What did shrink is the state. There were three kinds of trial, each with its own
+history and corrections, and there are now two records of speed.
 
 ## Repair before reporting
 
@@ -33,7 +33,7 @@ The second row was the wrong guess. It looks sufficient, since GVT can't pass a 
 To stand in for 800 workers, we ran those eight with the rule's counts of events multiplied by 100, and with each round held up until they waited for about four fifths of the time.
 The default then took 76 rounds from 250 µs. [`WARPSIM_TIMELINE`](../docs/cluster.md) gives that count on a real cluster.
 
-`--delay-messages` holds up each of a host's own rounds that has mail, so it made repairs look dear: `rpc-chains` took 9.6 s with them and 5.3 s without.
+`--delay-messages` holds up each of a host's own rounds that has mail, so it made repairs look expensive: `rpc-chains` took 9.6 s with them and 5.3 s without.
 A host's only worker sends nothing to another while it repairs, so those rounds are not held. All others are, as before.
 
 ## What failed

@@ -27,7 +27,7 @@ That was already what a worker's death did.
 
 ## What it gave
 
-On 32 cores, in turn with the baseline, at `0c62328`. That commit has the [cheaper events](cheaper-events.md) too; the two were not timed apart.
+On 32 cores, in turn with the baseline `47b31c8`, at `0c62328`. That commit has the [cheaper events](cheaper-events.md) too; the two were not timed apart.
 
 | | baseline | `0c62328` |
 | --- | --- | --- |
