@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -101,3 +102,10 @@ def test_the_notebook_runs(design):
     # 8KiB holds only one packet, so a link idles for each credit's round trip.
     assert names["least"] == "16KiB"
     assert names["limit"]["load"] == pytest.approx(0.59, abs=0.02)
+
+
+def test_the_guides_examples_run(design):
+    guide = (ROOT / "docs/python.md").read_text().replace("examples/dragonfly.toml", str(design.path))
+    blocks = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
+    assert blocks
+    exec("\n".join(blocks), {})

@@ -1,4 +1,4 @@
-//! One self-contained page about some runs. `docs/results.md` says what it shows.
+//! One self-contained page about some runs. `docs/report.md` says what it shows.
 //!
 //! It knows only the files that runs leave, and no engine. The Rust here boils the tables down to a
 //! size that does not grow with the model, and the scripts in `web/` draw that.

@@ -1,8 +1,11 @@
-//! What a newcomer reads is true: the examples, the schemas, the reference and the tutorials.
+//! What a newcomer reads is true: the guides, the examples, the schemas, the reference and the tutorials.
 
+mod commands;
 mod examples;
 mod extension;
 mod imports;
+mod links;
+mod markdown;
 #[path = "../kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]
 mod program;

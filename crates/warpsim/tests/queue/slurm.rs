@@ -93,9 +93,9 @@ impl Slurm {
         assert!(output.status.success(), "{line}: {output:?}");
     }
 
-    /// Submits the script of docs/cluster.md with another command, and returns the job's number.
+    /// Submits the script of docs/cluster-guide.md with another command, and returns the job's number.
     pub fn submit(&self, options: &str, verb: &str, flags: &str) -> String {
-        let script = include_str!("../../../../docs/cluster.md").split_once("#!/bin/bash").unwrap().1;
+        let script = include_str!("../../../../docs/cluster-guide.md").split_once("#!/bin/bash").unwrap().1;
         let header = script.split_once("exec warpsim").unwrap().0;
         let command = format!("exec '{WARPSIM}' {verb} '{SCENARIO}' --out out --json --requeue {flags}");
         fs::write(self.workdir.path("job.sh"), format!("#!/bin/bash{header}{command}\n")).unwrap();

@@ -1,0 +1,27 @@
+# Documents that can't go stale
+
+**The problem.** We followed the guides as a new user would, with nothing but the program. The README's first command named an example
+that an installed program does not have. The help for `--checkpoint-every` gave a limit of 5 s, which had become a minute. No page listed
+the commands or the JSON lines, and the page on clusters mixed a first run with every corner case.
+
+## Where the examples live
+
+| option | what decided it |
+| --- | --- |
+| Tell users to keep a clone beside them | It fails for whoever got the program from `pip`, or from a colleague. |
+| Print one example by name | Every command in the guides and in the examples' comments would need a step before it. |
+| **`warpsim examples` writes the whole folder** | Chosen. Those commands then work unchanged, in a clone or out of one. It adds about 100 KB to the program, most of it the schema for editors. |
+
+## Keeping the guides true
+
+| option | what decided it |
+| --- | --- |
+| Check only that commands parse | It misses a figure that has changed. It is kept for commands that need a cluster, or take long. |
+| Generate the outputs into the pages, as `trycmd` can | The sentences around an output quote its figures, and would go stale in silence. Whole outputs are also long, and have wall times in them. Not built. |
+| **Run each guide's commands, and require the lines that it shows** | Chosen. A guide quotes only the lines that it discusses. Results do not depend on the machine, so they can be compared exactly. |
+
+Each guide is followed in an empty folder, so none can lean on another. The figures in its sentences and tables are not checked, but a
+changed output brings the author to the page.
+
+The command reference is the program's `--help`, pasted in by `scripts/schema`. Tables made from `clap`'s own description of the flags would look
+better, but need either a command that only this script uses, or a public type that only it needs.
