@@ -169,6 +169,14 @@ impl<M: Model> Context<'_, M> {
         self.effects.sends.push(Envelope { key, to: self.me, event });
     }
 
+    /// As [`Self::plan`], with a `number` below 2²⁶ that the LP uses only once. The event's key then does not depend on
+    /// what else the LP plans either. Those that are due at one time happen in the order of their numbers.
+    pub fn plan_numbered(&mut self, number: u32, delay: Time, event: M::Event) {
+        let key = self.key.numbered_successor(delay, self.me, number);
+        self.effects.quantum.needs_attention = true;
+        self.effects.sends.push(Envelope { key, to: self.me, event });
+    }
+
     /// Notes a measurement. It counts, by way of [`Model::tally`], only if this event is committed.
     #[inline(always)]
     pub fn observe(&mut self, observation: M::Observation) {

@@ -131,6 +131,12 @@ impl Key {
         self.follower(delay, sender, 0, (1 << COUNT_BITS) - 1 - count)
     }
 
+    /// The same for one that it plans under a number of its own choice. Those that are counted never get this low.
+    pub(crate) fn numbered_successor(self, delay: Time, sender: LpId, number: u32) -> Key {
+        assert!(number < 1 << (SEND_BITS - 1), "{number} is too large a number for a planned event");
+        self.follower(delay, sender, 0, 1 << SEND_BITS | u64::from(number))
+    }
+
     #[inline(always)]
     fn follower(self, delay: Time, sender: LpId, mut depth: u64, number: u64) -> Key {
         let time = self.time.saturating_add(delay.0);

@@ -25,7 +25,7 @@ use crate::{Network, Scenario, ethernet, round_trip, routing, topology, traffic}
 
 impl FromScenario for Network {
     const NAME: &'static str = "network";
-    const VERSION: u32 = 19;
+    const VERSION: u32 = 20;
     type Scenario = Scenario;
 
     fn build(given: Scenario, inputs: &mut dyn Inputs) -> Result<Self, Invalid> {
@@ -78,6 +78,7 @@ impl FromScenario for Network {
             host,
             traffic: Vec::new(),
             traffic_names: Vec::new(),
+            traffic_scopes: Vec::new(),
             traffic_awaits_acks: false,
             classes,
             priorities,
@@ -193,8 +194,9 @@ impl Network {
         };
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
             self.traffic_names.push(entry.name.clone());
-            self.traffic
-                .push((kind.build)(&keys, &mut traffic::Blueprint::new(Keys(path), entry, fabric, inputs))?);
+            let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
+            self.traffic.push((kind.build)(&keys, &mut blueprint)?);
+            self.traffic_scopes.push(blueprint.scope);
         }
         Ok(())
     }

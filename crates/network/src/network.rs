@@ -16,7 +16,7 @@ use crate::router::design::{Hello, RouterDesign};
 use crate::routing::Routing;
 use crate::servers::Servers;
 use crate::topology::Topology;
-use crate::traffic::AnyPattern;
+use crate::traffic::{AnyPattern, Scope};
 
 /// A network's design and its workload: all that stays the same during a run.
 pub struct Network {
@@ -36,6 +36,7 @@ pub struct Network {
     pub(crate) traffic: Vec<Box<dyn AnyPattern>>,
     /// What the scenario calls each of those, if anything.
     pub(crate) traffic_names: Vec<Option<String>>,
+    pub(crate) traffic_scopes: Vec<Scope>,
     /// Whether any of the patterns wants to hear of acknowledgements.
     pub(crate) traffic_awaits_acks: bool,
     pub(crate) recording: Recording,

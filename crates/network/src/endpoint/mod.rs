@@ -32,7 +32,7 @@ use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;
 use crate::report::{Delivery, Message, Observation};
 use crate::state::AnyState;
-use crate::traffic::Tally;
+use crate::traffic::{Tally, start_late};
 use crate::{Context, Network};
 
 /// Its port comes first, beside what the engine keeps for it, since a credit touches nothing else.
@@ -57,10 +57,13 @@ impl<N: AnyNic> Endpoint<N> {
         let (mut nic, mut chassis) = (N::new(id, network, cx), Chassis::if_needed(network));
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
-            Some((
-                entry,
-                pattern.start(&mut HostView { entry, nic: &mut nic, chassis: &mut chassis, network, cx })?,
-            ))
+            let role = match network.traffic_scopes[entry.index()].start {
+                Time::ZERO => {
+                    pattern.start(&mut HostView { entry, nic: &mut nic, chassis: &mut chassis, network, cx })
+                }
+                _ => start_late(entry, (id, nic.bandwidth(network)), network, cx),
+            };
+            Some((entry, role?))
         });
         let roles = roles.collect();
         Self {

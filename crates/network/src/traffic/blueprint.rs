@@ -30,6 +30,14 @@ pub struct Fabric<'a> {
     pub acknowledges: bool,
 }
 
+/// When a traffic entry begins, and where it runs.
+#[derive(PartialEq)]
+pub struct Scope {
+    pub start: Time,
+    /// Its `endpoints`, and then those that its other keys select.
+    selections: Vec<Members>,
+}
+
 /// One `[[traffic]]` entry, with what all kinds have in common already checked.
 pub struct Blueprint<'a> {
     /// For checking the values of the entry's keys.
@@ -44,12 +52,14 @@ pub struct Blueprint<'a> {
     pub inputs: &'a mut dyn Inputs,
     name: Option<String>,
     fabric: Fabric<'a>,
+    pub(crate) scope: Scope,
 }
 
 impl<'a> Blueprint<'a> {
     pub(crate) fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
         let Entry { name, start, members, random } = entry;
-        Self { keys, members, start, random, inputs, name, fabric }
+        let scope = Scope { start, selections: vec![members.clone()] };
+        Self { keys, members, start, random, inputs, name, fabric, scope }
     }
 
     /// What sentences call the entry: its `name`, or its number.
@@ -59,7 +69,10 @@ impl<'a> Blueprint<'a> {
 
     /// The endpoints that one of the pattern's own keys selects.
     pub fn selection(&mut self, key: &str, given: &Selection) -> Result<Members, Invalid> {
-        self.fabric.pool.select(given, Keys(&format!("{}.{key}", self.keys.0)), &mut self.random, self.inputs)
+        let path = format!("{}.{key}", self.keys.0);
+        let members = self.fabric.pool.select(given, Keys(&path), &mut self.random, self.inputs)?;
+        self.scope.selections.push(members.clone());
+        Ok(members)
     }
 
     pub(super) fn servers(&self) -> &'a Servers {

@@ -26,6 +26,12 @@ struct Listing {
     ranks: Vec<(EndpointId, u32)>,
 }
 
+impl PartialEq for Members {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
 impl Members {
     pub(super) fn evenly_spaced(first: u32, stride: u32, count: u32) -> Self {
         Self { count, ranking: Ranking::EvenlySpaced { first, stride: Divisor::new(stride) } }

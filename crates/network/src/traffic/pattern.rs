@@ -13,7 +13,8 @@ pub trait Pattern: Workload {
     /// How far one endpoint has got. Up to 32 bytes need no allocation.
     type State: State;
 
-    /// An endpoint's state at time zero, if it takes part. It may set timers.
+    /// An endpoint's state at time zero, if it takes part. It may set timers, but does nothing before the
+    /// entry's [`start`](super::Blueprint::start).
     fn start(&self, host: &mut dyn Host) -> Option<Self::State>;
 
     /// A timer that it set has gone off, or another endpoint has told it something.
