@@ -37,6 +37,7 @@ pub(crate) async fn serve(
                     written.map_or_else(|failure| Input::Failed(id.epoch, failure), |()| Input::Recorded(id)),
                 )
             }
+            (Action::Prune(_), _) if context.settings.keeps_checkpoints => None,
             (Action::Prune(retention), _) => {
                 for store in stores {
                     store.prune(&retention).await.unwrap_or_else(|error| context.notice(error));

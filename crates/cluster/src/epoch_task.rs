@@ -26,6 +26,10 @@ use crate::{Status, replication, results};
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
 
+/// How often a host that waits for the record of a kept checkpoint looks for it, and for how long.
+const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// On a network with a shorter round trip than this, compressing frames takes more time than it saves.
 const FAST_NETWORK: Duration = Duration::from_micros(100);
 
@@ -201,15 +205,22 @@ impl Work {
         self.subtasks.spawn(async move {
             let ((checkpoints, to_store), (endings, mut ended)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            let mut last_cut = Time::ZERO;
             let pass_on = move |marker, pieces, last_rows| match marker {
-                Marker::Checkpoint(checkpoint, pause) => _ = checkpoints.send((checkpoint, pause, pieces)),
+                Marker::Checkpoint(checkpoint, pause) => {
+                    last_cut = checkpoint.time;
+                    _ = checkpoints.send((checkpoint, pause, pieces));
+                }
                 Marker::Done(mut done) => {
                     done.0.rows.extend(&last_rows);
-                    _ = endings.send((*done, pieces));
+                    _ = endings.send((*done, pieces, last_cut));
                 }
             };
             let send_result = async {
-                let Some((worker_result, pieces)) = ended.recv().await else { return Ok(()) };
+                let Some((worker_result, pieces, last_cut)) = ended.recv().await else { return Ok(()) };
+                // Too few hosts may be left to record a checkpoint, and the result matters more.
+                _ = tokio::time::timeout(RECORD_TIMEOUT, await_kept_checkpoints(&context, &plan, last_cut))
+                    .await;
                 // Even a very short run prints its `started` line before its result, unless the disk hangs.
                 _ = tokio::time::timeout(timeout, is_reported.wait_for(|&is_made| is_made)).await;
                 results::send_to_leader(&context, &plan, worker_result, pieces).await
@@ -277,6 +288,19 @@ impl Drop for Work {
         _ = self.context.earlier_stats.lock().map(|mut earlier| earlier.append(workers.stats()));
         // Waiting for workers to die takes as long as freeing their memory.
         tokio::task::spawn_blocking(move || drop(workers));
+    }
+}
+
+/// The end of a run cuts short the storing of checkpoints. So where they are to be kept, a host holds back its result
+/// until the last is recorded. A run that stops at that one waits for it anyway.
+async fn await_kept_checkpoints(context: &Context, plan: &Plan, last_cut: Time) {
+    if context.settings.keeps_checkpoints
+        && last_cut > plan.start()
+        && Some(last_cut) != plan.stop(context.config.until)
+    {
+        while context.disk.commit(CheckpointId { time: last_cut, epoch: plan.epoch }).await.is_err() {
+            tokio::time::sleep(RECORD_POLL_INTERVAL).await;
+        }
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Settings {
     pub pause_point: Option<PausePoint>,
     /// Wall time between checkpoints. With none, it follows from their cost.
     pub checkpoint_every: Option<Duration>,
+    /// Whether old checkpoints stay, for what-ifs.
+    pub keeps_checkpoints: bool,
     /// When a worker is given up.
     pub limits: WatchdogLimits,
     /// The URL of a store that all hosts reach, in place of their own disks.
@@ -120,6 +122,7 @@ impl Settings {
             ("scenario", self.job.fingerprint()),
             ("hosts file", blake3::hash(format!("{hosts:?}").as_bytes()).to_string()),
             ("--until", format!("{:?}", self.options.until)),
+            ("--keep-checkpoints", format!("{:?}", (self.keeps_checkpoints, &self.options.cut_at))),
             ("--store", format!("{:?}", self.store)),
             ("--etcd", format!("{:?}", self.etcd)),
             ("--run-name", self.etcd_key.clone()),

@@ -138,7 +138,7 @@ impl fmt::Display for Digest {
 }
 
 #[inline(always)]
-fn hash<T: Hash>(envelope: &Envelope<T>) -> u128 {
+pub(crate) fn hash<T: Hash>(envelope: &Envelope<T>) -> u128 {
     let key = envelope.key.to_bits();
     let mut hasher = WideHasher { state: SALT, odd: None };
     hasher.mix([(key >> 64) as u64, key as u64]);

@@ -3,6 +3,7 @@
 //!
 //! - [`sequential`] is the reference, and [`check`] runs it while testing the model's handlers.
 //! - [`retrace`] runs it while someone watches every event.
+//! - [`what_if`] converts a checkpoint of one design for another.
 //! - [`partition`] deals the LPs out to hosts, workers and blocks.
 //! - [`worker`] shares a host's blocks out among its workers, round by round.
 //! - `block` is Time Warp: running ahead, rollback, suspension and fossil collection.
@@ -28,6 +29,7 @@ pub mod retrace;
 mod round;
 mod scaling;
 pub mod sequential;
+pub mod what_if;
 mod wire;
 pub mod worker;
 

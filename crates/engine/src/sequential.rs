@@ -6,11 +6,15 @@ use std::collections::BTreeMap;
 use warpsim_model::kernel::{Call, Effects, Envelope, Key, Rows};
 use warpsim_model::{Event, Impossible, LpId, Model, Time};
 
+use crate::block::shard::{Checkpoint, Damaged, OpenShard, Shard};
 use crate::execution::{Process, count_lps};
 use crate::fetch::fetch_ahead;
 use crate::lookahead::Lookaheads;
 use crate::panics::silence_model_panics;
 use crate::{Diagnostic, Ledger, Totals};
+
+/// About as many as a block of the parallel engine has, which unpacks every shard that it overlaps.
+const LPS_IN_A_SHARD: usize = 256;
 
 /// A sequential run.
 pub struct Sequential<'m, M: Model> {
@@ -46,10 +50,51 @@ pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Box<Diagno
 impl<'m, M: Model> Sequential<'m, M> {
     /// Starts every LP.
     pub fn new(model: &'m M) -> Self {
+        let mut run = Self::without_lps(model);
+        let start = |id| {
+            let call = &mut Call { model, effects: &mut run.effects, output: &mut run.ledger.output };
+            run.lps.push(Process::start(LpId(id), &run.lookaheads, call)?);
+            run.apply_effects();
+            Ok(())
+        };
+        run.failed_start = (0..count_lps(&model.layout())).try_for_each(start).err();
+        run
+    }
+
+    /// Goes on from a whole checkpoint.
+    pub fn resume(model: &'m M, checkpoint: &Checkpoint) -> Result<Self, Damaged> {
+        let (mut run, mut shards) = (Self::without_lps(model), Vec::from_iter(&checkpoint.shards));
+        shards.sort_by_key(|shard| (shard.lps.start, shard.lps.end));
+        for shard in shards {
+            if !shard.lps.is_empty() && shard.lps.start as usize != run.lps.len() {
+                break;
+            }
+            let OpenShard { processes, pending, ledger } = shard.open(checkpoint.time)?;
+            run.lps.extend(processes);
+            run.ledger.merge(ledger);
+            run.effects.sends = pending;
+            run.apply_effects();
+        }
+        let loaded = run.lps.len() as u32;
+        if loaded == count_lps(&model.layout()) { Ok(run) } else { Err(Damaged(loaded)) }
+    }
+
+    /// Saves a run that has [reached](Pause::Reached) `time`.
+    pub fn cut(&self, time: Time) -> Checkpoint {
+        let mut pending = vec![Vec::new(); self.lps.len().div_ceil(LPS_IN_A_SHARD)];
+        self.pending().for_each(|envelope| pending[envelope.to.index() / LPS_IN_A_SHARD].push(*envelope));
+        let parts = (0..).step_by(LPS_IN_A_SHARD).zip(self.lps.chunks(LPS_IN_A_SHARD)).zip(pending);
+        let shards = parts.map(|((first, lps), pending)| {
+            Shard::of_lps(first..first + lps.len() as u32, lps.iter(), pending)
+        });
+        Checkpoint { time, shards: shards.chain([Shard::of_ledger::<M>(&self.ledger, 0)]).collect() }
+    }
+
+    fn without_lps(model: &'m M) -> Self {
         silence_model_panics();
         let layout = model.layout();
         let lps = count_lps(&layout);
-        let mut run = Self {
+        Self {
             model,
             lps: Vec::with_capacity(lps as usize),
             failed_start: None,
@@ -63,15 +108,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             real_events_pending: 0,
             effects: Effects::new(lps),
             ledger: Ledger::default(),
-        };
-        let start = |id| {
-            let call = &mut Call { model, effects: &mut run.effects, output: &mut run.ledger.output };
-            run.lps.push(Process::start(LpId(id), &run.lookaheads, call)?);
-            run.apply_effects();
-            Ok(())
-        };
-        run.failed_start = (0..lps).try_for_each(start).err();
-        run
+        }
     }
 
     /// Makes events happen in order: those before `until`, and `budget` of them at most.

@@ -92,6 +92,7 @@
 // The derive names this crate as a model would.
 extern crate self as warpsim_model;
 
+mod change;
 mod context;
 mod credits;
 mod event;
@@ -112,6 +113,7 @@ mod statistics;
 mod table;
 mod units;
 
+pub use change::{Change, Divergence};
 pub use context::{Context, Link};
 pub use credits::{Credit, Credits};
 use event::{Envelope, Key};

@@ -6,7 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Context, Credits, Event, Impossible, LpId, Output, Portable, Statistics, Summary, Table, Time, Total,
+    Change, Context, Credits, Divergence, Event, Impossible, LpId, Output, Portable, Statistics, Summary,
+    Table, Time, Total,
 };
 
 /// A simulated system. The value itself is the design, which never changes during a run. Every
@@ -95,6 +96,21 @@ pub trait Model: Sized + Send + Sync + 'static {
     /// About when the run will end, if that can be known. Only the progress bar uses it.
     fn expected_end(&self) -> Option<Time> {
         None
+    }
+
+    /// About when most of its events will have happened. The checkpoints for what-ifs are spread over that time.
+    fn busy_until(&self) -> Option<Time> {
+        self.expected_end()
+    }
+
+    /// For what-ifs: how this design differs from an `old` one, whose scenario has other values for these `keys`. They are
+    /// spelt as for `--set`, and there is at least one. The error is for a change that acts from time zero.
+    fn change_from<'a>(
+        &'a self,
+        _old: &'a Self,
+        keys: &[String],
+    ) -> Result<Box<dyn Change<Self::Lp> + 'a>, Divergence> {
+        Err(Divergence::at_zero(&keys[0]))
     }
 
     /// About how many events the run has at least. It keeps the progress bar from filling early when an

@@ -1,5 +1,7 @@
 //! Random numbers that are the same on every machine.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Portable, Time};
@@ -13,9 +15,16 @@ pub const fn mix(mut x: u64) -> u64 {
 }
 
 /// A counter-based generator (SplitMix64): its whole state is one word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Portable)]
 pub struct Random {
     counter: u64,
+}
+
+/// The counter tells the reader of a diagnostic nothing, and a what-if may keep a copy of one that nothing is drawn from.
+impl fmt::Debug for Random {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Random")
+    }
 }
 
 impl Random {

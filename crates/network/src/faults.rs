@@ -79,6 +79,33 @@ impl Faults {
             .is_some_and(|outages| outages.iter().any(|outage| outage.contains(&time)))
     }
 
+    /// The first time at which a fault happens in one timetable and not in the other, or [`Time::MAX`].
+    pub fn first_difference(&self, other: &Self) -> Time {
+        let ports = self
+            .outages
+            .keys()
+            .chain(other.outages.keys())
+            .map(|&port| self.first_difference_at(other, port));
+        let events = self.events.symmetric_difference(&other.events).map(|&(_, time, _)| time);
+        ports.chain(events).min().unwrap_or(Time::MAX)
+    }
+
+    /// The LPs that have a fault, or are at either end of a link with one.
+    pub fn lps(&self) -> impl Iterator<Item = LpId> {
+        self.outages.keys().map(|&(lp, _)| lp).chain(self.events.iter().map(|&(lp, ..)| lp))
+    }
+
+    /// The first time at which a port is down in one timetable and up in the other, or [`Time::MAX`].
+    pub fn first_difference_at(&self, other: &Self, (lp, port): (LpId, PortId)) -> Time {
+        let outages =
+            [self, other].into_iter().filter_map(|faults| faults.outages.get(&(lp, port))).flatten();
+        let edges = outages.flat_map(|outage| [outage.start, outage.end]);
+        edges
+            .filter(|&time| self.is_down(lp, port, time) != other.is_down(lp, port, time))
+            .min()
+            .unwrap_or(Time::MAX)
+    }
+
     /// Each port that is ever down, and when.
     pub fn outages(&self) -> impl Iterator<Item = (LpId, PortId, &[Range<Time>])> {
         self.outages.iter().map(|(&(lp, port), outages)| (lp, port, &outages[..]))

@@ -13,8 +13,10 @@
 
 mod by_tier;
 mod capacity;
+mod change;
 pub mod congestion;
 mod design;
+mod device;
 mod divisor;
 mod endpoint;
 mod ethernet;

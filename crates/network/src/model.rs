@@ -1,11 +1,12 @@
 //! The model as the engines see it.
 
-use std::fmt;
+use warpsim_model::{
+    Change, Credits, Divergence, Impossible, LpId, Model, Output, Segment, Summary, Table, Time,
+};
 
-use serde::{Deserialize, Serialize};
-use warpsim_model::{Credits, Impossible, LpId, Model, Output, Portable, Segment, Summary, Table, Time};
-
-use crate::endpoint::{Endpoint, MultiQueueNic};
+use crate::change::Differences;
+use crate::device::Device;
+use crate::endpoint::Endpoint;
 use crate::ethernet::device;
 use crate::event::Event;
 use crate::placement::Node;
@@ -13,31 +14,6 @@ use crate::report::totals::{self, Tally, Totals};
 use crate::report::{Observation, ethernet, summary, tables};
 use crate::router::Router;
 use crate::{Context, Network};
-
-/// The state of one LP.
-#[derive(Serialize, Deserialize, Portable)]
-#[repr(u8)]
-pub enum Device {
-    Router(Router),
-    Endpoint(Endpoint),
-    Ethernet(device::Device),
-    /// An endpoint of a network with several planes or priority classes.
-    MultiQueue(Box<Endpoint<MultiQueueNic>>),
-}
-
-// An Ethernet device must not make the others' LPs larger.
-const _: () = assert!(size_of::<device::Device>() <= size_of::<Endpoint>());
-
-impl fmt::Debug for Device {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Router(router) => router.fmt(f),
-            Self::Endpoint(endpoint) => endpoint.fmt(f),
-            Self::Ethernet(device) => device.fmt(f),
-            Self::MultiQueue(endpoint) => endpoint.fmt(f),
-        }
-    }
-}
 
 impl Network {
     #[cold]
@@ -178,8 +154,20 @@ impl Model for Network {
     }
 
     fn expected_end(&self) -> Option<Time> {
-        let last = self.traffic.iter().map(|pattern| pattern.volume().end).max()?;
+        let last = self.busy_until()?;
         Some(if self.transport.reliable { last + self.transport.rto(0) } else { last })
+    }
+
+    fn busy_until(&self) -> Option<Time> {
+        self.traffic.iter().map(|pattern| pattern.volume().end).max()
+    }
+
+    fn change_from<'a>(
+        &'a self,
+        old: &'a Self,
+        keys: &[String],
+    ) -> Result<Box<dyn Change<Device> + 'a>, Divergence> {
+        Ok(Box::new(Differences::new(old, self, keys)?))
     }
 
     fn expected_events(&self) -> Option<u64> {

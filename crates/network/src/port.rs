@@ -7,7 +7,7 @@ use std::fmt;
 use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Credits, Impossible, Link, Portable, Time, impossible};
+use warpsim_model::{Credits, Impossible, Link, LpId, Portable, Time, impossible};
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
@@ -103,6 +103,12 @@ pub struct Slot {
     latency: Time,
 }
 
+/// How far ahead the link to some LP's port is booked.
+pub struct Booking {
+    pub far_end: (LpId, PortId),
+    pub until: Time,
+}
+
 /// What a port keeps that few packets touch.
 #[derive(
     Clone,
@@ -130,8 +136,19 @@ const _: () = assert!(size_of::<Port>() == 64);
 
 impl Port {
     pub fn new(network: &Network, far: Far, peer: Link, peer_port: PortId, link: LinkKind) -> Self {
-        let fragile = network.links.given.loss > 0.0 || network.faults.ever_down(peer.lp(), peer_port);
-        Self { far, peer, peer_port, link, fragile, ..Self::default() }
+        let mut port = Self { far, peer, peer_port, link, ..Self::default() };
+        port.refit(network);
+        port
+    }
+
+    /// Fits it to a network's faults, and returns how far it is booked. A port that is not wired has no need.
+    pub fn refit(&mut self, network: &Network) -> Option<Booking> {
+        let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
+        self.fragile = network.links.given.loss > 0.0 || network.faults.ever_down(lp, port);
+        if self.fragile {
+            self.uneventful_wait = 0;
+        }
+        Some(Booking { far_end: (lp, port), until: self.free_at })
     }
 
     /// The next free stretch of the link, for a packet of so many `bytes`.

@@ -23,6 +23,13 @@ pub use sorter::{SortedTable, Sorter};
 /// Rows are packed into a piece once they have this many cells, which take 32 MiB.
 pub const CELLS_IN_A_PIECE: usize = 4 << 20;
 
+/// The same piece for a model that has so many tables. Those that it gains or loses, at the end, have no rows.
+pub fn with_tables(piece: &[u8], tables: usize) -> std::io::Result<Vec<u8>> {
+    let mut runs: Vec<ByteBuf> = postcard::from_bytes(piece).map_err(|_| block::damaged())?;
+    runs.resize(tables, ByteBuf::new());
+    Ok(postcard::to_stdvec(&runs).expect("bytes can be serialised"))
+}
+
 /// Sorts and compresses some rows of these tables into a piece.
 pub fn pack(tables: &[Table], rows: &Rows) -> Vec<u8> {
     let sorted_run = |(id, table): (usize, &Table)| {

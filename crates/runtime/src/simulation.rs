@@ -8,10 +8,11 @@ use warpsim_engine::check::{Checker, Failure};
 use warpsim_engine::current_event::Call;
 use warpsim_engine::retrace::{self, OnProgress, PastEvent};
 use warpsim_engine::sequential::{Pause, Sequential};
-use warpsim_engine::worker::Shard;
+use warpsim_engine::what_if::{self, Converter};
+use warpsim_engine::worker::{Checkpoint, Damaged, Shard};
 use warpsim_engine::{Diagnostic, Ledger, Scaling, Totals, catch_hook_panics, count_lps};
 use warpsim_model::kernel::{Rows, Shares, TableSize};
-use warpsim_model::{Model, Segment, Statistics, Summary, Table, TableId, Time};
+use warpsim_model::{Divergence, Model, Segment, Statistics, Summary, Table, TableId, Time};
 
 use crate::Template;
 use crate::shared::SharedHeap;
@@ -23,6 +24,9 @@ pub trait Simulation: Any + Send + Sync {
 
     /// See [`Model::expected_end`].
     fn expected_end(&self) -> Option<Time>;
+
+    /// See [`Model::busy_until`].
+    fn busy_until(&self) -> Option<Time>;
 
     /// See [`Model::tables`].
     fn tables(&self) -> Vec<Table>;
@@ -37,6 +41,16 @@ pub trait Simulation: Any + Send + Sync {
 
     /// Starts a sequential run, in the check mode if `checked`.
     fn replay(&self, checked: bool) -> Box<dyn Replay + '_>;
+
+    /// Goes on sequentially from a whole checkpoint.
+    fn resume(&self, checkpoint: &Checkpoint) -> Result<Box<dyn Replay + '_>, Damaged>;
+
+    /// See [`what_if::converter`]. The `old` design is of the same model.
+    fn converter<'a>(
+        &'a self,
+        old: &'a dyn Simulation,
+        keys: &[String],
+    ) -> Result<Box<dyn Converter + 'a>, Divergence>;
 
     /// See [`retrace::events_before`].
     fn events_before(&self, bug: &Diagnostic, progress: OnProgress) -> Option<Vec<PastEvent>>;
@@ -67,6 +81,9 @@ pub trait Replay {
 
     /// The events that have happened so far.
     fn totals(&self) -> Totals;
+
+    /// See [`Sequential::cut`].
+    fn cut(&self, time: Time) -> Checkpoint;
 
     /// See [`Sequential::take_rows`].
     fn take_rows(&mut self) -> Rows;
@@ -122,6 +139,10 @@ impl<M: Model> Simulation for M {
         Model::expected_end(self)
     }
 
+    fn busy_until(&self) -> Option<Time> {
+        Model::busy_until(self)
+    }
+
     fn tables(&self) -> Vec<Table> {
         Model::tables(self)
     }
@@ -139,6 +160,19 @@ impl<M: Model> Simulation for M {
         let checker = Checker::new(self).watch_memory(SharedHeap::private_frees);
         let run = heap.within(0, || Sequential::new(self));
         Box::new(Reference { model: self, run, checker: Some((checker, heap)) })
+    }
+
+    fn resume(&self, checkpoint: &Checkpoint) -> Result<Box<dyn Replay + '_>, Damaged> {
+        Ok(Box::new(Reference { model: self, run: Sequential::resume(self, checkpoint)?, checker: None }))
+    }
+
+    fn converter<'a>(
+        &'a self,
+        old: &'a dyn Simulation,
+        keys: &[String],
+    ) -> Result<Box<dyn Converter + 'a>, Divergence> {
+        let old = (old as &dyn Any).downcast_ref().ok_or_else(|| Divergence::at_zero("model"))?;
+        what_if::converter(old, self, keys)
     }
 
     fn events_before(&self, bug: &Diagnostic, progress: OnProgress) -> Option<Vec<PastEvent>> {
@@ -204,6 +238,10 @@ impl<M: Model> Replay for Reference<'_, M> {
 
     fn totals(&self) -> Totals {
         self.run.totals()
+    }
+
+    fn cut(&self, time: Time) -> Checkpoint {
+        self.run.cut(time)
     }
 
     fn take_rows(&mut self) -> Rows {

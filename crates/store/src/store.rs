@@ -113,6 +113,20 @@ impl Store {
         Ok(())
     }
 
+    /// Gives another folder on the same disk all the files of one, the commit records last.
+    pub fn link_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
+        make_folder_with(into, &name::FOLDERS)?;
+        for part in name::FOLDERS {
+            for entry in fs::read_dir(from.join(part))?.flatten() {
+                let link = into.join(part).join(entry.file_name());
+                fs::hard_link(entry.path(), &link)
+                    .or_else(|error| if link.exists() { Ok(()) } else { Err(error) })?;
+            }
+            fs::File::open(into.join(part))?.sync_all()?;
+        }
+        Ok(())
+    }
+
     /// Writes a file, and returns once it is synced.
     pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
         self.write(&name::of_file(file.id()), file.bytes().clone()).await?;

@@ -14,6 +14,7 @@ use warpsim_runtime::{PausePoint, WatchdogLimits};
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
+use crate::kept_checkpoints;
 use crate::scenario::{Scenario, Source};
 
 const HANDLER_LIMIT: &str = "10s";
@@ -22,6 +23,11 @@ const HANDLER_LIMIT: &str = "10s";
 pub(crate) struct Run {
     #[command(flatten)]
     pub work: Work,
+
+    /// A what-if: start from the latest checkpoint of the run in DIR that the scenario's differences can't have
+    /// affected. The result is that of a run from zero
+    #[arg(long, value_name = "DIR", conflicts_with = "check_handlers")]
+    pub from: Option<PathBuf>,
 
     /// Run the reference: one process, one queue, no speculation
     #[arg(long)]
@@ -124,6 +130,14 @@ pub(crate) struct Work {
     #[arg(long, value_name = "WALL", value_parser = wall_time)]
     pub checkpoint_every: Option<Duration>,
 
+    /// Keep every checkpoint, for --from and `explain`, and take ten more in the course of the traffic
+    #[arg(long)]
+    pub keep_checkpoints: bool,
+
+    /// Take those at these virtual times instead, such as 35us,90us
+    #[arg(long, value_name = "TIME,...", value_delimiter = ',', requires = "keep_checkpoints")]
+    pub checkpoint_at: Vec<Time>,
+
     /// The processor time after which one call of a handler counts as endless, and stops the run
     #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time)]
     pub handler_limit: Duration,
@@ -177,6 +191,14 @@ impl Work {
         Display::new(self.json, Forecast::new(&*scenario.simulation, self.until))
     }
 
+    /// The virtual times at which checkpoints are taken to be kept.
+    pub fn checkpoint_times(&self, scenario: &Scenario) -> Vec<Time> {
+        match self.keep_checkpoints && self.checkpoint_at.is_empty() {
+            true => kept_checkpoints::times(&*scenario.simulation),
+            false => self.checkpoint_at.clone(),
+        }
+    }
+
     /// Paths are made absolute, since a host on another machine starts in another folder.
     pub fn settings(&self, scenario: &Scenario, default_name: &str) -> Result<Settings, Failure> {
         let name = self.run_name.as_deref().unwrap_or(default_name).trim_matches('/');
@@ -190,7 +212,13 @@ impl Work {
             out: path::absolute(self.out()).while_("finding --out")?,
             workers: self.workers,
             cores: Vec::new(),
-            options: Options { optimism, memory, until, ..Options::default() },
+            options: Options {
+                optimism,
+                memory,
+                until,
+                cut_at: self.checkpoint_times(scenario),
+                ..Options::default()
+            },
             delay: self.delay_messages,
             pause_point: self
                 .leash
@@ -200,6 +228,7 @@ impl Work {
                 .while_("finding --leash")?
                 .map(PausePoint),
             checkpoint_every: self.checkpoint_every,
+            keeps_checkpoints: self.keep_checkpoints,
             limits: WatchdogLimits { handler: self.handler_limit, pause: self.pause_limit },
             store: self.store.as_ref().map(locate).transpose().while_("finding --store")?,
             etcd: self.etcd.clone(),

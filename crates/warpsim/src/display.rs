@@ -107,6 +107,21 @@ impl Display {
         self.print_json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
     }
 
+    /// Tells at which time a what-if starts from the run in `parent`, and why at no later checkpoint of it.
+    pub fn branched(&self, parent: &Path, time: Time, why_not_later: Option<&str>) {
+        let from = parent.to_string_lossy();
+        self.print_json(
+            &json!({ "type": "branched", "from": from, "time_ps": time.0, "reason": why_not_later }),
+        );
+        match why_not_later {
+            Some(why) if time == Time::ZERO => {
+                self.warn(&format!("The run starts from zero, because {why}."))
+            }
+            Some(why) => self.note(&format!("The run starts at {time}, and no later, because {why}.")),
+            None => self.note(&format!("The run starts at {time}, the last checkpoint in {from}.")),
+        }
+    }
+
     fn moving(&self, reason: Move) {
         let (line, text) = match reason {
             Move::Evict(host, why) => (

@@ -10,6 +10,7 @@ mod explain;
 mod failure;
 mod forecast;
 mod host;
+mod kept_checkpoints;
 mod launch;
 mod outcome;
 mod partial;
@@ -24,6 +25,7 @@ mod slurm;
 mod sweep;
 mod tables;
 mod verify;
+mod what_if;
 mod worker_time;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

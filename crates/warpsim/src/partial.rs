@@ -35,7 +35,7 @@ impl Part {
     /// Also returns the rows that the file's LPs add to the tables.
     pub fn new(file: &DataFile, simulation: &dyn Simulation) -> io::Result<(Self, Rows)> {
         let FileId::Checkpoint(id) = file.id() else { return Err(io::Error::other("it is no checkpoint")) };
-        let shards = file.shards(std::slice::from_ref(&(0..u32::MAX))).map_err(io::Error::other)?;
+        let shards = crate::what_if::all_shards(file).map_err(io::Error::other)?;
         let (ledger, rows) = simulation.partial_ledger(&shards, id.checkpoint.time)?;
         Ok((Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, ledger: ledger.into() }, rows))
     }

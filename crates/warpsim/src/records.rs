@@ -8,6 +8,7 @@ use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceRange};
 use warpsim_cluster::Folder;
 use warpsim_engine::Totals;
 use warpsim_model::Time;
+use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
 use warpsim_store::{DataFile, Error, FileId, Store};
 
@@ -85,6 +86,37 @@ impl Stores {
         let store =
             Store::folder(&folder.path().join(job.fingerprint())).while_("opening the checkpoints")?;
         Ok(Self { stores: vec![store], runtime: runtime()? })
+    }
+
+    /// The one that a run's first host will look in. It is made if need be.
+    pub fn for_writing(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+        let store = match shared {
+            Some(url) => Store::shared(url, &job.fingerprint()),
+            None => Store::folder(&Folder::of(out, HostId(0)).join(job.fingerprint())),
+        };
+        Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
+    }
+
+    /// These and some more.
+    pub fn and(mut self, more: Self) -> Self {
+        self.stores.extend(more.stores);
+        self
+    }
+
+    pub fn put(&self, file: &DataFile) -> Result<(), Error> {
+        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.put(file)))
+    }
+
+    pub fn record(&self, commit: &Commit) -> Result<(), Error> {
+        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.record(commit)))
+    }
+
+    /// The checkpoints of which they have the record and list every file, the earliest first.
+    pub fn whole_checkpoints(&self) -> Vec<(Commit, Vec<CheckpointFileId>)> {
+        let files = Vec::from_iter(self.listing());
+        let checkpoints = files.chunk_by(|one, other| one.checkpoint == other.checkpoint);
+        let whole = checkpoints.filter(|files| files.len() == files[0].of as usize);
+        whole.filter_map(|files| Some((self.commit(files[0].checkpoint).ok()?, files.to_vec()))).collect()
     }
 
     /// The latest checkpoint that any of them has a record of. Of several at one time, it is the one with most files.

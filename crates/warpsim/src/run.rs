@@ -6,11 +6,14 @@ use warpsim_cluster::{Folder, Place, Publication, Settings};
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
+use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::preemption::{StopSignals, explain_interrupt};
+use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
+use crate::what_if::Parent;
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
@@ -58,6 +61,10 @@ fn run_in_folder(
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (work.out(), fleet.as_ref().is_none_or(Fleet::is_local));
+    let parent = arguments.from.as_deref().map(|from| Parent::open(from, work.store.as_deref())).transpose();
+    // A what-if that has begun can do without its parent.
+    let parent = parent
+        .or_else(|failure| if directory::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
     let _lock = directory::lock(&out, exclusive)?;
     directory::claim(&out, &scenario.job)?;
     if exclusive {
@@ -65,11 +72,12 @@ fn run_in_folder(
     }
 
     let mut display = work.display(&scenario);
+    let branch = |display: &Display| {
+        parent?.branch((&scenario.job, &*scenario.simulation), work.until, models, display)
+    };
     if arguments.is_sequential() {
-        explain_interrupt(
-            "Stopped. A sequential run takes no checkpoints, so it starts from zero next time.",
-        )?;
-        return sequential::run(arguments, &scenario, &mut display, launch);
+        explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
+        return sequential::run(arguments, &scenario, branch(&display), &mut display, launch);
     }
     if Publication::is_in(&out) {
         display.found_finished();
@@ -77,6 +85,15 @@ fn run_in_folder(
     }
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..work.settings(&scenario, &full_path.to_string_lossy())? };
+    let has_no_commit = || {
+        Stores::of_run(&out, &scenario.job, settings.store.as_deref()).map(|own| own.last_commit().is_none())
+    };
+    if arguments.from.is_some()
+        && has_no_commit()?
+        && let Some(branch) = branch(&display)
+    {
+        branch.install(&settings, fleet.as_ref().map_or(1, Fleet::count_hosts))?;
+    }
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {

@@ -1,23 +1,26 @@
 //! `warpsim run --sequential`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::Publication;
+use warpsim_cluster::{Publication, Status};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
 use warpsim_model::Time;
-use warpsim_recovery::HostId;
+use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
 use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
+use crate::kept_checkpoints::Keeper;
 use crate::publish::{self, RunMetrics};
 use crate::scenario::Scenario;
+use crate::what_if::Branch;
 use crate::{arguments, partial};
 
 /// How many events a sequential run lets happen between two looks at the progress bar.
@@ -26,6 +29,7 @@ pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
 pub(crate) fn run(
     arguments: &arguments::Run,
     scenario: &Scenario,
+    branch: Option<Branch>,
     display: &mut Display,
     launch: Instant,
 ) -> Result<(), Failure> {
@@ -33,17 +37,49 @@ pub(crate) fn run(
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
     let (out, until) = (arguments.work.out(), arguments.work.until.unwrap_or(Time::MAX));
-    let mut replay = scenario.simulation.replay(arguments.check_handlers);
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
+    let keeper =
+        arguments.work.keep_checkpoints.then(|| Keeper::new(&out, &scenario.job, &*scenario.simulation));
+    let mut keeper = keeper.transpose()?;
+    let (mut replay, start) = match branch {
+        Some(branch) => {
+            for piece in branch.pieces() {
+                let piece = piece?;
+                rows.add_piece(piece.rows().while_(&storing)?).while_(&storing)?;
+                keeper
+                    .iter_mut()
+                    .try_for_each(|keeper| keeper.inherit(&piece, &branch.commit))
+                    .while_(&storing)?;
+            }
+            display.show(Status::Announcement(Announcement::Resumed(branch.commit.time())));
+            (
+                scenario.simulation.resume(&branch.checkpoint()?).while_("loading the checkpoint")?,
+                branch.commit.time(),
+            )
+        }
+        None => (scenario.simulation.replay(arguments.check_handlers), Time::ZERO),
+    };
+    let inherited_events = replay.totals().events();
+    let mut cuts = BTreeSet::from_iter(arguments.work.checkpoint_times(scenario));
+    cuts.retain(|&cut| start < cut && cut < until);
     loop {
-        let pause = replay.run(until, EVENTS_PER_UPDATE);
-        rows.add_rows(&replay.take_rows()).while_(&storing)?;
-        let processed = replay.totals().events();
+        let stop = cuts.first().copied().unwrap_or(until);
+        let (pause, new_rows) = (replay.run(stop, EVENTS_PER_UPDATE), replay.take_rows());
+        rows.add_rows(&new_rows).while_(&storing)?;
+        if let Some(keeper) = &mut keeper {
+            keeper.add_rows(&new_rows).while_(&storing)?;
+            if matches!(pause, Ok(Pause::Reached)) {
+                keeper.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
+            }
+        }
+        let committed = replay.totals().events();
+        let processed = committed - inherited_events;
         match pause {
             Ok(Pause::BudgetSpent(time)) => {
-                display.progress(Progress { time, committed: processed, processed, rolled_back: 0 });
+                display.progress(Progress { time, committed, processed, rolled_back: 0 })
             }
+            Ok(Pause::Reached) if cuts.remove(&stop) => display.commit(stop, replay.totals()),
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 display.commit(until, totals);

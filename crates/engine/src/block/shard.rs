@@ -37,10 +37,17 @@ pub struct Shard {
 /// Shards that do not hold what a worker needs.
 #[derive(Debug, thiserror::Error)]
 #[error("the checkpoint is damaged or incomplete at LP {0}")]
-pub struct Damaged(u32);
+pub struct Damaged(pub(crate) u32);
 
 /// What a shard's bytes hold. The pending events are [batches](wire), which take half the room that serde would.
 type Contents<'b, M> = (Vec<Process<M>>, &'b [u8], Option<Output<<M as Model>::Statistics>>);
+
+/// What a shard holds.
+pub(crate) struct OpenShard<M: Model> {
+    pub processes: Vec<Process<M>>,
+    pub pending: Vec<Envelope<M::Event>>,
+    pub ledger: Ledger<M::Statistics>,
+}
 
 impl Shard {
     /// Whether those who run `lps` need it.
@@ -57,6 +64,35 @@ impl Shard {
         Ok(ledger)
     }
 
+    /// The shard of some LPs, and the events that are pending at them.
+    pub(crate) fn of_lps<'a, M: Model>(
+        lps: Range<u32>,
+        processes: impl Iterator<Item = &'a Process<M>>,
+        pending: Vec<Envelope<M::Event>>,
+    ) -> Self {
+        let (processes, mut bytes) = (Vec::from_iter(processes), Vec::new());
+        hook("a state's or an event's `Serialize`", || {
+            wire::append(&(processes, Bytes::new(&encode(pending)), None::<()>), &mut bytes)
+        });
+        Self { lps, totals: Totals::default(), bytes }
+    }
+
+    /// Reads a shard of the checkpoint at `time`.
+    pub(crate) fn open<M: Model>(&self, time: Time) -> Result<OpenShard<M>, Damaged> {
+        let read = || {
+            let (processes, pending, output): Contents<M> = postcard::from_bytes(&self.bytes).ok()?;
+            let pending = decode(pending)?;
+            let belongs =
+                |envelope: &Envelope<_>| self.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
+            let is_whole = self.lps.start <= self.lps.end
+                && processes.len() == self.lps.len()
+                && pending.iter().all(belongs);
+            let ledger = Ledger { totals: self.totals, output: output.unwrap_or_default(), failure: None };
+            is_whole.then_some(OpenShard { processes, pending, ledger })
+        };
+        attempt(read).ok_or(Damaged(self.lps.start))
+    }
+
     /// A part of the ledger, to be loaded with the LP `beside`.
     pub(crate) fn of_ledger<M: Model>(ledger: &Ledger<M::Statistics>, beside: u32) -> Self {
         let (none, mut bytes): (&[()], _) = (&[], Vec::new());
@@ -71,12 +107,7 @@ impl<M: Model> Turn<'_, M> {
         self.commit_before(Key::at(time));
         let block = &*self.block;
         assert!(block.history.is_empty(), "a cut was taken with events uncommitted");
-        let processes = Vec::from_iter(block.lps.iter().map(|lp| &lp.process));
-        let (pending, mut bytes) = (block.calendar.events(), Vec::new());
-        hook("a state's or an event's `Serialize`", || {
-            wire::append(&(processes, Bytes::new(&encode(pending)), None::<()>), &mut bytes)
-        });
-        Shard { lps: block.ids.clone(), totals: Totals::default(), bytes }
+        Shard::of_lps(block.ids.clone(), block.lps.iter().map(|lp| &lp.process), block.calendar.events())
     }
 
     /// Loads the block from a checkpoint that has at least the shards that overlap it.
@@ -98,23 +129,13 @@ impl<M: Model> Turn<'_, M> {
 
     fn load(&mut self, shard: &Shard, time: Time) -> Option<()> {
         let mine = self.block.ids.clone();
-        let (processes, pending, output): Contents<M> = postcard::from_bytes(&shard.bytes).ok()?;
-        let pending = decode(pending)?;
-        let belongs =
-            |envelope: &Envelope<_>| shard.lps.contains(&envelope.to.0) && envelope.key.time() >= time;
-        if shard.lps.start > shard.lps.end
-            || processes.len() != shard.lps.len()
-            || !pending.iter().all(belongs)
-        {
-            return None;
-        }
+        let OpenShard { processes, pending, ledger } = shard.open::<M>(time).ok()?;
         let processes = shard.lps.clone().zip(processes).filter(|(id, _)| mine.contains(id));
         self.block.lps.extend(processes.map(|(_, process)| Lp::new(process)));
         self.worker.effects.sends.extend(pending.iter().filter(|envelope| mine.contains(&envelope.to.0)));
         self.commit_sends();
         if mine.contains(&shard.lps.start) {
-            let output = output.unwrap_or_default();
-            self.worker.ledger.merge(Ledger { totals: shard.totals, output, failure: None });
+            self.worker.ledger.merge(ledger);
         }
         Some(())
     }

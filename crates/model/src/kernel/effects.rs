@@ -62,6 +62,24 @@ impl Counters {
         cause.planned_successor(delay, sender, (self.planned - 1).into())
     }
 
+    /// Makes these the counters of an LP that started with `new` ones in place of the `old`. It returns false if that
+    /// would have changed the random numbers that it has drawn since, or the keys of the events that it has sent.
+    pub fn rebase(&mut self, old: &Self, new: &Self) -> bool {
+        fn rebase<T: Copy + PartialEq>(now: &mut T, old: T, new: T) -> bool {
+            let is_unused = *now == old;
+            *now = if is_unused { new } else { *now };
+            is_unused || old == new
+        }
+        rebase(&mut self.random, old.random, new.random)
+            && rebase(&mut self.issued, old.issued, new.issued)
+            && rebase(&mut self.planned, old.planned, new.planned)
+    }
+
+    /// Whether the LP has drawn as many random numbers as with the `other` counters.
+    pub fn has_drawn_as(&self, other: &Self) -> bool {
+        self.random == other.random
+    }
+
     /// How many events the LP has sent. The count wraps round.
     pub fn sent(&self) -> u32 {
         self.issued as u32

@@ -32,7 +32,7 @@ use crate::ids::{EndpointId, EntryId};
 use crate::packet::Packet;
 use crate::report::{Delivery, Message, Observation};
 use crate::state::AnyState;
-use crate::traffic::{Tally, start_late};
+use crate::traffic::{Tally, start_entry};
 use crate::{Context, Network};
 
 /// Its port comes first, beside what the engine keeps for it, since a credit touches nothing else.
@@ -42,7 +42,7 @@ pub struct Endpoint<N = Nic> {
     pub nic: N,
     inbox: Inbox,
     /// Its part in each of the traffic entries that it has one in, in their order.
-    roles: Box<[(EntryId, AnyState)]>,
+    pub roles: Box<[(EntryId, AnyState)]>,
     pub chassis: Option<Box<Chassis>>,
     pub messages_received: u64,
     /// Payload.
@@ -57,13 +57,9 @@ impl<N: AnyNic> Endpoint<N> {
         let (mut nic, mut chassis) = (N::new(id, network, cx), Chassis::if_needed(network));
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
-            let role = match network.traffic_scopes[entry.index()].start {
-                Time::ZERO => {
-                    pattern.start(&mut HostView { entry, nic: &mut nic, chassis: &mut chassis, network, cx })
-                }
-                _ => start_late(entry, (id, nic.bandwidth(network)), network, cx),
-            };
-            Some((entry, role?))
+            start_entry(entry, (id, nic.bandwidth(network)), network, cx, |cx| {
+                pattern.start(&mut HostView { entry, nic: &mut nic, chassis: &mut chassis, network, cx })
+            })
         });
         let roles = roles.collect();
         Self {

@@ -71,6 +71,10 @@ enum Attempt {
 }
 
 impl MultiQueueNic {
+    pub fn ports_mut(&mut self) -> &mut [Port] {
+        &mut self.uplinks.ports.all
+    }
+
     #[inline(never)]
     pub fn credits(&mut self, port: u16) -> Option<&mut Credits> {
         self.uplinks.ports.all.get_mut(usize::from(port)).map(|port| &mut port.credits)

@@ -13,7 +13,7 @@ use super::frame::{Frame, Signal};
 use crate::event::Event;
 use crate::ids::PortId;
 use crate::link::LinkKind;
-use crate::port::Far;
+use crate::port::{Booking, Far};
 use crate::report::{DropSite, Observation, Transmission};
 use crate::router::hello::Greeted;
 use crate::{Context, Network};
@@ -72,8 +72,16 @@ pub struct PortCounters {
 
 impl Port {
     pub fn new(network: &Network, far: Far, peer: Link, peer_port: PortId, link: LinkKind) -> Self {
-        let fragile = network.links.given.loss > 0.0 || network.faults.ever_down(peer.lp(), peer_port);
-        Self { far, peer, peer_port, link, fragile, ..Self::default() }
+        let mut port = Self { far, peer, peer_port, link, ..Self::default() };
+        port.refit(network);
+        port
+    }
+
+    /// Fits it to a network's faults, and returns how far it is booked. A port that is not wired has no need.
+    pub fn refit(&mut self, network: &Network) -> Option<Booking> {
+        let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
+        self.fragile = network.links.given.loss > 0.0 || network.faults.ever_down(lp, port);
+        Some(Booking { far_end: (lp, port), until: self.free_at })
     }
 
     #[inline(always)]

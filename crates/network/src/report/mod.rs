@@ -68,6 +68,14 @@ impl Recording {
         })
     }
 
+    /// The first time that falls in another quarter of a traffic entry than in `other`, or [`Time::MAX`].
+    pub fn first_difference_in_quarters(&self, other: &Self, entry: usize) -> Time {
+        let [own, other] =
+            [self, other].map(|recording| recording.quarters.get(entry).copied().unwrap_or_default());
+        let edges = own.edges.into_iter().chain(other.edges);
+        edges.filter(|&time| own.containing(time) != other.containing(time)).min().unwrap_or(Time::MAX)
+    }
+
     /// Works out what depends on the traffic, once that is built.
     pub fn fit_to(&mut self, traffic: &[Box<dyn AnyPattern>], names: &[Option<String>]) {
         // A column's words must last as long as the program, which builds few models.

@@ -74,6 +74,12 @@ impl Window {
         self.from() <= time && time < self.end()
     }
 
+    /// The first time that is an edge of one window and not the same edge of the other, or [`Time::MAX`].
+    pub fn first_difference(self, other: Self) -> Time {
+        let edges = self.edges.into_iter().zip(other.edges).find(|(own, other)| own != other);
+        edges.map_or(Time::MAX, |(own, other)| own.min(other))
+    }
+
     pub fn length(self, last_delivery: Time) -> Time {
         self.to().unwrap_or(last_delivery).saturating_sub(self.from())
     }

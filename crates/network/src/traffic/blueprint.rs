@@ -34,6 +34,8 @@ pub struct Fabric<'a> {
 #[derive(PartialEq)]
 pub struct Scope {
     pub start: Time,
+    /// That of what it draws at time zero, unless those are the endpoints' own random numbers.
+    pub seed: Option<u64>,
     /// Its `endpoints`, and then those that its other keys select.
     selections: Vec<Members>,
 }
@@ -57,8 +59,8 @@ pub struct Blueprint<'a> {
 
 impl<'a> Blueprint<'a> {
     pub(crate) fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
-        let Entry { name, start, members, random } = entry;
-        let scope = Scope { start, selections: vec![members.clone()] };
+        let Entry { name, start, members, random, seed } = entry;
+        let scope = Scope { start, seed, selections: vec![members.clone()] };
         Self { keys, members, start, random, inputs, name, fabric, scope }
     }
 

@@ -28,6 +28,10 @@ pub struct EntryKeys {
     /// Its priority class, from 0 to 7. A higher one goes first, and has queues and buffers of its own. Default: `0`.
     #[serde(default)]
     pub class: u64,
+    /// With any number here, what the entry draws before it begins (its endpoints, partners and first gaps) comes from
+    /// random numbers of its own, which the scenario's `seed` still varies. Adding it then leaves earlier traffic as it
+    /// was, so that `--from` can start late. Default: none.
+    seed: Option<u64>,
 }
 
 pub struct Entry {
@@ -35,6 +39,8 @@ pub struct Entry {
     pub(super) start: Time,
     pub(super) members: Members,
     pub(super) random: Random,
+    /// See [`Scope::seed`](super::Scope::seed).
+    pub(super) seed: Option<u64>,
 }
 
 /// Checks the entries' common keys. The pool that it returns knows which endpoints they have taken.
@@ -56,11 +62,12 @@ pub fn settle<'a>(
         if let Some(name) = name {
             check_name(name, &given[..number], Keys(&path))?;
         }
-        let mut random = Random::new(seed, STREAMS + number as u64);
+        let own_seed = given[number].seed.map(|own| Random::new(seed, own).bits());
+        let mut random = Random::new(own_seed.unwrap_or(seed), STREAMS + number as u64);
         let members = pool.select(endpoints, Keys(&format!("{path}.endpoints")), &mut random, inputs)?;
         pool.take(&members);
         let start = Keys(&path).delay("start", *start)?;
-        entries.push((number, Entry { name: name.clone(), start, members, random }));
+        entries.push((number, Entry { name: name.clone(), start, members, random, seed: own_seed }));
     }
     entries.sort_by_key(|&(number, _)| number);
     Ok((entries.into_iter().map(|(_, entry)| entry).collect(), pool))

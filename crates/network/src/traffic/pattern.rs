@@ -4,7 +4,7 @@ use warpsim_model::Impossible;
 
 use super::host::Host;
 use super::tally::Tally;
-use super::workload::Workload;
+use super::workload::{Length, Workload};
 use crate::ids::EndpointId;
 use crate::state::{AnyState, State};
 
@@ -41,6 +41,12 @@ pub trait Pattern: Workload {
         Ok(())
     }
 
+    /// For a what-if: turns the state that an endpoint has reached with an `old` [length](Workload::length) into the one
+    /// that it has with this pattern's. It returns false if it would have acted otherwise by now.
+    fn change_length(&self, _old: Length, _me: EndpointId, _state: &mut Self::State) -> bool {
+        false
+    }
+
     /// Once the run has ended: whether an endpoint still waits for a message that will never come.
     fn is_waiting(&self, _state: &Self::State) -> bool {
         false
@@ -67,6 +73,7 @@ pub trait AnyPattern: Workload {
         sequence: u32,
         host: &mut dyn Host,
     ) -> Result<(), Impossible>;
+    fn change_length(&self, old: Length, me: EndpointId, state: &mut AnyState) -> bool;
     fn is_waiting(&self, state: &AnyState) -> bool;
     fn finish(&self, state: &AnyState, tally: &mut Tally);
 }
@@ -97,6 +104,10 @@ impl<P: Pattern> AnyPattern for P {
         host: &mut dyn Host,
     ) -> Result<(), Impossible> {
         Pattern::on_acknowledged(self, state.get_mut(), sequence, host)
+    }
+
+    fn change_length(&self, old: Length, me: EndpointId, state: &mut AnyState) -> bool {
+        Pattern::change_length(self, old, me, state.get_mut())
     }
 
     fn is_waiting(&self, state: &AnyState) -> bool {

@@ -11,7 +11,7 @@ use super::pattern::Pattern;
 use super::selection::Selection;
 use super::sizes::{Size, Sizes};
 use super::volume::Volume;
-use super::workload::Workload;
+use super::workload::{Length, Workload};
 use super::zipf::Zipf;
 use crate::ids::EndpointId;
 
@@ -156,6 +156,10 @@ impl Pattern for Rpc {
         Ok(())
     }
 
+    fn change_length(&self, old: Length, me: EndpointId, party: &mut Party) -> bool {
+        self.clients.rank_of(me).is_none() || old.recount(&mut party.requests_left, self.requests)
+    }
+
     fn is_waiting(&self, party: &Party) -> bool {
         party.awaits.is_some()
     }
@@ -169,6 +173,10 @@ impl Workload for Rpc {
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
         let client = self.clients.at(random.below(self.clients.count.into()) as u32);
         Some((client, self.servers.at(self.popularity.draw(None, random))))
+    }
+
+    fn length(&self) -> Option<Length> {
+        Some(Length { key: "requests", value: self.requests.into() })
     }
 
     fn warnings(&self) -> Vec<Warning> {

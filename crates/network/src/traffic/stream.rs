@@ -12,7 +12,7 @@ use super::members::Members;
 use super::pattern::Pattern;
 use super::sizes::{Size, Sizes};
 use super::volume::{LONGEST, OfferedLoad, Volume};
-use super::workload::{Drawn, Workload};
+use super::workload::{Drawn, Length, Workload};
 use crate::ids::EndpointId;
 use crate::key_set::{Both, KeySet};
 
@@ -89,12 +89,12 @@ pub struct Stream<D> {
 
 /// What ends a stream.
 #[derive(Clone, Copy)]
-enum Length {
+enum Limit {
     Messages(u32),
     Duration(Time),
 }
 
-impl Length {
+impl Limit {
     fn new(given: &StreamKeys, entry: &mut Blueprint) -> Result<Self, Invalid> {
         let keys = entry.keys;
         let mut ignore = |key: &str, is_given: bool, reason: &str| {
@@ -144,7 +144,7 @@ impl<D: Destinations> Stream<D> {
     /// The function to list it with.
     pub fn new(Both(given, own): Both<StreamKeys, D::Keys>, entry: &mut Blueprint) -> Result<Self, Invalid> {
         let (keys, start, members) = (entry.keys, entry.start, entry.members.clone());
-        let length = Length::new(&given, entry)?;
+        let length = Limit::new(&given, entry)?;
         let sizes = Sizes::new("size", &given.size, entry)?;
         let cost = sizes.cost(entry);
         let load = match given.arrivals {
@@ -161,8 +161,8 @@ impl<D: Destinations> Stream<D> {
         let destinations = D::new(own, entry)?;
         let gap = cost.wire_time / load.unwrap_or(1.0);
         let (messages, period, each) = match length {
-            Length::Messages(messages) => (messages, start..Time::MAX, f64::from(messages)),
-            Length::Duration(duration) => (u32::MAX, start..start + duration, duration.0 as f64 / gap),
+            Limit::Messages(messages) => (messages, start..Time::MAX, f64::from(messages)),
+            Limit::Duration(duration) => (u32::MAX, start..start + duration, duration.0 as f64 / gap),
         };
         let all = each * f64::from(members.count);
         let end = entry.end(length.key(), each * cost.packets, each * gap)?;
@@ -196,9 +196,11 @@ impl<D: Destinations> Stream<D> {
 
     /// The timer's tag is the endpoint's rank.
     #[inline]
-    fn await_next(&self, delay: Time, rank: u32, host: &mut dyn Host) {
+    fn await_next(&self, source: &mut Source, delay: Time, rank: u32, host: &mut dyn Host) {
         if host.now().saturating_add(delay) < self.period.end {
             host.set_timer(delay, rank);
+        } else {
+            source.messages_left = 0;
         }
     }
 }
@@ -220,8 +222,9 @@ impl<D: Destinations> Pattern for Stream<D> {
             return None;
         }
         let gap = self.gap(host.bandwidth(), host.random());
-        self.await_next(self.period.start.saturating_add(gap), rank, host);
-        Some(Source { messages_left: self.messages })
+        let mut source = Source { messages_left: self.messages };
+        self.await_next(&mut source, self.period.start.saturating_add(gap), rank, host);
+        Some(source)
     }
 
     fn on_timer(&self, source: &mut Source, rank: u32, host: &mut dyn Host) -> Result<(), Impossible> {
@@ -232,9 +235,17 @@ impl<D: Destinations> Pattern for Stream<D> {
         let (destination, size) =
             (self.destinations.draw(rank, &self.members, random), self.sizes.draw(random));
         if let Some(gap) = gap {
-            self.await_next(gap, rank, host);
+            self.await_next(source, gap, rank, host);
         }
         host.send_drawn(destination, size, 0, before).map(drop)
+    }
+
+    fn change_length(&self, old: Length, _: EndpointId, source: &mut Source) -> bool {
+        match self.period.end {
+            Time::MAX => old.recount(&mut source.messages_left, self.messages),
+            // Its next timer is set, and might be past the end of a shorter stream.
+            end => source.messages_left > 0 && (end - self.period.start).0 >= old.value,
+        }
     }
 }
 
@@ -246,6 +257,13 @@ impl<D: Destinations> Workload for Stream<D> {
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
         let rank = random.below(self.members.count.into()) as u32;
         Some((self.members.at(rank), self.destinations.draw(rank, &self.members, random)))
+    }
+
+    fn length(&self) -> Option<Length> {
+        Some(match self.period.end {
+            Time::MAX => Length { key: "messages", value: self.messages.into() },
+            end => Length { key: "duration", value: (end - self.period.start).0 },
+        })
     }
 
     fn offered_load(&self) -> Option<&OfferedLoad> {

@@ -21,6 +21,11 @@ pub trait Workload: Send + Sync {
         None
     }
 
+    /// Its key that says nothing but how long it goes on, if a what-if [can change that](super::Pattern::change_length).
+    fn length(&self) -> Option<Length> {
+        None
+    }
+
     /// About how much memory it takes itself, where that is more than a few formulas.
     fn footprint(&self) -> Bytes {
         Bytes::ZERO
@@ -68,6 +73,25 @@ pub trait Workload: Send + Sync {
     /// What it has to report besides its messages.
     fn conclude(&self, _totals: &Totals) -> Option<Conclusion> {
         None
+    }
+}
+
+/// How long a pattern goes on.
+#[derive(Clone, Copy)]
+pub struct Length {
+    /// The key that says so, such as `messages`.
+    pub key: &'static str,
+    /// Its value: a count, or picoseconds.
+    pub value: u64,
+}
+
+impl Length {
+    /// Turns a count of what is `left` of this length into what is left of a `new` one. It returns false if nothing is left
+    /// of either, since a pattern's last message is not like the others.
+    pub fn recount(self, left: &mut u32, new: u32) -> bool {
+        let (has_more, done) = (*left > 0, self.value as u32 - *left);
+        *left = new.saturating_sub(done);
+        has_more && *left > 0
     }
 }
 

@@ -56,6 +56,10 @@ impl Fleet {
         matches!(self.method, LaunchMethod::Local)
     }
 
+    pub fn count_hosts(&self) -> usize {
+        self.hosts.0.len()
+    }
+
     pub fn machines(&self) -> usize {
         crate::host::count_machines(&self.hosts)
     }

@@ -1,5 +1,6 @@
 //! From a scenario's file and overrides to a model, and to a [`Job`] that builds it again elsewhere.
 
+mod changed_keys;
 mod document;
 mod files;
 mod finding;
@@ -17,6 +18,7 @@ mod table_check;
 use std::path::Path;
 use std::sync::Arc;
 
+pub(crate) use changed_keys::changed_keys;
 use document::Document;
 use files::Files;
 pub(crate) use files::read_text;

@@ -121,10 +121,11 @@ fn circles(imports: &Imports) -> Imports {
     circular.filter(|(_, imported)| !imported.is_empty()).collect()
 }
 
-/// A `Model` is handed a `Context`, which sends that model's events, so these must name each other.
+/// A `Model` is handed a `Context`, which sends that model's events, and it returns a `Change` to its LPs. So these
+/// must name each other.
 fn is_in_the_model_api(module: &str) -> bool {
     let name = module.split("::").nth(1).unwrap();
-    ["context", "credits", "event", "kernel", "model"].contains(&name)
+    ["change", "context", "credits", "event", "kernel", "model"].contains(&name)
 }
 
 #[test]

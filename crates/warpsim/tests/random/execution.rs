@@ -23,7 +23,7 @@ pub fn compare(trial: &Trial, reference: &Run) {
     }
 }
 
-fn parallel_flags(dice: &mut Dice) -> String {
+pub fn parallel_flags(dice: &mut Dice) -> String {
     let optimism = dice.pick(&["auto", "auto", "unbounded", "unbounded", "none", "100ns", "3us"]);
     let flags = [
         Some(format!("--workers {} --optimism {optimism}", dice.pick(&[1, 2, 2, 3, 3, 4, 5, 8]))),
@@ -36,11 +36,7 @@ fn parallel_flags(dice: &mut Dice) -> String {
 
 /// Stops at a random time before the last event, and leaves a checkpoint for the next run to resume from.
 fn stop_part_way(dice: &mut Dice, trial: &Trial, reference: &Run) {
-    let last_event = match (reference.json("result.json"), reference.json("diagnostic.json")) {
-        (Some(result), _) => result["network"]["completion_time_ps"].as_u64(),
-        (_, diagnostic) => diagnostic.and_then(|diagnostic| diagnostic["time_ps"].as_u64()),
-    };
-    let until = format!("--until {}ps", dice.number(0..=last_event.unwrap()));
+    let until = format!("--until {}ps", dice.number(0..=reference.busy_until()));
     let sequential = trial.run("sequential-part", &format!("--sequential {until}"));
     let parallel = trial.run("parallel", &format!("{} {until}", parallel_flags(dice)));
     assert_eq!((sequential.status, parallel.status), (Some(0), Some(0)), "{}", parallel.stderr);
@@ -53,7 +49,7 @@ fn stop_part_way(dice: &mut Dice, trial: &Trial, reference: &Run) {
     );
 }
 
-fn assert_same_files(run: &Run, reference: &Run) {
+pub fn assert_same_files(run: &Run, reference: &Run) {
     assert_eq!(run.status, reference.status, "the exit status differs: {}", run.stderr);
     assert_eq!(run.table_files(), reference.table_files(), "the tables differ");
     let tables = run.table_files().into_iter().map(|name| format!("tables/{name}"));

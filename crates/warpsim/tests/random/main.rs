@@ -17,6 +17,7 @@ mod generator;
 mod other_build;
 mod table;
 mod trial;
+mod what_if;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -96,6 +97,20 @@ fn every_run_can_be_explained() {
         }
         explanation["causes"][0]["reason"].as_str().unwrap_or("no cause").into()
     });
+}
+
+/// By default it takes a quarter of the seeds. With `WARPSIM_SEEDS` it takes all of those.
+#[test]
+fn a_what_if_equals_its_run_from_zero() {
+    let is_default = env::var_os("WARPSIM_SEEDS").is_none();
+    let labels = for_each_seed(|trial| match is_default && trial.seed % 4 > 0 {
+        true => "passed over".into(),
+        false => what_if::compare(trial),
+    });
+    for (change, _) in what_if::CHANGES.iter().filter(|_| is_default) {
+        let start = if *change == what_if::EARLY { "from zero" } else { "from a checkpoint" };
+        assert!(labels.contains_key(&format!("{change} {start}")), "no change of {change} starts {start}");
+    }
 }
 
 /// For work that is meant to change how the simulator computes, but not what.

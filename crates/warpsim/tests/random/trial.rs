@@ -61,6 +61,18 @@ impl Trial {
         self.finish(child, out, || self.read("stdout").contains(r#""type":"commit""#))
     }
 
+    /// Writes another scenario beside the seed's own.
+    pub fn write_variant(&self, name: &str, keys: &Value) {
+        fs::write(self.folder.path().join(format!("{name}.toml")), toml::to_string(keys).unwrap()).unwrap();
+    }
+
+    /// Runs such a scenario. It is killed when it prints a line of the type `last_line`.
+    pub fn run_variant(&self, name: &str, out: &str, flags: &str, last_line: Option<&str>) -> Run {
+        let child = self.start(WARPSIM.as_ref(), &format!("run {name}.toml --json --out {out} {flags}"));
+        let has_printed = |line| self.read("stdout").contains(&format!(r#""type":"{line}""#));
+        self.finish(child, out, || last_line.is_some_and(has_printed))
+    }
+
     pub fn verify(&self, out: &str) -> Run {
         self.finish(self.start(WARPSIM.as_ref(), &format!("verify {out}")), out, || false)
     }
@@ -145,10 +157,23 @@ impl Run {
         names
     }
 
+    pub fn last_line(&self, of_type: &str) -> Option<Value> {
+        json_lines(&self.stdout).rfind(|line| line["type"] == of_type)
+    }
+
     /// The time, the count of events and the digest in the last `commit` line.
     pub fn last_commit(&self) -> Option<[Value; 3]> {
-        let commit = json_lines(&self.stdout).rfind(|line| line["type"] == "commit")?;
+        let commit = self.last_line("commit")?;
         Some(["time_ps", "events", "digest"].map(|key| commit[key].clone()))
+    }
+
+    /// When its last packet was delivered, or it met a bug.
+    pub fn busy_until(&self) -> u64 {
+        let time = match (self.json("result.json"), self.json("diagnostic.json")) {
+            (Some(result), _) => result["network"]["completion_time_ps"].as_u64(),
+            (_, diagnostic) => diagnostic.and_then(|diagnostic| diagnostic["time_ps"].as_u64()),
+        };
+        time.unwrap()
     }
 
     pub fn outcome(&self) -> String {

@@ -16,7 +16,7 @@ use crate::event::{Announcement, Event, Manifest};
 use crate::ids::{EndpointId, EntryId};
 use crate::report::{Delivery, Message, Observation};
 use crate::state::AnyState;
-use crate::traffic::start_late;
+use crate::traffic::start_entry;
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -42,17 +42,15 @@ impl Endpoint {
         let (mut sender, mut chassis) = (Sender::new(id, network, cx), Chassis::if_needed(network));
         let entries = (0..).map(EntryId).zip(&network.traffic);
         let roles = entries.filter_map(|(entry, pattern)| {
-            let role = match network.traffic_scopes[entry.index()].start {
-                Time::ZERO => pattern.start(&mut HostView {
+            start_entry(entry, (id, sender.bandwidth(network)), network, cx, |cx| {
+                pattern.start(&mut HostView {
                     entry,
                     sender: &mut sender,
                     chassis: &mut chassis,
                     network,
                     cx,
-                }),
-                _ => start_late(entry, (id, sender.bandwidth(network)), network, cx),
-            };
-            Some((entry, role?))
+                })
+            })
         });
         Self {
             roles: roles.collect(),

@@ -265,6 +265,10 @@ impl Switch {
         self.queues.warm_up();
     }
 
+    pub fn ports_mut(&mut self) -> &mut [Port] {
+        &mut self.ports
+    }
+
     /// Those that are wired.
     pub fn ports(&self) -> impl Iterator<Item = (PortId, &Port, PortCounters)> {
         let wired = (0..).map(PortId).zip(&self.ports).filter(|(_, port)| port.far != Far::Nothing);

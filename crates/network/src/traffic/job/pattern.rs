@@ -13,7 +13,7 @@ use crate::traffic::members::Members;
 use crate::traffic::pattern::Pattern;
 use crate::traffic::tally::{Tally, Totals};
 use crate::traffic::volume::Volume;
-use crate::traffic::workload::{Conclusion, Workload};
+use crate::traffic::workload::{Conclusion, Length, Workload};
 
 /// The timeline shows no more of a job's ranks than this, evenly spaced.
 const SHOWN_RANKS: u32 = 32;
@@ -70,6 +70,11 @@ impl<P: Program> Pattern for Job<P> {
         self.turn(rank, host).on_message(source, tag)
     }
 
+    fn change_length(&self, old: Length, _: EndpointId, rank: &mut Self::State) -> bool {
+        let fewest = old.value.min(self.extent.iterations.into());
+        self.program.iterations_done(rank.progress()).is_some_and(|done| done < fewest)
+    }
+
     fn is_waiting(&self, rank: &Self::State) -> bool {
         !rank.has_finished()
     }
@@ -86,6 +91,10 @@ impl<P: Program> Workload for Job<P> {
 
     fn sample_flow(&self, random: &mut Random) -> Option<(EndpointId, EndpointId)> {
         self.program.sample_flow(random).map(|(from, to)| (self.members.at(from), self.members.at(to)))
+    }
+
+    fn length(&self) -> Option<Length> {
+        Some(Length { key: "iterations", value: self.extent.iterations.into() })
     }
 
     fn footprint(&self) -> Bytes {

@@ -19,6 +19,11 @@ pub trait Program: Send + Sync {
     /// The task with this number has finished.
     fn finish(&self, rank: u32, progress: &mut Self::Progress, task: u32);
 
+    /// How many iterations a rank has finished, if all that it does before the last has ended is the same for any number.
+    fn iterations_done(&self, _progress: &Self::Progress) -> Option<u64> {
+        None
+    }
+
     /// The rank at a place in a group.
     fn member(&self, group: Group, place: u32) -> u32 {
         group.first + place * group.stride

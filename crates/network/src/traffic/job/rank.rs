@@ -56,6 +56,10 @@ impl<Progress> Rank<Progress> {
         self.number
     }
 
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
     /// No program has a cycle, so one with nothing under way has ended.
     pub fn has_finished(&self) -> bool {
         self.has_begun && self.tasks.iter().next().is_none()

@@ -163,6 +163,10 @@ impl Program for Repeated {
         *progress = Progress { finished_tasks: progress.finished_tasks + 1, is_busy: false };
     }
 
+    fn iterations_done(&self, progress: &Progress) -> Option<u64> {
+        Some(progress.finished_tasks.div_ceil(2))
+    }
+
     fn message_size(&self, planned: Bytes, random: &mut Random) -> Bytes {
         self.drawn_sizes.as_ref().map_or(planned, |sizes| sizes.draw(random))
     }

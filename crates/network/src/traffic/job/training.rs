@@ -236,6 +236,10 @@ impl Program for Training {
         None
     }
 
+    fn iterations_done(&self, progress: &Progress) -> Option<u64> {
+        Some(progress.iteration.into())
+    }
+
     fn finish(&self, _: u32, progress: &mut Progress, stream: u32) {
         progress.is_busy[stream as usize] = false;
         match stream {

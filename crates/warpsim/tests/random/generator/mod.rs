@@ -99,13 +99,13 @@ fn output(dice: &mut Dice) -> Value {
 }
 
 /// Adds the keys of one table to another's.
-fn merge(mut table: Value, more: Value) -> Value {
+pub fn merge(mut table: Value, more: Value) -> Value {
     let Value::Object(more) = more else { panic!("{more} is not a table") };
     table.as_object_mut().expect("it is a table").extend(more);
     table
 }
 
-fn remove_nulls(value: &mut Value) {
+pub fn remove_nulls(value: &mut Value) {
     match value {
         Value::Array(items) => items.iter_mut().for_each(remove_nulls),
         Value::Object(table) => {

@@ -1,12 +1,14 @@
-//! Starting a traffic entry that begins after time zero.
+//! Starting a traffic entry at an endpoint, which is done at time zero however late the entry begins.
 //!
-//! Until its `start`, such an entry leaves no trace in the run. Its first timers are planned, so that they shift the keys
-//! of no other events. A what-if can therefore add, change or remove it at any earlier checkpoint.
+//! The first timers of an entry that begins later are planned, so that they shift the keys of no other events. Until its
+//! `start` it then leaves no trace in the run but the random numbers that it has drawn, and none if it has a `seed`. A
+//! what-if can therefore add, change or remove it at an earlier checkpoint.
 
 use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 
+use super::blueprint::Scope;
 use super::host::{Activity, Host};
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
@@ -15,17 +17,32 @@ use crate::{Context, Network};
 
 /// An entry's first timers at an endpoint are numbered in so many bits. Any more are scheduled as usual.
 const TIMER_BITS: u32 = 10;
+/// Each entry has so many of its seed's streams, one for each endpoint. They lie above those for any other purpose.
+const STREAMS_OF_ENTRY: u64 = 1 << 40;
 const TOO_SOON: &str = "a traffic pattern may do nothing before its `start`";
 
-/// The part that an endpoint, whose links have this `bandwidth`, has in an entry that begins later.
-pub fn start_late(
+/// The part that an endpoint, whose links have this `bandwidth`, has in an entry. One that begins at time zero is started
+/// `at_once`, with all that the endpoint can do.
+pub fn start_entry(
     entry: EntryId,
     (me, bandwidth): (EndpointId, Bandwidth),
     network: &Network,
     cx: &mut Context,
-) -> Option<AnyState> {
-    let start = network.traffic_scopes[entry.index()].start;
-    network.traffic[entry.index()].start(&mut LateHost { entry, start, me, bandwidth, timers: 0, cx })
+    at_once: impl FnOnce(&mut Context) -> Option<AnyState>,
+) -> Option<(EntryId, AnyState)> {
+    let Scope { start, seed, .. } = network.traffic_scopes[entry.index()];
+    let stream = (u64::from(entry.0) + 1) * STREAMS_OF_ENTRY + u64::from(me.0);
+    let put_aside = seed.map(|seed| std::mem::replace(cx.random(), Random::new(seed, stream)));
+    let role = match start {
+        Time::ZERO => at_once(cx),
+        _ => {
+            network.traffic[entry.index()].start(&mut LateHost { entry, start, me, bandwidth, timers: 0, cx })
+        }
+    };
+    if let Some(random) = put_aside {
+        *cx.random() = random;
+    }
+    Some((entry, role?))
 }
 
 /// An endpoint at time zero, as such an entry sees it.

@@ -1,0 +1,86 @@
+//! `--keep-checkpoints`: when they are taken, and how a sequential run stores them.
+
+use std::iter::successors;
+use std::path::Path;
+
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
+use warpsim_engine::worker::Checkpoint;
+use warpsim_engine::{Owners, Totals, count_lps};
+use warpsim_model::kernel::Rows;
+use warpsim_model::{Table, Time};
+use warpsim_rows::CELLS_IN_A_PIECE;
+use warpsim_runtime::{Job, Simulation};
+use warpsim_store::{DataFile, Error};
+
+use crate::failure::Failure;
+use crate::records::Stores;
+
+/// So many are spread evenly over the time for which a model expects to be busy.
+const EVENLY_SPREAD: u64 = 10;
+/// After that, or in a run that lasts longer than it expects to, each is later than the last by one part in so many.
+const GROWTH: u64 = 4;
+
+/// The virtual times at which a run that keeps its checkpoints takes them, besides those that the wall clock calls for.
+pub(crate) fn times(simulation: &dyn Simulation) -> Vec<Time> {
+    let busy = simulation.busy_until().unwrap_or_default().0;
+    let Some(digits) = (busy / EVENLY_SPREAD).checked_ilog10() else { return Vec::new() };
+    // People read these times, so the step has two significant digits.
+    let unit = 10u64.pow(digits.saturating_sub(1));
+    let step = (busy / EVENLY_SPREAD + unit / 2) / unit * unit;
+    let next = |&steps: &u64| steps.checked_add(if steps < EVENLY_SPREAD { 1 } else { steps / GROWTH });
+    successors(Some(1), next).map_while(|steps| steps.checked_mul(step).map(Time)).collect()
+}
+
+/// Stores a sequential run's checkpoints, and the rows before each, as the only host of a parallel run would.
+pub(crate) struct Keeper {
+    stores: Stores,
+    tables: Vec<Table>,
+    lps: u32,
+    /// The pieces so far: those that the run began with, and then its own.
+    inherited: Vec<PieceRange>,
+    own: PieceRange,
+    unstored: Rows,
+}
+
+impl Keeper {
+    pub fn new(out: &Path, job: &Job, simulation: &dyn Simulation) -> Result<Self, Failure> {
+        Ok(Self {
+            stores: Stores::for_writing(out, job, None)?,
+            tables: simulation.tables(),
+            lps: count_lps(&simulation.layout()),
+            inherited: Vec::new(),
+            own: PieceRange::empty(EpochId(warpsim_transport::random()), 0),
+            unstored: Rows::default(),
+        })
+    }
+
+    /// Takes a piece of the checkpoint that the run starts from.
+    pub fn inherit(&mut self, piece: &DataFile, origin: &Commit) -> Result<(), Error> {
+        self.inherited.clone_from(&origin.rows);
+        self.stores.put(piece)
+    }
+
+    pub fn add_rows(&mut self, rows: &Rows) -> Result<(), Error> {
+        self.unstored.extend(rows);
+        if self.unstored.cell_count() >= CELLS_IN_A_PIECE { self.store_rows() } else { Ok(()) }
+    }
+
+    pub fn keep(&mut self, Checkpoint { time, shards }: Checkpoint, totals: Totals) -> Result<(), Error> {
+        self.store_rows()?;
+        let checkpoint = CheckpointId { time, epoch: self.own.epoch };
+        let id = CheckpointFileId { checkpoint, rank: 0, of: 1, first_lp: 0, end_lp: self.lps };
+        let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
+        self.stores.put(&DataFile::of_shards(id, &Owners::new(1, [(self.lps, 0)]), &shards))?;
+        let rows = self.inherited.iter().copied().chain([self.own]).filter(|rows| !rows.is_empty());
+        self.stores.record(&Commit { checkpoint, totals, rows: rows.collect() })
+    }
+
+    fn store_rows(&mut self) -> Result<(), Error> {
+        let rows = std::mem::take(&mut self.unstored);
+        if rows.cell_count() > 0 {
+            self.stores.put(&DataFile::of_rows(self.own.next(), warpsim_rows::pack(&self.tables, &rows)))?;
+            self.own.end += 1;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! `warpsim run --from`: converts the latest safe checkpoint of an earlier run into one of the new scenario.
+//!
+//! It is stored in the new run's folder as if that run had taken it. The hosts then resume from it as from any other.
+
+use std::path::Path;
+
+use miette::miette;
+use rayon::prelude::*;
+use warpsim_catalog::{CheckpointFileId, Commit, PieceRange};
+use warpsim_cluster::{Folder, Settings};
+use warpsim_engine::what_if::Converter;
+use warpsim_engine::worker::{Checkpoint, Shard};
+use warpsim_model::{Divergence, Time};
+use warpsim_recovery::HostId;
+use warpsim_runtime::{Job, Simulation};
+use warpsim_store::{DataFile, FileId, Store};
+
+use crate::directory;
+use crate::display::Display;
+use crate::failure::{Failure, While};
+use crate::records::Stores;
+use crate::scenario::{self, ModelKind, changed_keys};
+
+/// The earlier run that a what-if starts from.
+pub(crate) struct Parent<'a> {
+    folder: &'a Path,
+    job: Job,
+    stores: Stores,
+}
+
+/// The record and the files of a checkpoint.
+type Converted = (Commit, Vec<DataFile>);
+
+/// A checkpoint of the new scenario.
+pub(crate) struct Branch {
+    pub commit: Commit,
+    files: Vec<DataFile>,
+    /// The parent's, which hold its rows.
+    stores: Stores,
+    tables: usize,
+}
+
+/// The converter from the checkpoints of one job to those of another, unless they differ from time zero.
+pub(crate) fn converter<'a>(
+    (old_job, old): (&Job, &'a dyn Simulation),
+    (new_job, new): (&Job, &'a dyn Simulation),
+) -> Result<Box<dyn Converter + 'a>, Divergence> {
+    let has_changed =
+        |name: &&String| new_job.files.get(*name).is_some_and(|text| *text != old_job.files[*name]);
+    match old_job.files.keys().find(has_changed) {
+        Some(name) => Err(Divergence { time: Time::ZERO, reason: format!("the file {name} has changed") }),
+        None => new.converter(old, &changed_keys(old_job, new_job)),
+    }
+}
+
+impl<'a> Parent<'a> {
+    /// Its checkpoints are looked for in its folder, and in the `shared` store if there is one.
+    pub fn open(folder: &'a Path, shared: Option<&str>) -> Result<Self, Failure> {
+        let job = directory::job_in(folder).map_err(|error| {
+            Failure::BadInput(miette!("--from {} holds no run that can be read: {error}", folder.display()))
+        })?;
+        let stores = Stores::of_run(folder, &job, None)?.and(Stores::of_run(folder, &job, shared)?);
+        Ok(Self { folder, job, stores })
+    }
+
+    /// Converts its latest checkpoint up to `until` that the new job's differences can't have affected, and tells the user
+    /// where the run starts.
+    pub fn branch(
+        self,
+        new: (&Job, &dyn Simulation),
+        until: Option<Time>,
+        models: &[ModelKind],
+        display: &Display,
+    ) -> Option<Branch> {
+        let (found, why_not_later) = self
+            .convert_latest(new, until.unwrap_or(Time::MAX), models)
+            .unwrap_or_else(|why| (None, Some(why)));
+        let time = found.as_ref().map_or(Time::ZERO, |(commit, _)| commit.time());
+        display.branched(self.folder, time, why_not_later.as_deref());
+        let (commit, files) = found?;
+        Some(Branch { commit, files, stores: self.stores, tables: new.1.tables().len() })
+    }
+
+    /// It comes with a clause that says why no later one will do. The error is such a clause for them all.
+    fn convert_latest(
+        &self,
+        new: (&Job, &dyn Simulation),
+        until: Time,
+        models: &[ModelKind],
+    ) -> Result<(Option<Converted>, Option<String>), String> {
+        let folder = self.folder.display();
+        if (&self.job.model, self.job.version) != (&new.0.model, new.0.version) {
+            return Err(format!("{folder} is a run of another model, or of another version of it"));
+        }
+        let old = scenario::rebuild(&self.job, models).map_err(|failure| failure.to_string())?;
+        let converter = converter((&self.job, &*old), new).map_err(|divergence| divergence.reason)?;
+        let Divergence { time: latest, reason } = converter.divergence();
+        let checkpoints = self.stores.whole_checkpoints();
+        let Some((first, _)) = checkpoints.first().filter(|_| latest > Time::ZERO) else {
+            let none = format!(
+                "{folder} has no checkpoint that can be read from here: run it with --keep-checkpoints"
+            );
+            return Err(if latest == Time::ZERO { reason } else { none });
+        };
+        let mut why_not = None;
+        for (commit, ids) in checkpoints.iter().rev() {
+            let time = commit.time();
+            let which = if time == first.time() { "the first" } else { "the next" };
+            let place = format!("{which} checkpoint in {folder}");
+            why_not = Some(if time > latest {
+                format!("{reason}, and {place} is at {time}")
+            } else if time > until {
+                format!("{place} is at {time}, which is after --until")
+            } else {
+                match self.convert(commit, ids, &*converter) {
+                    Ok(files) => return Ok((Some((commit.clone(), files)), why_not)),
+                    Err(why) => format!("by {place}, at {time}, {why}"),
+                }
+            });
+        }
+        Ok((None, why_not))
+    }
+
+    fn convert(
+        &self,
+        commit: &Commit,
+        ids: &[CheckpointFileId],
+        converter: &dyn Converter,
+    ) -> Result<Vec<DataFile>, String> {
+        let (mut files, mut goes_on) = (Vec::new(), false);
+        for &id in ids {
+            let file = self.stores.get(FileId::Checkpoint(id)).map_err(|error| error.to_string())?;
+            let (owners, shards) = file
+                .owners()
+                .and_then(|owners| Ok((owners, all_shards(&file)?)))
+                .map_err(|error| error.to_string())?;
+            let convert = |shard: Shard| Ok((shard.lps.clone(), converter.convert(shard, commit.time())?));
+            // The error that is told is always the first LP's.
+            let shards = Vec::from_par_iter(shards.into_par_iter().map(convert));
+            let shards = shards.into_iter().collect::<Result<Vec<_>, String>>()?;
+            goes_on = goes_on || shards.iter().any(|(_, shard)| converter.goes_on(shard, commit.time()));
+            files.push(DataFile::of_shards(id, &owners, &shards));
+        }
+        // Damage that showed only once the run had been told where it starts would leave it with no way on.
+        for piece in pieces_of(commit) {
+            self.stores.get(piece).map_err(|error| error.to_string())?;
+        }
+        if goes_on { Ok(files) } else { Err("the new run has already ended".into()) }
+    }
+}
+
+pub(crate) fn all_shards(file: &DataFile) -> Result<Vec<Shard>, warpsim_store::Damaged> {
+    file.shards(std::slice::from_ref(&(0..u32::MAX)))
+}
+
+fn pieces_of(commit: &Commit) -> impl Iterator<Item = FileId> {
+    commit.rows.iter().copied().flat_map(PieceRange::ids).map(FileId::Piece)
+}
+
+impl Branch {
+    /// Gives it to the run's shared store, or else to each of its `hosts` whose folder is on this machine's disk. The record
+    /// is written last, so a crash leaves no checkpoint that is half there.
+    pub fn install(&self, settings: &Settings, hosts: usize) -> Result<(), Failure> {
+        let doing = format!("storing the checkpoint to start from in {}", settings.out.display());
+        let stores = Stores::for_writing(&settings.out, &settings.job, settings.store.as_deref())?;
+        self.files.iter().try_for_each(|file| stores.put(file)).while_(&doing)?;
+        self.pieces().try_for_each(|piece| stores.put(&piece?).while_(&doing))?;
+        stores.record(&self.commit).while_(&doing)?;
+        let folder = |host| Folder::of(&settings.out, HostId(host)).join(settings.job.fingerprint());
+        let others = 1..if settings.store.is_some() { 1 } else { hosts as u32 };
+        others.into_iter().try_for_each(|host| Store::link_files(&folder(0), &folder(host))).while_(&doing)
+    }
+
+    /// All of its shards.
+    pub fn checkpoint(&self) -> Result<Checkpoint, Failure> {
+        let shards = self
+            .files
+            .iter()
+            .map(all_shards)
+            .collect::<Result<Vec<_>, _>>()
+            .while_("reading a checkpoint")?;
+        Ok(Checkpoint { time: self.commit.time(), shards: shards.into_iter().flatten().collect() })
+    }
+
+    /// The rows of tables that were written before it.
+    pub fn pieces(&self) -> impl Iterator<Item = Result<DataFile, Failure>> {
+        const DOING: &str = "reading the rows of the run to start from";
+        self.commit.rows.iter().copied().flat_map(PieceRange::ids).map(|id| {
+            let piece = self.stores.get(FileId::Piece(id)).while_(DOING)?;
+            Ok(DataFile::of_rows(
+                id,
+                warpsim_rows::with_tables(piece.rows().while_(DOING)?, self.tables).while_(DOING)?,
+            ))
+        })
+    }
+}
