@@ -194,7 +194,7 @@ impl Work {
     /// The virtual times at which checkpoints are taken to be kept.
     pub fn checkpoint_times(&self, scenario: &Scenario) -> Vec<Time> {
         match self.keep_checkpoints && self.checkpoint_at.is_empty() {
-            true => kept_checkpoints::times(&*scenario.simulation),
+            true => kept_checkpoints::spread_over(scenario.simulation.busy_until().unwrap_or_default()),
             false => self.checkpoint_at.clone(),
         }
     }

@@ -34,6 +34,7 @@ const OUTPUT: &[&str] = &[
     "hosts",
     "launcher",
     "runs",
+    "beginnings",
     "results.csv",
     "results.parquet",
     "summary.csv",

@@ -20,9 +20,9 @@ const EVENLY_SPREAD: u64 = 10;
 /// After that, or in a run that lasts longer than it expects to, each is later than the last by one part in so many.
 const GROWTH: u64 = 4;
 
-/// The virtual times at which a run that keeps its checkpoints takes them, besides those that the wall clock calls for.
-pub(crate) fn times(simulation: &dyn Simulation) -> Vec<Time> {
-    let busy = simulation.busy_until().unwrap_or_default().0;
+/// The virtual times at which a run that is `busy` for so long takes checkpoints to keep, besides those that the wall
+/// clock calls for.
+pub(crate) fn spread_over(Time(busy): Time) -> Vec<Time> {
     let Some(digits) = (busy / EVENLY_SPREAD).checked_ilog10() else { return Vec::new() };
     // People read these times, so the step has two significant digits.
     let unit = 10u64.pow(digits.saturating_sub(1));

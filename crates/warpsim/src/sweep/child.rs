@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -19,6 +20,8 @@ use crate::directory;
 use crate::failure::{Failure, While};
 use crate::slurm::Allocation;
 
+/// How often a sweep looks for runs that have ended.
+pub(super) const TICK: Duration = Duration::from_millis(10);
 /// Gets the run's standard error.
 const LOG: &str = "log.txt";
 

@@ -51,6 +51,10 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "WALL")]
     checkpoint_every: Option<String>,
 
+    /// Run each from zero, even if several begin alike
+    #[arg(long)]
+    no_sharing: bool,
+
     /// Print progress and the table's rows as JSON lines
     #[arg(long)]
     pub json: bool,
@@ -69,8 +73,9 @@ impl Flags {
         self.out.clone().unwrap_or_else(|| format!("{}-sweep", self.source.name()).into())
     }
 
-    /// What every run is given, once it is known that `run` will take it and go to the end.
-    pub fn run_flags(&self) -> Result<Vec<OsString>, Failure> {
+    /// What every run is given, once it is known that `run` will take it and go to the end; and whether runs may then
+    /// share their beginnings.
+    pub fn run_flags(&self) -> Result<(Vec<OsString>, bool), Failure> {
         let pace = self.checkpoint_every.iter().map(|wall| format!("--checkpoint-every={wall}").into());
         let flags = Vec::from_iter(pace.chain(self.run_flags.iter().cloned()));
         let ours =
@@ -81,7 +86,11 @@ impl Flags {
                     && run.work.until.is_none()
                     && run.hosts.is_none() =>
             {
-                Ok(flags)
+                // In a store or an etcd, a beginning would be taken for the run that it is the first part of.
+                let is_apart = run.work.store.is_none() && run.work.etcd.is_empty();
+                let begins_its_own_way =
+                    run.from.is_some() || run.work.keep_checkpoints || run.check_handlers;
+                Ok((flags, is_apart && !begins_its_own_way && !self.no_sharing))
             }
             Ok(_) => {
                 Err(Failure::BadInput(miette!("a sweep can't pass --set, --until or --hosts on to its runs")))

@@ -4,6 +4,7 @@
 //! processes can work on one sweep, each taking the runs that no other has claimed.
 
 mod axis;
+mod beginnings;
 mod child;
 mod designs;
 mod flags;
@@ -25,9 +26,9 @@ use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::fs::File;
 use std::thread;
-use std::time::Duration;
 
-use child::ChildRun;
+use beginnings::Beginnings;
+use child::{ChildRun, TICK};
 pub(crate) use flags::Flags;
 use miette::miette;
 use plan::Plan;
@@ -42,10 +43,9 @@ use crate::preemption::StopSignals;
 use crate::scenario::ModelKind;
 use crate::slurm;
 
-const TICK: Duration = Duration::from_millis(10);
-
 struct Sweep<'a> {
     plan: &'a Plan,
+    beginnings: Beginnings<'a>,
     scheduler: Scheduler,
     run_flags: Vec<OsString>,
     progress: Progress<'a>,
@@ -59,7 +59,7 @@ struct Sweep<'a> {
 }
 
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
-    let (run_flags, plan) = (flags.run_flags()?, Plan::new(flags, models)?);
+    let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?);
     plan.publish()?;
     let signals = StopSignals::for_whole_run()?;
     signals.catch_interrupt()?;
@@ -74,6 +74,11 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     waiting.sort_by_key(|&index| Reverse(plan.points[index].lps));
     let mut sweep = Sweep {
         plan: &plan,
+        beginnings: if may_share {
+            Beginnings::find(&plan, &waiting, models)
+        } else {
+            Beginnings::none(&plan)
+        },
         scheduler: Scheduler {
             all,
             workers_per_run: flags.workers_per_run.map(usize::from),
@@ -86,11 +91,9 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         abandoned: 0,
         is_preempted: false,
     };
-    while !signals.is_urgent() && sweep.step()? {
+    sweep.beginnings.compute(&sweep.scheduler, &sweep.run_flags, &signals, &sweep.progress)?;
+    while !signals.is_urgent() && sweep.step(&signals)? {
         thread::sleep(TICK);
-        if signals.strongest().is_some() {
-            sweep.preempt();
-        }
     }
     let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
     let outcome = sweep.conclude(left);
@@ -102,7 +105,10 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
 
 impl Sweep<'_> {
     /// Returns whether any run goes on.
-    fn step(&mut self) -> Result<bool, Failure> {
+    fn step(&mut self, signals: &StopSignals) -> Result<bool, Failure> {
+        if signals.strongest().is_some() {
+            self.preempt();
+        }
         self.reap()?;
         self.fill()?;
         self.progress.update(&Vec::from_iter(self.running.iter().map(|(run, _)| run)), self.waiting.len());
@@ -129,7 +135,9 @@ impl Sweep<'_> {
             let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()))?;
             let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };
             self.progress.started(point, resources.cores);
-            match ChildRun::start(index, point, &folder, resources, &self.run_flags) {
+            let from = self.beginnings.of_run(index).map(|parent| ["--from".into(), parent.into()]);
+            let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from.into_iter().flatten()));
+            match ChildRun::start(index, point, &folder, resources, &flags) {
                 Ok(run) => self.running.push((run, claim)),
                 Err(failure) => self.close(point, Some(failure.to_string()))?,
             }
@@ -159,6 +167,7 @@ impl Sweep<'_> {
 
     /// `left` runs were this process's to do, and are not over.
     fn conclude(self, left: usize) -> Result<(), Failure> {
+        self.beginnings.remove_used();
         let table = Table::publish(self.plan)?;
         self.progress.conclude(&table);
         let of = |count: usize| format!("{count} of the {} runs", table.rows.len());

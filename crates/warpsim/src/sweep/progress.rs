@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
+use warpsim_model::Time;
 
 use super::child::ChildRun;
 use super::overview;
@@ -40,6 +41,13 @@ impl<'a> Progress<'a> {
             Some(format!("{runs} runs on {cores} cores{before}")),
         );
         progress
+    }
+
+    pub fn sharing(&self, runs: usize, until: Time) {
+        self.print(
+            json!({ "type": "beginning", "runs": runs, "until_ps": until.0 }),
+            Some(format!("{runs} runs begin alike, so the first {until} are computed once")),
+        );
     }
 
     pub fn started(&self, point: &Point, workers: usize) {

@@ -69,6 +69,28 @@ fn a_figure_in_the_table_has_every_digit_of_its_result() {
 }
 
 #[test]
+fn runs_that_begin_alike_compute_their_beginning_once() {
+    let workdir = Workdir::new();
+    let flags = "--vary seed=1,2 --vary faults.0.at=0us,300us,350us,400us --workers 3";
+    let (status, lines) = workdir.start("sweep", flags).finish();
+    assert_eq!(status, Some(0));
+    workdir.assert_runs_match_sequential(8);
+    assert!(of_type(&lines, "beginning").iter().map(|line| &line["runs"]).eq(&[3, 3]), "{lines:?}");
+    for run in of_type(&lines, "run_ended") {
+        let file = |name| workdir.read(&format!("out/{}/{name}", run["folder"].as_str().unwrap()));
+        let [result, account] = ["result.json", "run.json"].map(|name| file(name).parse::<Value>().unwrap());
+        let count = |value: &Value| value.as_u64().unwrap();
+        let computed = count(&account["events_processed"]) - count(&account["events_rolled_back"]);
+        assert_eq!(
+            computed < count(&result["events"]["real"]),
+            run["values"]["faults.0.at"] != "0us",
+            "{run}"
+        );
+    }
+    assert!(!workdir.path("out/beginnings").exists());
+}
+
+#[test]
 fn one_bad_combination_is_named_and_nothing_is_run() {
     for (flags, complaint) in [
         ("--vary seed=1,2 --vary routing.kind=ugal,psychic", "seed=1 routing.kind=psychic"),

@@ -1,0 +1,193 @@
+//! Runs that begin alike: their beginning is computed once, and each is a what-if `--from` it.
+//!
+//! What is decided here only saves time. Each run checks for itself which checkpoint is safe, and starts from zero if
+//! none is.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use rayon::prelude::*;
+use warpsim_model::Time;
+
+use super::child::{ChildRun, TICK};
+use super::plan::Plan;
+use super::point::Point;
+use super::progress::Progress;
+use super::scheduler::Scheduler;
+use super::status::{self, Status};
+use crate::failure::{Failure, While};
+use crate::preemption::StopSignals;
+use crate::scenario::{self, ModelKind};
+use crate::{directory, kept_checkpoints, what_if};
+
+/// The folder for them, in the sweep's.
+const FOLDER: &str = "beginnings";
+/// A beginning is not worth a run of its own if it is shorter than one part in so many of the traffic.
+const SHORTEST: u64 = 10;
+/// A beginning is cut into so many steps, and runs that differ within one step share a checkpoint.
+const STEPS: u64 = 50;
+
+/// The first part of one run, which several others share.
+struct Beginning {
+    /// Places in the plan: that run's, and those of all that start from it, itself included.
+    trunk: usize,
+    runs: Vec<usize>,
+    /// When it takes checkpoints. It stops at the last.
+    cuts: BTreeSet<Time>,
+    folder: PathBuf,
+}
+
+/// How long two runs have in common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Common {
+    Until(Time),
+    /// They differ only once some endpoint is at the end of its traffic, which all are at about this time.
+    UntilTheEnd(Time),
+}
+
+pub(super) struct Beginnings<'a> {
+    plan: &'a Plan,
+    all: Vec<Beginning>,
+}
+
+impl<'a> Beginnings<'a> {
+    pub fn none(plan: &'a Plan) -> Self {
+        Self { plan, all: Vec::new() }
+    }
+
+    /// Finds those that are of use to the runs that are still `open`.
+    pub fn find(plan: &'a Plan, open: &[usize], models: &[ModelKind]) -> Self {
+        let classes = Vec::from_iter((0..plan.keys.len()).map(|axis| classify_values(plan, axis, models)));
+        let mut families = BTreeMap::<Vec<usize>, Vec<usize>>::new();
+        for (index, point) in plan.points.iter().enumerate() {
+            let family = point.values.iter().zip(&classes).map(|(value, classes)| classes[&**value]);
+            families.entry(family.collect()).or_default().push(index);
+        }
+        let open = BTreeSet::from_iter(open);
+        let count_open = |runs: &[usize]| runs.iter().filter(|run| open.contains(run)).count();
+        let families = families.values().filter(|runs| count_open(runs) > 0);
+        let all = families.filter_map(|runs| Beginning::of(runs, plan, models));
+        Self { plan, all: all.filter(|it| count_open(&it.runs) > 1 || it.folder.exists()).collect() }
+    }
+
+    /// Runs them, and waits for those that another process is running. One that fails only costs its runs time.
+    pub fn compute(
+        &self,
+        scheduler: &Scheduler,
+        flags: &[OsString],
+        signals: &StopSignals,
+        progress: &Progress,
+    ) -> Result<(), Failure> {
+        let (mut waiting, mut running) = (VecDeque::from_iter(&self.all), Vec::<(ChildRun, fs::File)>::new());
+        let mut is_preempted = false;
+        while !(signals.is_urgent() || waiting.is_empty() && running.is_empty()) {
+            if signals.strongest().is_some() && !std::mem::replace(&mut is_preempted, true) {
+                waiting.clear();
+                running.iter_mut().for_each(|(run, _)| run.preempt());
+            }
+            running.retain_mut(|(run, _)| !run.has_ended());
+            if let Some(&beginning) = waiting.front() {
+                let (point, folder) = (&self.plan.points[beginning.trunk], &beginning.folder);
+                let taken = Vec::from_iter(running.iter().map(|(run, _)| run.resources));
+                if let Some(resources) = scheduler.fit(point.lps, point.footprint, waiting.len(), &taken) {
+                    waiting.pop_front();
+                    match status::claim(folder).while_(format_args!("writing in {}", folder.display()))? {
+                        None => waiting.push_back(beginning),
+                        Some(claim) => {
+                            progress.sharing(beginning.runs.len(), beginning.until());
+                            let flags = [flags, &beginning.flags()].concat();
+                            let run = ChildRun::start(beginning.trunk, point, folder, resources, &flags);
+                            running.extend(run.map(|run| (run, claim)));
+                        }
+                    }
+                }
+            }
+            thread::sleep(TICK);
+        }
+        Ok(())
+    }
+
+    /// The folder that the run at a place in the plan starts from, if any.
+    pub fn of_run(&self, run: usize) -> Option<&Path> {
+        let beginning = self.all.iter().find(|beginning| beginning.runs.binary_search(&run).is_ok())?;
+        directory::has_job(&beginning.folder, &self.plan.points[beginning.trunk].job)
+            .then_some(&beginning.folder)
+    }
+
+    /// Removes those whose runs are all over, since checkpoints are large.
+    pub fn remove_used(&self) {
+        let is_over = |&run: &usize| Status::of(&self.plan.path(&self.plan.points[run])).is_final();
+        for beginning in self.all.iter().filter(|beginning| beginning.runs.iter().all(is_over)) {
+            _ = fs::remove_dir_all(&beginning.folder);
+        }
+        _ = fs::remove_dir(self.plan.out.join(FOLDER));
+    }
+}
+
+impl Beginning {
+    /// That of some runs which are alike in all that acts from time zero.
+    fn of(family: &[usize], plan: &Plan, models: &[ModelKind]) -> Option<Self> {
+        let common = |one: usize, other: usize| in_common(&plan.points[one], &plan.points[other], models);
+        // The trunk is one of the two that stay alike the longest, such as the run with the latest fault.
+        let pairs = family.par_windows(2).filter_map(|pair| Some((common(pair[0], pair[1])?, pair[1])));
+        let (longest, trunk) = pairs.max()?;
+        let with_trunk = |&run: &usize| Some((run, if run == trunk { longest } else { common(trunk, run)? }));
+        let (runs, times): (Vec<_>, Vec<_>) = family.par_iter().filter_map(with_trunk).unzip();
+
+        let (Common::Until(last) | Common::UntilTheEnd(last)) = longest;
+        let step = last.0.div_ceil(STEPS);
+        let mut cuts = BTreeSet::new();
+        for time in times {
+            match time {
+                // Links are booked a little ahead, so a checkpoint at the very time of a change is seldom safe.
+                Common::Until(time) => _ = cuts.insert(Time(time.0.saturating_sub(step / 4) / step * step)),
+                Common::UntilTheEnd(end) => {
+                    cuts.extend(kept_checkpoints::spread_over(end).into_iter().take_while(|&cut| cut < end));
+                }
+            }
+        }
+        // One more is for a run whose links are booked further ahead.
+        cuts.insert(Time(cuts.first()?.0 / 8 * 7));
+        cuts.remove(&Time::ZERO);
+        let folder = plan.out.join(FOLDER).join(plan.points[trunk].folder.file_name()?);
+        (!cuts.is_empty()).then_some(Self { trunk, runs, cuts, folder })
+    }
+
+    fn until(&self) -> Time {
+        self.cuts.last().copied().unwrap_or_default()
+    }
+
+    fn flags(&self) -> Vec<OsString> {
+        let cuts = self.cuts.iter().map(|cut| format!("--checkpoint-at={}ps", cut.0));
+        let flags = ["--keep-checkpoints".into(), format!("--until={}ps", self.until().0)];
+        flags.into_iter().chain(cuts).map(OsString::from).collect()
+    }
+}
+
+/// Numbers the values of an axis. A value has the number of the one before it if their runs begin alike, while the other
+/// axes have their first values.
+fn classify_values<'a>(plan: &'a Plan, axis: usize, models: &[ModelKind]) -> HashMap<&'a str, usize> {
+    let others = |point: &'a Point| point.values[..axis].iter().chain(&point.values[axis + 1..]);
+    let line = Vec::from_iter(plan.points.iter().filter(|point| others(point).eq(others(&plan.points[0]))));
+    let differ =
+        Vec::from_par_iter(line.par_windows(2).map(|pair| in_common(pair[0], pair[1], models).is_none()));
+    let numbers = [false].into_iter().chain(differ).scan(0, |number, differs| {
+        *number += usize::from(differs);
+        Some(*number)
+    });
+    line.iter().map(|point| &*point.values[axis]).zip(numbers).collect()
+}
+
+/// Nothing, unless it is worth sharing.
+fn in_common(one: &Point, other: &Point, models: &[ModelKind]) -> Option<Common> {
+    let (old, new) = (scenario::rebuild(&one.job, models).ok()?, scenario::rebuild(&other.job, models).ok()?);
+    let time = what_if::converter((&one.job, &*old), (&other.job, &*new)).ok()?.divergence().time;
+    let [shorter, longer] =
+        [Time::min, Time::max].map(|pick| Some(pick(old.busy_until()?, new.busy_until()?)));
+    match time {
+        Time::MAX => shorter.map(Common::UntilTheEnd),
+        _ => (time.0 > longer?.0 / SHORTEST).then_some(Common::Until(time)),
+    }
+}
