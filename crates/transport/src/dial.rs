@@ -24,6 +24,9 @@ const BULK_IN_FLIGHT: usize = 128 << 10;
 const NEARBY: Duration = Duration::from_millis(5);
 /// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause before each further try at a port that has hung up in the handshake.
+const REDIAL_PAUSES: [Duration; 3] =
+    [Duration::from_millis(5), Duration::from_millis(25), Duration::from_millis(125)];
 
 /// Why there is no link. Another program at the peer's address is no reason to give up, since the peer may still start.
 #[derive(Debug, thiserror::Error)]
@@ -78,7 +81,25 @@ impl Network {
         Err(error)
     }
 
+    /// Dials again if the other side hangs up in the handshake. A peer that is flooded with connections drops its
+    /// oldest handshakes, and can't tell which of them are from hosts of its run.
     pub(crate) async fn dial_port(
+        &self,
+        peer: HostId,
+        port: u16,
+        channel: Channel,
+        limit: Duration,
+    ) -> Result<Link, DialError> {
+        for pause in REDIAL_PAUSES {
+            match self.dial_once(peer, port, channel, limit).await {
+                Err(DialError::Other(error)) if is_hang_up(&error) => tokio::time::sleep(pause).await,
+                outcome => return outcome,
+            }
+        }
+        self.dial_once(peer, port, channel, limit).await
+    }
+
+    async fn dial_once(
         &self,
         peer: HostId,
         port: u16,
@@ -143,6 +164,11 @@ impl Network {
         let theirs = postcard::from_bytes(&link.receive().await?).map_err(|_| Mismatch::Protocol);
         Ok(theirs.and_then(|theirs| ours.check(&theirs)).map(|()| link))
     }
+}
+
+fn is_hang_up(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
 }
 
 /// A bulk link has no heartbeats, since the peer's disk may take any time. So it uses TCP keepalive.

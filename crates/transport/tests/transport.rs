@@ -121,3 +121,18 @@ async fn strangers_who_say_nothing_or_nonsense_keep_nobody_out() {
     }
     dial(pair.mesh(0, "a")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_peer_that_drops_a_handshake_as_it_would_in_a_flood_is_dialled_again() {
+    let pair = Pair::new();
+    let network = pair.mesh(1, "a").network;
+    let listener = network.bind().await.unwrap();
+    tokio::spawn(async move {
+        drop(listener.accept().await);
+        let (unread, _) = listener.accept().await.unwrap();
+        unread.readable().await.unwrap();
+        drop(unread);
+        network.serve(listener, |_, _, _| {}).await;
+    });
+    dial(pair.mesh(0, "a")).await.unwrap();
+}
