@@ -155,7 +155,7 @@ pub(crate) struct Work {
     pub optimism: Optimism,
 
     /// For testing: hold what workers send each other for a random wall time up to this, such as 2ms
-    #[arg(long, value_name = "WALL", default_value = "0s", value_parser = wall_time)]
+    #[arg(long, value_name = "WALL", default_value = "0s", value_parser = wall_time, hide = true)]
     pub delay_messages: Duration,
 
     /// For testing: while FILE holds a virtual time, go past that only as far as each checkpoint needs
