@@ -12,6 +12,7 @@ mod disk_probe;
 mod disk_queue;
 mod distribution;
 mod epoch_task;
+#[cfg_attr(not(feature = "etcd"), path = "without_etcd.rs")]
 mod etcd;
 mod folder;
 mod host;

@@ -7,10 +7,8 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
 
@@ -80,7 +78,14 @@ impl Store {
     pub fn shared(url: &str, job: &str) -> Result<Self, Error> {
         match url.split_once("://").unwrap_or(("file", url)) {
             ("file", path) => Self::folder(&std::path::Path::new(path).join(job)),
+            #[cfg(not(feature = "s3"))]
+            ("s3", _) => {
+                Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
+            }
+            #[cfg(feature = "s3")]
             ("s3", rest) => {
+                use object_store::{aws::AmazonS3Builder, prefix::PrefixStore};
+
                 let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
                 let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;

@@ -33,6 +33,7 @@ pub(crate) enum Command {
     /// Run it again, with more values if you like, and it does only what is left.
     Sweep(crate::sweep::Flags),
     /// Find the load at which the first traffic entry saturates the network
+    #[cfg(feature = "network")]
     Saturate(crate::sweep::saturate::Flags),
     /// Draw runs or sweeps side by side, in report.html in the first DIR
     Report {

@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::retrace::{self, OnProgress, PastEvent};
 use warpsim_model::Time;
-use warpsim_network::Network;
-use warpsim_network::explain::Tracer;
+#[cfg(feature = "network")]
+use warpsim_network::{Network, explain::Tracer};
 use warpsim_runtime::{Progress, Simulation};
 
 use crate::directory;
@@ -63,15 +63,24 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
     Ok(())
 }
 
+#[cfg(not(feature = "network"))]
+fn explain_delay(
+    _: &Value,
+    _: &dyn Simulation,
+    _: &Arguments,
+    _: OnProgress,
+) -> Result<(Value, String), Failure> {
+    Err(not_a_network())
+}
+
+#[cfg(feature = "network")]
 fn explain_delay(
     result: &Value,
     simulation: &dyn Simulation,
     arguments: &Arguments,
     progress: OnProgress,
 ) -> Result<(Value, String), Failure> {
-    let network: &Network = (simulation as &dyn Any).downcast_ref().ok_or_else(|| {
-        Failure::BadInput(miette!("this run ended well, and only the network model has delays to explain"))
-    })?;
+    let network: &Network = (simulation as &dyn Any).downcast_ref().ok_or_else(not_a_network)?;
     let mut tracer = Tracer::new(network, arguments.slowest);
     let totals = retrace::watch_run(network, progress, |event, sends, seen| tracer.watch(event, sends, seen));
     let totals = totals.ok().filter(|totals| result["digest"] == totals.digest.to_string());
@@ -99,6 +108,10 @@ fn explain_bug(
         text += &format!("{mark} {time:>12}  {lp}: {event}, from {sender}{copies}\n");
     }
     Ok((json!({ "diagnostic": bug, "events": events }), text))
+}
+
+fn not_a_network() -> Failure {
+    Failure::BadInput(miette!("this run ended well, and only the network model has delays to explain"))
 }
 
 fn diverged() -> Failure {

@@ -1,5 +1,8 @@
 //! warpsim's command line. A program that calls [`main`] with its own models gets all of it.
 
+// Some helpers serve only the commands that need the network model. The full build still finds what nothing uses.
+#![cfg_attr(not(feature = "network"), allow(dead_code, unused_imports))]
+
 mod arguments;
 mod check;
 mod commands;
@@ -63,6 +66,7 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         }
         Command::Host(arguments) => host::command(&arguments, models),
         Command::Sweep(flags) => sweep::command(&flags, models),
+        #[cfg(feature = "network")]
         Command::Saturate(flags) => sweep::saturate::command(&flags, models),
         Command::Verify(arguments) => verify::verify(&arguments, models),
         Command::Explain(arguments) => explain::command(&arguments, models),

@@ -12,8 +12,10 @@ mod formats;
 mod overview;
 mod plan;
 mod point;
+#[cfg(feature = "network")]
 mod probe;
 mod progress;
+#[cfg(feature = "network")]
 pub(crate) mod saturate;
 mod scheduler;
 mod status;

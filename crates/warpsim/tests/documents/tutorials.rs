@@ -1,5 +1,7 @@
 //! The tutorials quote code that is compiled. What the queue lock prints is tested in its own crate.
 
+use std::process::Command;
+
 use crate::{files, read};
 
 /// Without indentation, which a quotation may drop.
@@ -28,4 +30,22 @@ fn the_model_tutorial_quotes_its_crate() {
 #[test]
 fn the_tutorial_on_extending_quotes_its_crate() {
     assert_quotes("docs/tutorial-extending.md", "examples/slim-fly");
+}
+
+/// `scripts/test` checks that it compiles that way too.
+#[test]
+fn a_model_of_ones_own_depends_on_no_other_model_and_on_no_client_of_etcd_or_s3() {
+    let dependencies = |package: &str| {
+        let mut cargo = Command::new(env!("CARGO"));
+        cargo.args(["tree", "--offline", "--edges=normal,build", "--prefix=none", "--package", package]);
+        let output = cargo.output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let (own, full) = (dependencies("queue-lock"), dependencies("warpsim"));
+    // etcd and S3 both need `reqwest`. Only etcd needs `prost`, and only S3 `quick-xml`.
+    for name in ["warpsim-network", "warpsim-phold", "reqwest", "prost", "quick-xml"] {
+        let is_in = |tree: &str| tree.lines().any(|line| line.split(' ').next() == Some(name));
+        assert!(is_in(&full) && !is_in(&own), "{name}");
+    }
 }
