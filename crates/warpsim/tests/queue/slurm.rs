@@ -1,7 +1,7 @@
 //! A real Slurm, in a folder of its own and run by whoever runs the tests, with five nodes on this machine.
 
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
 
@@ -16,11 +16,26 @@ const CORES: [usize; 5] = [2, 2, 3, 2, 2];
 pub struct Slurm {
     pub workdir: Workdir,
     daemons: Vec<Child>,
+    /// The controller's port, and then each node's. See [`reserve_port`].
+    ports: Vec<UdpSocket>,
+}
+
+/// Finds a free TCP port. It stays free until a daemon has started, and other tests start their own Slurms meanwhile.
+/// So the UDP port of the same number is held as a lock.
+fn reserve_port() -> UdpSocket {
+    // Below those that outgoing connections, hosts and etcd take.
+    let mut candidates = std::iter::repeat_with(|| 8000 + (warpsim_transport::random() % 4000) as u16);
+    let reserve = |port| {
+        let lock = UdpSocket::bind(("0.0.0.0", port)).ok()?;
+        TcpListener::bind(("0.0.0.0", port)).ok().map(|_| lock)
+    };
+    candidates.find_map(reserve).unwrap()
 }
 
 impl Slurm {
     pub fn start() -> Self {
-        let mut slurm = Self { workdir: Workdir::new(), daemons: Vec::new() };
+        let ports = (0..=CORES.len()).map(|_| reserve_port()).collect();
+        let mut slurm = Self { workdir: Workdir::new(), daemons: Vec::new(), ports };
         let key = slurm.workdir.path("munge.key");
         fs::write(&key, (0..8).map(|_| warpsim_transport::random().to_string()).collect::<String>()).unwrap();
         fs::set_permissions(&key, fs::Permissions::from_mode(0o600)).unwrap();
@@ -45,11 +60,7 @@ impl Slurm {
     }
 
     fn configuration(&self, here: &str) -> String {
-        // Below those that outgoing connections, hosts and etcd take.
-        let candidates = std::iter::repeat_with(|| 8000 + (warpsim_transport::random() % 4000) as u16);
-        let listeners = candidates.filter_map(|port| TcpListener::bind(("0.0.0.0", port)).ok());
-        let listeners = Vec::from_iter(listeners.take(CORES.len() + 1));
-        let port = |number: usize| listeners[number].local_addr().unwrap().port();
+        let port = |number: usize| self.ports[number].local_addr().unwrap().port();
         let nodes = (1..).zip(CORES).map(|(number, cores)| {
             format!(
                 "NodeName=n{number} NodeAddr=127.0.0.{} Port={} CPUs={cores}\n",
