@@ -1,5 +1,6 @@
 //! The contents of checkpoint files and of pieces.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::panic::resume_unwind;
 use std::thread;
@@ -32,9 +33,10 @@ pub struct DataFile {
 
 /// Shards are compressed one by one, so that a host unpacks only those it takes over.
 #[derive(Serialize, Deserialize)]
-struct CompressedShard {
+struct CompressedShard<'file> {
     lps: Range<u32>,
-    bytes: Bytes,
+    #[serde(borrow, with = "serde_bytes")]
+    bytes: Cow<'file, [u8]>,
 }
 
 impl DataFile {
@@ -102,7 +104,7 @@ impl DataFile {
         Ok(Self::new(self.id, &(self.owners()?, self.compressed_shards(lps)?)))
     }
 
-    fn compressed_shards(&self, lps: &[Range<u32>]) -> Result<Vec<CompressedShard>, Damaged> {
+    fn compressed_shards(&self, lps: &[Range<u32>]) -> Result<Vec<CompressedShard<'_>>, Damaged> {
         let (_, _, mut shards): (FileId, Owners, Vec<CompressedShard>) = checksum::read(&self.bytes)?;
         // A shard with no LPs goes with the LP at which its empty range begins.
         shards.retain(|shard| {
