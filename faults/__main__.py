@@ -11,6 +11,20 @@ from .reference import Reference
 
 CORES = len(os.sched_getaffinity(0))
 
+# The commands that take only seeds. Each has a function that draws a plan from a seed, and its line of help.
+CAMPAIGNS = {
+    "commits": (plan.owing_commits, "runs that owe commits: on a leash, or with --until"),
+    "alone": (plan.alone, "lose one host of two before any checkpoint"),
+    "rows": (plan.losing_rows, "damage or lose the stored rows of tables"),
+    "racks": (plan.with_racks, "lose one rack of three, with its disks"),
+    "sick": (plan.with_a_sick_host, "keep one host, mostly the leader, from doing its part"),
+    "sick-late": (plan.sick_among_many_pieces, "likewise, once it holds many pieces of rows"),
+    "old-disks": (plan.with_old_disks, "bring old disks back after a power cut"),
+    "ai": (plan.on_ai_fabrics, "any faults, under Ethernet and training jobs"),
+    "resizing": (plan.resizing, "any faults, while a run gives up hosts by itself"),
+    "slow-stop": (plan.stopping_slowly, "pre-empt a run whose disks are all slow"),
+}
+
 
 def seeds(text):
     first, _, last = text.partition("-")
@@ -36,35 +50,8 @@ def parse():
     aimed.add_argument("seeds", type=seeds, nargs="+")
     aimed.add_argument("--fault", choices=["amnesia", "double-amnesia"], default="amnesia", help="one lost disk or two")
 
-    owing = commands.add_parser("commits", parents=[shared], help="runs that owe commits: on a leash, or with --until")
-    owing.add_argument("seeds", type=seeds, nargs="+")
-
-    lone = commands.add_parser("alone", parents=[shared], help="lose one host of two before any checkpoint")
-    lone.add_argument("seeds", type=seeds, nargs="+")
-
-    recording = commands.add_parser("rows", parents=[shared], help="damage or lose the stored rows of tables")
-    recording.add_argument("seeds", type=seeds, nargs="+")
-
-    racked = commands.add_parser("racks", parents=[shared], help="lose one rack of three, with its disks")
-    racked.add_argument("seeds", type=seeds, nargs="+")
-
-    sick = commands.add_parser("sick", parents=[shared], help="keep one host, mostly the leader, from doing its part")
-    sick.add_argument("seeds", type=seeds, nargs="+")
-
-    late = commands.add_parser("sick-late", parents=[shared], help="likewise, once it holds many pieces of rows")
-    late.add_argument("seeds", type=seeds, nargs="+")
-
-    old = commands.add_parser("old-disks", parents=[shared], help="bring old disks back after a power cut")
-    old.add_argument("seeds", type=seeds, nargs="+")
-
-    ai = commands.add_parser("ai", parents=[shared], help="any faults, under Ethernet and training jobs")
-    ai.add_argument("seeds", type=seeds, nargs="+")
-
-    thin = commands.add_parser("resizing", parents=[shared], help="any faults, while a run gives up hosts by itself")
-    thin.add_argument("seeds", type=seeds, nargs="+")
-
-    slow = commands.add_parser("slow-stop", parents=[shared], help="pre-empt a run whose disks are all slow")
-    slow.add_argument("seeds", type=seeds, nargs="+")
+    for name, (_, description) in CAMPAIGNS.items():
+        commands.add_parser(name, parents=[shared], help=description).add_argument("seeds", type=seeds, nargs="+")
 
     swept = commands.add_parser("sweeps", parents=[shared], help="stop a sweep three times, and let it finish")
     swept.add_argument("seeds", type=seeds)
@@ -93,10 +80,8 @@ def main():
     if options.command == "amnesia":
         plans = [plan.amnesia(seed, options.fault) for span in options.seeds for seed in span]
         return campaign.run(tools, plans, options.jobs)
-    aimed = {"commits": plan.owing_commits, "alone": plan.alone, "rows": plan.losing_rows, "racks": plan.with_racks}
-    aimed |= {"sick": plan.with_a_sick_host, "old-disks": plan.with_old_disks, "ai": plan.on_ai_fabrics}
-    aimed |= {"sick-late": plan.sick_among_many_pieces, "resizing": plan.resizing, "slow-stop": plan.stopping_slowly}
-    if draw := aimed.get(options.command):
+    if options.command in CAMPAIGNS:
+        draw, _ = CAMPAIGNS[options.command]
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
     return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)
 
