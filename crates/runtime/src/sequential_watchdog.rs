@@ -9,7 +9,7 @@ use std::{io, process, thread};
 use rustix::process::Signal;
 use warpsim_engine::current_event::CurrentEvent;
 
-use crate::procfs::Stat;
+use crate::procfs;
 use crate::{ProcessFailure, Watchdog, WatchdogLimits, memory};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -57,6 +57,6 @@ pub fn watch_this_thread(
 }
 
 fn is_nearly_out_of_memory() -> bool {
-    let resident = Stat::of("self").and_then(|stat| stat.resident()).unwrap_or(0);
+    let resident = procfs::stat("self").map_or(0, |stat| procfs::resident_bytes(&stat));
     memory::headroom().is_some_and(|headroom| headroom < resident / LEAST_HEADROOM)
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::procfs::Stat;
+use crate::procfs;
 
 /// The exit status of a template that has more than one thread. It is `EBUSY`.
 pub(crate) const THREADS_STATUS: u8 = 16;
@@ -30,7 +30,7 @@ pub(crate) fn confine_rayon() -> io::Result<()> {
 /// Whether this is the only thread of its process. One that has been joined may take a moment to go.
 pub(crate) fn is_alone() -> bool {
     (0..400).any(|_| {
-        let is_alone = Stat::of("self").and_then(|stat| stat.threads()) == Some(1);
+        let is_alone = procfs::stat("self").is_some_and(|stat| stat.num_threads == 1);
         if !is_alone {
             sleep(Duration::from_millis(5));
         }

@@ -5,8 +5,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::procfs::Stat;
-use crate::procfs::field;
+use crate::procfs::{self, field};
 
 /// The resources used by some processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +34,7 @@ impl Usage {
 
     /// The processor time of this process's children that are gone, such as the workers of earlier epochs.
     pub fn of_past_children() -> Duration {
-        Stat::of("self").and_then(|stat| stat.cpu_of_children()).unwrap_or_default()
+        procfs::from_ticks(procfs::stat("self").map_or(0, |stat| (stat.cutime + stat.cstime) as u64))
     }
 
     /// Adds that of other processes.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_engine::current_event::Call;
 
 use crate::ProcessFailure;
-use crate::procfs::{Stat, ran_and_waited};
+use crate::procfs::{self, ran_and_waited};
 
 /// A speculative call that is seen to take this much memory is stopped, before it takes all of the machine's.
 const GROWTH_LIMIT: u64 = 1 << 30;
@@ -104,12 +104,13 @@ impl Watchdog {
 
 impl Sample {
     fn of(pid: u32) -> Option<Self> {
-        let stat = Stat::of(pid)?;
+        let stat = procfs::stat(pid)?;
         Some(Self {
-            is_stopped: stat.is_stopped(),
-            is_asleep: stat.is_asleep(),
-            cpu: stat.cpu()?,
-            resident: stat.resident()?,
+            is_stopped: stat.state == 'T',
+            // A wait for a disk has another state.
+            is_asleep: stat.state == 'S',
+            cpu: procfs::from_ticks(stat.utime + stat.stime),
+            resident: procfs::resident_bytes(&stat),
         })
     }
 }
