@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
 use warpsim_engine::gvt::Grid;
-use warpsim_engine::partition::{Partition, ClusterShape};
+use warpsim_engine::partition::{ClusterShape, Partition};
 use warpsim_engine::worker::{
     BadInput, Checkpoint, Optimism, Options, Outcome, Pool, Step, Transport, Tuning, Worker,
 };
@@ -149,7 +149,8 @@ pub fn decode(bytes: &[u8], dictionary: &mut Dictionary) -> Batch {
 
 /// Records a run on this many hosts, with one worker each.
 pub fn recording(hosts: usize) -> Recording {
-    let pools = Vec::from_iter((0..hosts).map(|rank| pool(&ClusterShape::even(hosts, hosts), rank, Time::ZERO)));
+    let pools =
+        Vec::from_iter((0..hosts).map(|rank| pool(&ClusterShape::even(hosts, hosts), rank, Time::ZERO)));
     let mut workers = Vec::from_iter(pools.iter().map(|pool| Worker::new(&*MODEL, pool, 0, None)));
     let (mut ports, mut recording) =
         (Vec::from_iter(pools.iter().map(|_| Port::default())), Recording::default());
