@@ -129,6 +129,9 @@ pub struct Router {
     /// For `ethernet`: each output's queue of control packets. Default: twice `queue`, or no limit beside a shared
     /// buffer.
     pub control_queue: Option<Bytes>,
+    /// For `ethernet`: without PFC, how many control packets an output sends for each data packet while both wait. A
+    /// weight of 10 or so keeps a flood's trimmed headers from crowding out its data. Default: `100000`.
+    pub control_weight: Option<u64>,
     /// For `ethernet`: packets that leave a long queue are marked. Without this table none is.
     pub ecn: Option<Ecn>,
     /// For `ethernet`: whether a data packet that finds no room is cut down to its header, and not dropped.
@@ -217,6 +220,12 @@ pub struct Transport {
     /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up. Under `uet` and `roce` only
     /// timeouts count, and it gives the whole message up. Default: 8, or 100 under `uet`.
     pub max_retries: Option<u64>,
+    /// For `uet`: a sender gives a message up when its oldest missing packet has been trimmed more often than this.
+    /// Default: `1000`.
+    pub max_trims: Option<u64>,
+    /// For `uet`, `roce`: without PFC, how many control packets a NIC sends for each data packet while both wait.
+    /// Default: `10`.
+    pub control_weight: Option<u64>,
     /// For `uet`, `roce`: the size of an acknowledgement, a request or a grant. Default: `header`.
     pub ack: Option<Bytes>,
     /// For `uet`: a receiver acknowledges when so much has come, if nothing has made it do so sooner. Default:

@@ -98,13 +98,6 @@ impl Fabric {
         let reorders = "go-back-N takes a packet that is out of order for a loss, and this reorders packets";
         for (applies, key, problem, fix) in [
             (
-                self.switch.trims && name == "none",
-                "transport.congestion_control",
-                "with none, trimmed headers can fill a link so that no data passes, and the run never ends"
-                    .into(),
-                "use \"nscc\" or \"rccc\", or bound the run with --until",
-            ),
-            (
                 needs.marks && given.router.ecn.is_none(),
                 "router.ecn",
                 format!("\"{name}\" reacts to marks, and these switches make none"),

@@ -32,13 +32,14 @@ pub struct Port {
     pub waiting: u32,
     pub peak_queue: u32,
     pub peer: Link,
-    /// The size and the class of the last data packet.
+    /// How many control packets it has sent since the last data packet.
+    pub control_run: u32,
+    /// The size of that data packet.
     data_bytes: u32,
-    data_class: u32,
     pub peer_port: PortId,
     pub link: LinkKind,
-    /// How many control packets it has sent since that data packet.
-    pub control_run: u8,
+    /// The class of that data packet.
+    data_class: u8,
     pub far: Far,
     /// Whether the link can lose a packet: by corrupting it, or through one of the scenario's faults.
     fragile: bool,
@@ -104,7 +105,7 @@ impl Port {
     /// The same, if that packet is of this class.
     #[inline(always)]
     pub fn leaving_bytes_of(&self, class: u8, now: Time) -> u32 {
-        if self.data_class == u32::from(class) { self.leaving_bytes(now) } else { 0 }
+        if self.data_class == class { self.leaving_bytes(now) } else { 0 }
     }
 
     /// For how long the control packets that are booked will keep the link.
@@ -117,7 +118,7 @@ impl Port {
     pub fn send_data(&mut self, frame: &Frame, network: &Network, cx: &mut Context) {
         let bytes = frame.payload() + network.transport.header;
         self.send(frame, bytes, network, cx);
-        (self.data_gone_at, self.data_bytes, self.data_class) = (self.free_at, bytes, frame.class().into());
+        (self.data_gone_at, self.data_bytes, self.data_class) = (self.free_at, bytes, frame.class());
         self.control_run = 0;
     }
 

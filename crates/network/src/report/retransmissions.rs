@@ -1,4 +1,4 @@
-//! Finding out whether a short retransmission timer made a congested network carry packets twice.
+//! Warnings about retransmissions: of packets that were only late, and of packets that never got through.
 
 use warpsim_model::{Time, Warning};
 
@@ -21,6 +21,19 @@ pub fn warning(packets: &Sample, duplicates: u64, network: &Network) -> Option<W
              of {timer} retransmitted some that were only late. Raise `transport.retransmit_after`.",
             packets.delivered,
             roughly(packets.latency_max as f64),
+        ),
+    })
+}
+
+/// The warning for a run in which so many messages were given up because of `transport.max_trims`.
+pub fn collapse(trimmed_out: u64, network: &Network) -> Option<Warning> {
+    let max_trims = network.ethernet.as_ref().filter(|_| trimmed_out > 0)?.nic.max_trims;
+    Some(Warning {
+        code: "congestion_collapse",
+        text: format!(
+            "{trimmed_out} messages were given up, each with a packet that was trimmed more than {max_trims} times \
+             (`transport.max_trims`). Trimmed headers go ahead of data, so those of a large flood can fill its link. \
+             Set `router.control_weight` to 10 or so, or `transport.congestion_control` to \"rccc\"."
         ),
     })
 }

@@ -29,6 +29,8 @@ statistics! {
         /// Delivered by way of a waypoint, and round dead links.
         pub(super) indirect: Sum,
         pub(super) detoured: Sum,
+        /// The messages that were given up because of `transport.max_trims`.
+        pub(super) trimmed_out: Sum,
         /// Left in routers' buffers at the end.
         pub(super) stuck: Sum,
         /// The bytes that senders have not been credited at the end.

@@ -46,6 +46,7 @@ pub fn all(
     warnings.extend(window_limited);
     warnings.extend(buffer_limited);
     warnings.extend(retransmissions::warning(packets, totals.duplicates, network));
+    warnings.extend(retransmissions::collapse(totals.trimmed_out, network));
     match ending {
         // The slowest messages have yet to arrive, so there is no telling a trend.
         Ending::Partial => {}

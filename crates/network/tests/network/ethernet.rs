@@ -132,6 +132,42 @@ fn congestion_control_fills_the_last_link_with_far_fewer_trims() {
     }
 }
 
+/// So many flows that the trimmed headers of one packet each would fill the last link.
+fn header_flood() -> Study {
+    let flood = "kind = 'incast', to = [0], messages = 40, arrivals = 'together', size = '6kB'";
+    tree().traffic(flood).with("router.control_queue = '1MB'")
+}
+
+#[test]
+fn a_flood_whose_headers_crowd_out_its_data_ends_with_a_warning() {
+    for control in ["", NO_CONTROL] {
+        let outcome = header_flood().with(control).with("transport.max_trims = 50").run();
+        let warnings = outcome.json["warnings"].as_array().unwrap();
+        assert!(warnings.iter().any(|warning| warning["code"] == "congestion_collapse"), "{warnings:?}");
+        assert!(outcome.json["outcome"] == "lossy" && outcome.count("messages/delivered") > 0);
+    }
+}
+
+#[test]
+fn data_keeps_its_weighted_share_of_a_link_that_headers_would_fill() {
+    for (weight, data_share) in [(25, 0.5), (75, 0.25)] {
+        let study = header_flood().with(NO_CONTROL).with(&format!("router.control_weight = {weight}"));
+        let study = study.with("transport.retransmit_after = '10ms'");
+        let outcome = study.with("output.measure = { from = '50us', to = '250us' }").run();
+        assert!(outcome.delivered_everything());
+        assert_near(32.0 * outcome.real("accepted_load"), data_share, 0.01);
+    }
+}
+
+#[test]
+fn control_packets_that_wait_for_data_count_against_their_queue() {
+    let study = header_flood().with("router = { control_weight = 1, control_queue = '2kB' }");
+    let outcome = study
+        .with("traffic = [{ kind = 'incast', to = [0], messages = 4, arrivals = 'together', size = '6kB' }]");
+    let outcome = outcome.check();
+    assert!(outcome.delivered_everything() && outcome.count("packets/dropped") > 0);
+}
+
 #[test]
 fn a_flow_joins_the_idle_line_each_time_that_it_is_satisfied_unless_the_line_is_fair() {
     let grants = |is_fair: bool| {
@@ -265,6 +301,7 @@ fn what_cannot_work_is_refused_by_key() {
         ("router.pfc = true", "router.pfc"),
         ("router = { pfc = true, shared_buffer = '100kB' }", "router.shared_buffer"),
         ("transport.mtu = '64KiB'", "transport.mtu"),
+        ("router.control_weight = 0", "router.control_weight"),
         ("transport.entropies = 0", "transport.entropies"),
         ("transport.congestion_control = 'dcqcn'", "transport.congestion_control"),
         ("transport = { kind = 'roce', congestion_control = 'rccc' }", "transport.congestion_control"),

@@ -46,7 +46,11 @@ pub fn check(scenario: &Scenario, run: &Run) {
 
 /// A job that is unfinished although nothing can be lost must end once its senders are patient enough.
 pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
-    if reference.outcome() == "unfinished" && !trial.scenario.may_drop && !trial.scenario.has_stuck_trace {
+    if reference.outcome() == "unfinished"
+        && !trial.scenario.may_drop
+        && !trial.scenario.has_stuck_trace
+        && !has_collapsed(&trial.scenario, &reference.json("result.json").unwrap()["network"])
+    {
         // An Ethernet sender does not back off.
         let retries = if trial.scenario.may_give_up { 10_000 } else { 20 };
         let patient = trial.run("patient", &format!("--sequential --set transport.max_retries={retries}"));
@@ -92,7 +96,7 @@ fn messages(scenario: &Scenario, network: &Value) {
 
 fn outcome(scenario: &Scenario, network: &Value) {
     let outcome = network["outcome"].as_str().unwrap();
-    let may_lose = scenario.may_drop || scenario.may_give_up;
+    let may_lose = scenario.may_drop || scenario.may_give_up || has_collapsed(scenario, network);
     let is_explained = match outcome {
         "completed" => count(network, "messages/failed") == 0 && !scenario.has_stuck_trace,
         "deadlocked" => scenario.may_deadlock,
@@ -102,6 +106,14 @@ fn outcome(scenario: &Scenario, network: &Value) {
     };
     assert!(is_explained, "nothing explains the outcome {outcome}");
     law!(&network["deadlocked"], ==, &Value::from(outcome == "deadlocked"));
+}
+
+/// Whether the result says that messages were given up for their trims, and there were enough trims for that.
+fn has_collapsed(scenario: &Scenario, network: &Value) -> bool {
+    let max_trims = scenario.keys["transport"]["max_trims"].as_u64().unwrap_or(1000);
+    let mut warnings = network["warnings"].as_array().unwrap().iter();
+    warnings.any(|warning| warning["code"] == "congestion_collapse")
+        && count(network, "packets/trimmed") > max_trims
 }
 
 /// An acknowledgement that is merely late ends a trace too, if the sender has no retry left. That is only the

@@ -15,6 +15,8 @@ const KEYS: Keys = Keys("transport");
 /// Running totals wrap round, so no two that are compared may be much further apart than this.
 const LARGEST_WINDOW: Bytes = Bytes(1 << 29);
 const DEFAULT_ENTROPIES: u64 = 64;
+const DEFAULT_MAX_TRIMS: u64 = 1000;
+const DEFAULT_CONTROL_WEIGHT: u64 = 10;
 const DEFAULT_ACK_EVERY: Bytes = Bytes(16_384);
 const DEFAULT_FREEZE: Time = Time::from_ns(10_000_000);
 const ROCE_TIMEOUT: Time = Time::from_ns(4_000_000);
@@ -34,6 +36,9 @@ pub struct NicDesign {
     pub ack_every: u32,
     pub timeout: Time,
     pub max_retries: u16,
+    pub max_trims: u32,
+    /// While both wait, so many control packets go for each data packet.
+    pub control_weight: u32,
     /// How far a flow may get past its first unacknowledged packet.
     pub span: u32,
 }
@@ -82,6 +87,8 @@ impl NicDesign {
             inputs.ignore("transport.entropies", "under \"ecmp\" a flow has only one");
         }
         let max_retries = given.max_retries.unwrap_or(if is_uet { 100 } else { 8 });
+        let max_trims = given.max_trims.unwrap_or(DEFAULT_MAX_TRIMS);
+        let control_weight = given.control_weight.unwrap_or(DEFAULT_CONTROL_WEIGHT);
         let ack_every = given.ack_every.unwrap_or(DEFAULT_ACK_EVERY);
         Ok(Self {
             protocol,
@@ -94,6 +101,8 @@ impl NicDesign {
             ack_every: KEYS.within("ack_every", ack_every, Bytes(1)..=LARGEST_WINDOW)?.0 as u32,
             timeout: Time::MAX,
             max_retries: KEYS.within("max_retries", max_retries, 0..=u64::from(u16::MAX) - 1)? as u16,
+            max_trims: KEYS.within("max_trims", max_trims, 0..=u64::from(u32::MAX) - 1)? as u32,
+            control_weight: KEYS.within("control_weight", control_weight, 1..=u32::MAX.into())? as u32,
             span: Frame::SPAN.min(LARGEST_WINDOW.0 as u32 / packet),
         })
     }

@@ -119,6 +119,15 @@ impl Flow {
         self.positions()[0] == self.extent.packets
     }
 
+    /// How often its first unacknowledged packet has been trimmed, since it became the first.
+    #[inline]
+    pub fn trims_of_oldest(&self) -> u32 {
+        match &self.recovery {
+            Recovery::Selective(board) => board.trims_of_oldest,
+            Recovery::GoBackN(_) => 0,
+        }
+    }
+
     #[inline(always)]
     fn view(&self, Setting { now, waiting_flows, .. }: Setting) -> congestion::Flow {
         let (in_flight, backlog) = match &self.recovery {

@@ -14,6 +14,8 @@ use crate::port_set::bits;
 pub struct Scoreboard {
     /// All packets before this one are acknowledged. There is a record for each from here on that has been sent.
     pub acknowledged: u32,
+    /// How often the first unacknowledged packet has been trimmed, since it became the first.
+    pub trims_of_oldest: u32,
     records: VecDeque<Record>,
     /// The packets that are to be sent again, and their bytes.
     lost: BTreeSet<u32>,
@@ -85,6 +87,7 @@ impl Scoreboard {
             cumulative <= self.sent() && (ack.map() == 0 || past_map <= self.sent()),
             "a packet is acknowledged that has not been sent"
         );
+        let oldest = self.acknowledged;
         while self.acknowledged < cumulative {
             self.settle(self.acknowledged, extent);
             self.records.pop_front();
@@ -96,6 +99,7 @@ impl Scoreboard {
         while self.records.pop_front_if(|record| record.status == Status::Arrived).is_some() {
             self.acknowledged += 1;
         }
+        self.trims_of_oldest *= u32::from(self.acknowledged == oldest);
         let bytes = lead(ack.running_total(), self.arrived as u32).max(0) as u64;
         self.arrived += bytes;
         ensure!(
@@ -110,6 +114,7 @@ impl Scoreboard {
         let round_trip = self.round_trip(nack, packet, now);
         let record = self.records.get_mut(packet.checked_sub(self.acknowledged)? as usize);
         record.filter(|record| record.status == Status::Outstanding)?.status = Status::Lost;
+        self.trims_of_oldest += u32::from(packet == self.acknowledged);
         self.lost.insert(packet);
         self.lost_bytes += u64::from(extent.bytes(packet));
         Some(News { bytes: extent.bytes(packet).into(), round_trip })

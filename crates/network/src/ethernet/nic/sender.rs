@@ -21,8 +21,6 @@ use crate::{Context, Network};
 /// The first of the seed's streams from which NICs draw entropies. With the endpoints' own, a change of transport
 /// would change the traffic too.
 const STREAMS: u64 = 16 << 32;
-/// While both wait, so many control packets go for each data packet.
-const CONTROL_BURST: u8 = 10;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Sender {
@@ -43,6 +41,8 @@ pub struct Sender {
     pub next_sequence: u32,
     pub messages_sent: u64,
     pub retransmitted: u64,
+    /// The messages that it has given up because of `transport.max_trims`.
+    pub trimmed_out: u32,
     /// For each port, once any has been paused.
     pub counters: Vec<PortCounters>,
 }
@@ -67,6 +67,7 @@ impl Sender {
             next_sequence: 0,
             messages_sent: 0,
             retransmitted: 0,
+            trimmed_out: 0,
             counters: Vec::new(),
         }
     }
@@ -108,7 +109,7 @@ impl Sender {
     pub fn send_control(&mut self, frame: &Frame, plane: PortId, network: &Network, cx: &mut Context) {
         let port = &self.ports[plane.index()];
         // Data that is booked ahead could not be paused, so under PFC it waits for all control packets.
-        if port.control_run >= CONTROL_BURST
+        if port.control_run >= network.ethernet().nic.control_weight
             && port.control_backlog(cx.now()) > Time::ZERO
             && !network.ethernet().switch.is_lossless()
         {
@@ -140,7 +141,10 @@ impl Sender {
             self.close(first, true, network, cx);
             return Ok(packets);
         }
-        if flow.turn == Turn::Answer {
+        if flow.trims_of_oldest() > setting.design.max_trims {
+            self.trimmed_out += 1;
+            self.close(first, false, network, cx);
+        } else if flow.turn == Turn::Answer {
             self.offer(first, network, cx);
             self.serve(network, cx);
         }

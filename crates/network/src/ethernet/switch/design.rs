@@ -14,6 +14,7 @@ use crate::topology::wires;
 const KEYS: Keys = Keys("router");
 const LARGEST_QUEUE: Bytes = Bytes(1 << 28);
 const LARGEST_BUFFER: Bytes = Bytes(1 << 31);
+const DEFAULT_CONTROL_WEIGHT: u64 = 100_000;
 const DEFAULT_PAUSE_FRAME: Bytes = Bytes(43);
 /// The bits after the point in a dynamic threshold's factor.
 const FRACTION: u32 = 20;
@@ -29,6 +30,8 @@ pub struct SwitchDesign {
     /// By kind of link.
     limits: Vec<Limits>,
     pub trims: bool,
+    /// While both wait, so many control packets go for each data packet.
+    pub control_weight: u32,
     pub pause_frame: u32,
     /// Under cut-through: the fastest link that a packet might leave by.
     pub cuts_through_to: Option<Link>,
@@ -161,6 +164,8 @@ impl SwitchDesign {
         });
         let factor = given.dynamic_threshold.unwrap_or(if given.pfc { 1.0 / 16.0 } else { 1.0 });
         let factor = KEYS.within("dynamic_threshold", factor, 1e-6..=1000.0)?;
+        let control_weight = given.control_weight.unwrap_or(DEFAULT_CONTROL_WEIGHT);
+        let control_weight = KEYS.within("control_weight", control_weight, 1..=u32::MAX.into())? as u32;
         let fastest = links.kinds().iter().max_by_key(|link| link.bandwidth).copied();
         let design = Self {
             classes: parts.classes.iter().max().map_or(1, |highest| highest + 1),
@@ -169,6 +174,7 @@ impl SwitchDesign {
             threshold_factor: (factor * f64::from(1 << FRACTION)) as u64,
             limits: limits.collect(),
             trims: given.trimming && !given.pfc,
+            control_weight: if given.pfc { u32::MAX } else { control_weight },
             pause_frame,
             cuts_through_to: fastest.filter(|_| given.forwarding == Forwarding::CutThrough),
         };
@@ -280,6 +286,11 @@ fn report_unused_keys(given: &scenario::Router, inputs: &mut dyn Inputs) {
         ("resume_offset", given.resume_offset.is_some(), no_pfc),
         ("pause_frame", given.pause_frame.is_some(), no_pfc),
         ("dynamic_threshold", given.dynamic_threshold.is_some(), no_sharing),
+        (
+            "control_weight",
+            given.control_weight.is_some(),
+            (given.pfc, "under PFC control always goes first"),
+        ),
         ("trimming", given.trimming, (given.pfc, "under PFC no queue overflows")),
     ] {
         if is_given && is_unused {

@@ -9,6 +9,7 @@
 //!
 //! A data packet that finds its port idle leaves at once. Any other costs one more event, a wake-up.
 
+mod control;
 pub mod design;
 mod pfc;
 mod queues;
@@ -17,6 +18,7 @@ mod route;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, prefetch_one};
 
+use self::control::ControlQueues;
 use self::design::Buffer;
 use self::pfc::{Ingress, Input};
 use self::queues::Queues;
@@ -39,6 +41,7 @@ pub struct Switch {
     #[serde(with = "warpsim_model::in_bulk")]
     ports: Vec<Port>,
     queues: Queues,
+    control: ControlQueues,
     /// The bytes that its queues share, if they do.
     pool: u64,
     /// The longest queue that it has reported in an interval of the time series, and when that interval ends.
@@ -77,6 +80,7 @@ impl Switch {
             first_endpoint_port,
             plane,
             queues: Queues::new(ports.len(), design.classes),
+            control: ControlQueues::default(),
             ports,
             pool: design.pool(id, network.parts()),
             reported_queue: (0, Time::ZERO),
@@ -121,23 +125,13 @@ impl Switch {
         frame.hops = frame.hops.saturating_add(1);
         let port = &mut self.ports[output.index()];
         if frame.kind() != Kind::Data {
-            self.send_control(&frame, output, network, cx);
+            self.control.send(&frame, output, port, network, cx);
         } else if port.free_at <= cx.now() && port.next_class().is_none() && !port.is_paused(frame.class()) {
             port.send_data(&frame, network, cx);
         } else {
             self.admit(&frame, output, network, cx)?;
         }
         Ok(())
-    }
-
-    #[inline]
-    fn send_control(&mut self, frame: &Frame, output: PortId, network: &Network, cx: &mut Context) {
-        let port = &mut self.ports[output.index()];
-        if port.control_backlog(cx.now()) < network.ethernet().switch.limits(port.link).control_backlog {
-            port.send_control(frame, network, cx);
-        } else {
-            port.refuse(frame, cx);
-        }
     }
 
     /// Takes a data packet that must wait.
@@ -172,6 +166,8 @@ impl Switch {
         }
         self.queues.push(output, frame, bytes);
         let port = &mut self.ports[output.index()];
+        // Control packets count against their weight only while data waits.
+        port.control_run *= u32::from(port.waiting > 0);
         port.backlogged |= 1 << class;
         port.waiting += bytes;
         port.peak_queue = port.peak_queue.max(port.waiting);
@@ -206,7 +202,7 @@ impl Switch {
         victim.trim();
         victim.set(Flag::TrimmedAtLastHop, port.far == Far::Endpoint);
         counters(&mut self.counters, output).trimmed += 1;
-        self.send_control(&victim, output, network, cx);
+        self.control.send(&victim, output, port, network, cx);
     }
 
     /// Sends an output's next data packet if its link is free, and arranges to be called for the one after.
@@ -223,6 +219,7 @@ impl Switch {
                 counters(&mut self.counters, output).marked += 1;
             }
             port.send_data(&frame, network, cx);
+            self.control.after_data(output, port, network, cx);
             if let Buffer::Lossless(pfc) = &design.buffer {
                 let threshold = design.threshold(self.pool.saturating_sub(self.queues.total_bytes()));
                 let input = Input { port: &mut self.ports[frame.input.index()], class, threshold };

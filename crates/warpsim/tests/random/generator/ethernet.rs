@@ -38,6 +38,17 @@ pub fn convert(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
     scenario.may_discard |= scenario.may_give_up && is_roce;
 }
 
+/// Varies the limits that end a flood of trimmed headers, or prevent it.
+pub fn vary_flood_limits(dice: &mut Dice, keys: &mut Value) {
+    if keys["router"]["pfc"] != true {
+        keys["router"]["control_weight"] = json!(dice.maybe(0.3, |dice| dice.pick(&[1, 3, 20])));
+        keys["transport"]["control_weight"] = json!(dice.maybe(0.2, |dice| dice.pick(&[1, 1000])));
+    }
+    if keys["router"]["trimming"] == true && keys["transport"]["kind"] == "uet" {
+        keys["transport"]["max_trims"] = json!(dice.maybe(0.2, |dice| dice.pick(&[0, 3, 30])));
+    }
+}
+
 fn bytes(count: u64) -> String {
     format!("{count}B")
 }

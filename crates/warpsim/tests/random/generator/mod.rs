@@ -75,6 +75,7 @@ pub fn generate(seed: u64) -> Scenario {
     traffic::vary_streams(&mut dice("streams"), &mut keys, &mut scenario);
     if ETHERNET_SEEDS.contains(&(seed % ETHERNET_SEEDS.end)) {
         ethernet::convert(&mut dice("ethernet"), &mut keys, &mut scenario);
+        ethernet::vary_flood_limits(&mut dice("flood limits"), &mut keys);
     }
     keys["topology"] = topology.keys;
     fabric::vary_router(&mut dice("variants"), &mut keys);

@@ -1,0 +1,89 @@
+//! Control packets at a switch's outputs. They go ahead of data, `router.control_weight` of them for each data packet.
+//!
+//! Until an output has sent so many past waiting data, nothing can overtake the next one, which is booked on the link
+//! at once. Any further ones wait here for that data packet.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::{Portable, Time};
+
+use crate::ethernet::frame::Frame;
+use crate::ethernet::port::Port;
+use crate::ids::PortId;
+use crate::{Context, Network};
+
+/// An output has a queue here only while control packets wait in it.
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+pub struct ControlQueues(BTreeMap<PortId, ControlQueue>);
+
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+struct ControlQueue {
+    frames: VecDeque<Frame>,
+    bytes: u32,
+}
+
+impl ControlQueues {
+    /// Sends a control packet, queues it, or drops it if its output has no room.
+    #[inline(always)]
+    pub fn send(
+        &mut self,
+        frame: &Frame,
+        output: PortId,
+        port: &mut Port,
+        network: &Network,
+        cx: &mut Context,
+    ) {
+        if is_turn_of_data(port, network) {
+            self.queue(frame, output, port, network, cx);
+        } else if has_room(port, Time::ZERO, network, cx) {
+            port.send_control(frame, network, cx);
+        } else {
+            port.refuse(frame, cx);
+        }
+    }
+
+    #[cold]
+    fn queue(&mut self, frame: &Frame, output: PortId, port: &Port, network: &Network, cx: &mut Context) {
+        let queued = self.0.get(&output).map_or(0, |queue| queue.bytes);
+        if !has_room(port, network.links[port.link].time_for(queued), network, cx) {
+            return port.refuse(frame, cx);
+        }
+        let queue = self.0.entry(output).or_default();
+        queue.frames.push_back(*frame);
+        queue.bytes += network.ethernet().wire_bytes(frame);
+    }
+
+    /// Sends those whose turn has come, now that a data packet is on an output's link.
+    #[inline(always)]
+    pub fn after_data(&mut self, output: PortId, port: &mut Port, network: &Network, cx: &mut Context) {
+        if !self.0.is_empty() {
+            self.drain(output, port, network, cx);
+        }
+    }
+
+    #[cold]
+    fn drain(&mut self, output: PortId, port: &mut Port, network: &Network, cx: &mut Context) {
+        let Some(queue) = self.0.get_mut(&output) else { return };
+        while !is_turn_of_data(port, network)
+            && let Some(frame) = queue.frames.pop_front()
+        {
+            queue.bytes -= network.ethernet().wire_bytes(&frame);
+            port.send_control(&frame, network, cx);
+        }
+        if queue.frames.is_empty() {
+            self.0.remove(&output);
+        }
+    }
+}
+
+#[inline(always)]
+fn is_turn_of_data(port: &Port, network: &Network) -> bool {
+    port.control_run >= network.ethernet().switch.control_weight && port.waiting > 0
+}
+
+/// Whether an output's control queue has room, if what is `queued` and not yet booked will take so long to send.
+#[inline(always)]
+fn has_room(port: &Port, queued: Time, network: &Network, cx: &Context) -> bool {
+    port.control_backlog(cx.now()) + queued < network.ethernet().switch.limits(port.link).control_backlog
+}
