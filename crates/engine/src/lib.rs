@@ -14,6 +14,7 @@ mod block;
 pub mod check;
 pub mod current_event;
 mod diagnostic;
+mod event_queue;
 mod execution;
 mod fetch;
 pub mod gvt;

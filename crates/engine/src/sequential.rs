@@ -1,12 +1,10 @@
 //! The reference: one queue, no speculation. What this engine does is what a scenario means.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
-
-use warpsim_model::kernel::{Call, Effects, Envelope, Key, Rows};
+use warpsim_model::kernel::{Call, Effects, Envelope, Rows};
 use warpsim_model::{Event, Impossible, LpId, Model, Time};
 
 use crate::block::shard::{Checkpoint, Damaged, OpenShard, Shard};
+use crate::event_queue::EventQueue;
 use crate::execution::{Process, count_lps};
 use crate::fetch::fetch_ahead;
 use crate::lookahead::Lookaheads;
@@ -23,7 +21,7 @@ pub struct Sequential<'m, M: Model> {
     /// Why the next LP could not be started, if one could not.
     failed_start: Option<Box<Diagnostic>>,
     lookaheads: Lookaheads,
-    queue: Queue<M::Event>,
+    queue: EventQueue<M::Event>,
     real_events_pending: u64,
     effects: Effects<M>,
     ledger: Ledger<M::Statistics>,
@@ -99,12 +97,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             lps: Vec::with_capacity(lps as usize),
             failed_start: None,
             lookaheads: Lookaheads::new(&layout, 0..lps),
-            queue: Queue {
-                nanosecond: 0,
-                sorted: Vec::new(),
-                since: BTreeMap::new(),
-                later: BTreeMap::new(),
-            },
+            queue: EventQueue::new(),
             real_events_pending: 0,
             effects: Effects::new(lps),
             ledger: Ledger::default(),
@@ -133,7 +126,7 @@ impl<'m, M: Model> Sequential<'m, M> {
             }
             budget -= 1;
             let Self { model, lps, lookaheads, effects, ledger, queue, .. } = self;
-            fetch_ahead(*model, |places| queue.sorted.iter().nth_back(places), lps, 0);
+            fetch_ahead(*model, |places| queue.ahead(places), lps, 0);
             let (lp, call) = (
                 &mut lps[envelope.to.index()],
                 &mut Call { model: *model, effects, output: &mut ledger.output },
@@ -163,8 +156,7 @@ impl<'m, M: Model> Sequential<'m, M> {
 
     /// The events that are yet to happen, in no particular order.
     pub(crate) fn pending(&self) -> impl Iterator<Item = &Envelope<M::Event>> {
-        let Queue { sorted, since, later, .. } = &self.queue;
-        sorted.iter().chain(since.values()).chain(later.values().flatten())
+        self.queue.iter()
     }
 
     /// The events that have happened so far.
@@ -188,36 +180,5 @@ impl<'m, M: Model> Sequential<'m, M> {
         let states = (0..).zip(self.lps.iter().map(|lp| &lp.state));
         self.ledger.finish(self.model, states, self.ledger.totals.end);
         self.ledger
-    }
-}
-
-/// A priority queue. A heap of millions of events would miss the cache at every level, so they wait
-/// unsorted until their nanosecond comes.
-struct Queue<E> {
-    nanosecond: u64,
-    /// What had come for this nanosecond when it began, the earliest last; and what has come since.
-    sorted: Vec<Envelope<E>>,
-    since: BTreeMap<Key, Envelope<E>>,
-    later: BTreeMap<u64, Vec<Envelope<E>>>,
-}
-
-impl<E> Queue<E> {
-    fn push(&mut self, envelope: Envelope<E>) {
-        let nanosecond = envelope.key.time().0 / 1000;
-        if nanosecond == self.nanosecond {
-            assert!(self.since.insert(envelope.key, envelope).is_none(), "two events have one key");
-        } else {
-            assert!(nanosecond > self.nanosecond, "time went backwards");
-            self.later.entry(nanosecond).or_default().push(envelope);
-        }
-    }
-
-    fn pop(&mut self) -> Option<Envelope<E>> {
-        if self.sorted.is_empty() && self.since.is_empty() {
-            (self.nanosecond, self.sorted) = self.later.pop_first()?;
-            self.sorted.sort_unstable_by_key(|envelope| Reverse(envelope.key));
-        }
-        let rival = self.since.first_key_value().map_or(Key::MAX, |(&key, _)| key);
-        self.sorted.pop_if(|first| first.key < rival).or_else(|| Some(self.since.pop_first()?.1))
     }
 }

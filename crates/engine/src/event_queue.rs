@@ -1,0 +1,162 @@
+//! The priority queue of the [sequential](crate::sequential) engine.
+//!
+//! A heap of millions of events would miss the cache at every level, so events wait unsorted until their *tick* of about
+//! a nanosecond comes. Those of the next few microseconds are on a timing wheel, and later ones in a map.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use warpsim_model::kernel::{Envelope, Key};
+
+const TICK_PS: u64 = 1024;
+/// The ticks in one turn of the wheel.
+const SLOTS: usize = 4096;
+/// A list that has been emptied is used again, unless it has room for more events than this.
+const REUSED_CAPACITY: usize = 256;
+
+pub(crate) struct EventQueue<E> {
+    tick: u64,
+    /// What had come for this tick when it began, the earliest last; and what has come since.
+    sorted: Vec<Envelope<E>>,
+    since: BTreeMap<Key, Envelope<E>>,
+    /// By tick, modulo [`SLOTS`]: the events that were due within a turn when they came. There is a bit for each slot
+    /// that has any.
+    wheel: Box<[Vec<Envelope<E>>; SLOTS]>,
+    occupied: [u64; SLOTS / 64],
+    /// By tick: all other events.
+    later: BTreeMap<u64, Vec<Envelope<E>>>,
+    /// Empty lists. The last is used first, since it is still in the cache.
+    spare: Vec<Vec<Envelope<E>>>,
+}
+
+impl<E> EventQueue<E> {
+    pub fn new() -> Self {
+        Self {
+            tick: 0,
+            sorted: Vec::new(),
+            since: BTreeMap::new(),
+            wheel: Box::new([const { Vec::new() }; SLOTS]),
+            occupied: [0; SLOTS / 64],
+            later: BTreeMap::new(),
+            spare: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, envelope: Envelope<E>) {
+        let tick = envelope.key.time().0 / TICK_PS;
+        if !(self.tick + 1..self.tick + SLOTS as u64).contains(&tick) {
+            return self.push_off_wheel(tick, envelope);
+        }
+        let slot = tick as usize % SLOTS;
+        if self.wheel[slot].is_empty() {
+            self.wheel[slot] = self.spare.pop().unwrap_or_default();
+            self.occupied[slot / 64] |= 1 << (slot % 64);
+        }
+        self.wheel[slot].push(envelope);
+    }
+
+    #[inline(never)]
+    fn push_off_wheel(&mut self, tick: u64, envelope: Envelope<E>) {
+        if tick == self.tick {
+            assert!(self.since.insert(envelope.key, envelope).is_none(), "two events have one key");
+        } else {
+            assert!(tick > self.tick, "time went backwards");
+            self.later.entry(tick).or_default().push(envelope);
+        }
+    }
+
+    /// Takes the earliest event.
+    #[inline(always)]
+    pub fn pop(&mut self) -> Option<Envelope<E>> {
+        if !self.since.is_empty() {
+            return self.pop_from_either();
+        }
+        if self.sorted.is_empty() {
+            self.begin_next_tick();
+        }
+        self.sorted.pop()
+    }
+
+    #[inline(never)]
+    fn pop_from_either(&mut self) -> Option<Envelope<E>> {
+        let (&rival, _) = self.since.first_key_value()?;
+        self.sorted.pop_if(|first| first.key < rival).or_else(|| Some(self.since.pop_first()?.1))
+    }
+
+    /// Sorts the events of the next tick that has any.
+    #[inline(never)]
+    fn begin_next_tick(&mut self) {
+        let first_later = self.later.first_key_value().map(|(&tick, _)| tick);
+        let Some(tick) = self.next_on_wheel().into_iter().chain(first_later).min() else { return };
+        // No event on the wheel is earlier, so whatever is in this slot is of this tick, and not of another turn.
+        let slot = tick as usize % SLOTS;
+        let emptied = std::mem::replace(&mut self.sorted, std::mem::take(&mut self.wheel[slot]));
+        self.occupied[slot / 64] &= !(1 << (slot % 64));
+        if emptied.capacity() <= REUSED_CAPACITY && self.spare.len() < SLOTS {
+            self.spare.push(emptied);
+        }
+        if first_later == Some(tick) {
+            self.sorted.append(&mut self.later.remove(&tick).unwrap_or_default());
+        }
+        self.sorted.sort_unstable_by_key(|envelope| Reverse(envelope.key));
+        self.tick = tick;
+    }
+
+    fn next_on_wheel(&self) -> Option<u64> {
+        let mut tick = self.tick + 1;
+        while tick < self.tick + SLOTS as u64 {
+            match self.occupied[tick as usize % SLOTS / 64] >> (tick % 64) {
+                0 => tick += 64 - tick % 64,
+                bits => return Some(tick + u64::from(bits.trailing_zeros())),
+            }
+        }
+        None
+    }
+
+    /// For speed only: an event that will probably be taken after so many others.
+    #[inline(always)]
+    pub fn ahead(&self, places: usize) -> Option<&Envelope<E>> {
+        self.sorted.iter().nth_back(places)
+    }
+
+    /// All its events, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &Envelope<E>> {
+        let lists = self.wheel.iter().chain(self.later.values()).chain([&self.sorted]);
+        lists.flatten().chain(self.since.values())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use warpsim_model::{LpId, Random, Time};
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_an_ordered_set_whether_events_are_dense_or_many_turns_apart() {
+        let mut random = Random::new(1, 0);
+        for pending in [1, 3, 50, 5000] {
+            let (mut queue, mut set, mut now) = (EventQueue::new(), BTreeSet::new(), 0);
+            for _ in 0..50_000 {
+                while set.len() < pending {
+                    let turn = SLOTS as u64 * TICK_PS;
+                    let delay = match random.below(3) {
+                        0 => turn - 2 * TICK_PS + random.below(4 * TICK_PS),
+                        _ => random.bits() >> (39 + random.below(25)),
+                    };
+                    let key = Key::at(Time(now + delay));
+                    if set.insert(key) {
+                        queue.push(Envelope { key, to: LpId(0), event: () });
+                    }
+                }
+                let key = queue.pop().unwrap().key;
+                assert!(Some(key) == set.pop_first());
+                now = key.time().0;
+            }
+            assert_eq!(queue.iter().count(), set.len());
+        }
+    }
+}
