@@ -107,7 +107,7 @@ impl PortSet {
     #[inline]
     pub(crate) fn at_share(&self, share: u64) -> Option<PortId> {
         let count: u32 = self.pages().map(|page| page.bits.count_ones()).sum();
-        let mut skipped = ((u128::from(share) * u128::from(count)) >> 64) as u32;
+        let mut skipped = share_of(count, share);
         self.pages().find_map(|page| {
             let (lowest, ones) = (page.bits.trailing_zeros(), page.bits.count_ones());
             if skipped >= ones {
@@ -162,6 +162,12 @@ impl FromIterator<PortId> for PortSet {
     fn from_iter<I: IntoIterator<Item = PortId>>(ports: I) -> Self {
         ports.into_iter().map(Self::only).fold(Self::default(), Self::union)
     }
+}
+
+/// The number below `count` that is `share` / 2⁶⁴ of the way there.
+#[inline(always)]
+pub fn share_of(count: u32, share: u64) -> u32 {
+    ((u128::from(share) * u128::from(count)) >> 64) as u32
 }
 
 /// The positions of a word's set bits, in ascending order.

@@ -102,6 +102,12 @@ impl Frame {
         (self.short, self.count) = (ahead as u16, bytes);
     }
 
+    /// The frame as it crosses its next link. A copy that was changed afterwards would go by way of the stack.
+    #[inline(always)]
+    pub fn on_link(&self, input: PortId, hops: u8) -> Self {
+        Self { input, hops, ..*self }
+    }
+
     #[inline]
     pub fn trim(&mut self) {
         self.form = self.form & !KIND_MASK | Kind::Trimmed as u8;

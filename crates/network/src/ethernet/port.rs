@@ -20,7 +20,7 @@ use crate::{Context, Network};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
 #[derive(Default, Serialize, Deserialize, IntoBytes, TryFromBytes, Immutable, Portable)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct Port {
     /// When all that has been booked will have left, and when the last data packet will.
     pub free_at: Time,
@@ -50,7 +50,8 @@ pub struct Port {
     pub paused: u8,
     /// Whether a wake-up is on its way.
     pub is_waking: bool,
-    unused: u8,
+    /// What it adds to a frame's count of switches: one at a switch, and none at a NIC.
+    hops: u8,
 }
 
 const _: () = assert!(size_of::<Port>() == 64);
@@ -83,6 +84,10 @@ impl Port {
         let (lp, port) = (self.far != Far::Nothing).then(|| (self.peer.lp(), self.peer_port))?;
         self.fragile = network.links.given.loss > 0.0 || network.faults.ever_down(lp, port);
         Some(Booking { far_end: (lp, port), until: self.free_at })
+    }
+
+    pub fn at_switch(self) -> Self {
+        Self { hops: 1, ..self }
     }
 
     #[inline(always)]
@@ -142,8 +147,7 @@ impl Port {
                 due -= fastest.time_for(bytes);
             }
         }
-        let mut onward = *frame;
-        onward.input = self.peer_port;
+        let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops));
         cx.send_over(self.peer, due - cx.now(), Event::Frame(onward));
     }
 

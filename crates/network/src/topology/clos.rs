@@ -17,7 +17,7 @@ use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::port_set::{PortSet, share_of};
 
 pub const ABOUT: &str = "Any folded Clos network, tier by tier. Its leaves are numbered first.";
 
@@ -237,6 +237,11 @@ impl Topology for Clos {
     fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
         let ports = self.ports_towards(at, to);
         (ports.len() == 1).then_some((PortId(ports.start as u16), 0))
+    }
+
+    fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
+        let ports = self.ports_towards(trip.at, trip.to);
+        Some(PortId((ports.start + share_of(ports.len() as u32, hash)) as u16))
     }
 
     /// Half of the uplinks of the narrowest tier that has more than one group.

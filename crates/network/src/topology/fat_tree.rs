@@ -14,7 +14,7 @@ use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
 use crate::ids::{PortId, RouterId};
 use crate::link::{LinkKind, Tier};
-use crate::port_set::PortSet;
+use crate::port_set::{PortSet, share_of};
 
 pub const ABOUT: &str = "A folded Clos network. Its leaves are numbered first.";
 
@@ -175,6 +175,10 @@ impl Topology for FatTree {
 
     fn sole_hop(&self, at: RouterId, to: RouterId, _: Previous) -> Option<(PortId, u8)> {
         Some((self.way_down(at, to)?, 0))
+    }
+
+    fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
+        Some(self.way_down(trip.at, trip.to).unwrap_or(PortId(share_of(self.half.get(), hash) as u16)))
     }
 
     fn unused_ports(&self) -> Option<Warning> {

@@ -116,6 +116,10 @@ impl Topology for Planes {
         self.one.sole_hop(self.twin(at), self.twin(to), previous)
     }
 
+    fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
+        self.one.hashed_hop(self.twin_trip(trip), hash)
+    }
+
     fn first_of_plane(&self, router: RouterId) -> RouterId {
         RouterId(router.0 - self.twin(router).0)
     }

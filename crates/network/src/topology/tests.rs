@@ -1,6 +1,7 @@
-//! The formulas for a dragonfly's paths are compared with a plain search, and every `sole_hop` with its `next_hops`.
+//! The formulas for a dragonfly's paths are compared with a plain search, and every `sole_hop` and `hashed_hop` with
+//! its `next_hops`.
 
-use warpsim_model::{FromScenario, Inputs, Invalid};
+use warpsim_model::{FromScenario, Inputs, Invalid, mix};
 
 use super::{Previous, Topology, Trip, wires};
 use crate::Network;
@@ -93,6 +94,31 @@ fn a_sole_hop_is_the_only_next_hop_and_has_its_class() {
                     );
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn a_hashed_hop_is_that_share_of_the_way_through_the_next_hops() {
+    let trees = [
+        "kind = 'fat-tree', radix = 6, tiers = 3, planes = 2",
+        "kind = 'fat-tree', radix = 300, tiers = 2",
+        "kind = 'clos', children = [2, 3, 2, 3], parents = [1, 2, 3, 2], links = [1, 2, 1, 3]",
+        "kind = 'torus', dimensions = [2, 4, 5]",
+    ];
+    for keys in dragonflies().map(|(_, keys)| keys).chain(trees.map(String::from)) {
+        let topology = &*topology(&keys, "ecmp");
+        let is_possible = |trip: &Trip| {
+            topology.endpoints_at(trip.to) > 0
+                && topology.first_of_plane(trip.at) == topology.first_of_plane(trip.to)
+        };
+        for trip in trips(topology).filter(is_possible) {
+            let hash = mix(trip.salt);
+            assert_eq!(
+                topology.hashed_hop(trip, hash),
+                topology.next_hops(trip).at_share(hash),
+                "{keys}: {trip:?}"
+            );
         }
     }
 }

@@ -63,6 +63,14 @@ pub trait Topology: Send + Sync {
         None
     }
 
+    /// For speed only: ECMP's choice among the [`Self::next_hops`], which is `hash` / 2⁶⁴ of the way through them.
+    fn hashed_hop(&self, trip: Trip, hash: u64) -> Option<PortId> {
+        match self.sole_hop(trip.at, trip.to, Previous { input: PortId(self.ports(trip.at)), class: 0 }) {
+            Some((port, _)) => Some(port),
+            None => self.next_hops(trip).at_share(hash),
+        }
+    }
+
     /// The first router of the plane that a router is in. A topology need not know of planes, which are made for it.
     fn first_of_plane(&self, _router: RouterId) -> RouterId {
         RouterId(0)

@@ -69,7 +69,7 @@ impl Endpoint {
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         let sender = &mut self.sender;
         match *event {
-            Event::Frame(frame) => self.on_frame(&frame, network, cx)?,
+            Event::Frame(ref frame) => self.on_frame(frame, network, cx)?,
             Event::Wake(_) => sender.on_wake(network, cx),
             Event::Manifest(Announcement { source, manifest }) => {
                 self.incoming.entry((source, manifest.first), || Incoming::new(manifest, &network.transport));

@@ -64,14 +64,14 @@ impl Switch {
         let to_routers = (0..first_endpoint_port).map(|port| match topology.wire(id, PortId(port)) {
             Some(wire) => {
                 let peer = cx.link_to(placement.router_lp(wire.router));
-                Port::new(network, Far::Router, peer, wire.port, wire.link)
+                Port::new(network, Far::Router, peer, wire.port, wire.link).at_switch()
             }
             None => Port::default(),
         });
         let plane = placement.plane_of(id);
         let to_endpoints = placement.endpoints_at(id).map(|endpoint| {
             let (lp, link) = (placement.endpoint_lp(endpoint), topology.endpoint_link_at(id, endpoint));
-            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link)
+            Port::new(network, Far::Endpoint, cx.link_to(lp), PortId(plane.into()), link).at_switch()
         });
         let ports = Vec::from_iter(to_routers.chain(to_endpoints));
         let inputs = if design.is_lossless() { ports.len() * usize::from(design.classes) } else { 0 };
@@ -94,7 +94,7 @@ impl Switch {
     #[inline(always)]
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
-            Event::Frame(frame) => return self.on_frame(frame, network, cx),
+            Event::Frame(ref frame) => return self.on_frame(frame, network, cx),
             Event::Wake(output) => {
                 self.ports[output.index()].is_waking = false;
                 self.serve(output, network, cx);
@@ -117,25 +117,44 @@ impl Switch {
     }
 
     #[inline(always)]
-    fn on_frame(&mut self, mut frame: Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        let Some(output) = self.route(&mut frame, network, cx) else {
+    fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        match self.plain_output(frame, network).filter(|output| !self.ports[output.index()].dead) {
+            Some(output) => self.forward(frame, output, network, cx),
+            None => self.route(*frame, network, cx),
+        }
+    }
+
+    /// Takes a frame for which the routing rule has a choice to make.
+    #[inline(never)]
+    fn route(&mut self, mut frame: Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let Some(output) = self.ask_rule(&mut frame, network, cx) else {
             drop_frame(&frame, cx.now(), DropSite::NoPath, cx);
             return Ok(());
         };
-        frame.hops = frame.hops.saturating_add(1);
+        self.forward(&frame, output, network, cx)
+    }
+
+    #[inline(always)]
+    fn forward(
+        &mut self,
+        frame: &Frame,
+        output: PortId,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
         let port = &mut self.ports[output.index()];
         if frame.kind() != Kind::Data {
-            self.control.send(&frame, output, port, network, cx);
+            self.control.send(frame, output, port, network, cx);
         } else if port.free_at <= cx.now() && port.next_class().is_none() && !port.is_paused(frame.class()) {
-            port.send_data(&frame, network, cx);
+            port.send_data(frame, network, cx);
         } else {
-            self.admit(&frame, output, network, cx)?;
+            self.admit(frame, output, network, cx)?;
         }
         Ok(())
     }
 
     /// Takes a data packet that must wait.
-    #[inline]
+    #[inline(always)]
     fn admit(
         &mut self,
         frame: &Frame,
@@ -245,10 +264,7 @@ impl Switch {
     pub fn anticipate(&self, event: &Event, network: &Network) {
         let output = match event {
             Event::Wake(output) => Some(*output),
-            Event::Frame(frame) => match network.placement.home_in(self.plane, frame.destination()) {
-                (goal, place) if goal == self.id => Some(PortId(self.first_endpoint_port + place as u16)),
-                (goal, _) => self.hashed_output(frame, goal, network),
-            },
+            Event::Frame(frame) => self.plain_output(frame, network),
             _ => None,
         };
         if let Some(output) = output {

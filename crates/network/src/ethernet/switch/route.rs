@@ -5,47 +5,36 @@ use warpsim_model::{Random, Time, mix};
 use super::Switch;
 use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
-use crate::ids::{PortId, RouterId};
+use crate::ids::PortId;
 use crate::packet::{Leg, Packet};
-use crate::topology::{Previous, Trip};
+use crate::topology::Trip;
 use crate::{Context, Network, routing};
 
 impl Switch {
-    /// The port by which a frame goes on, if there is any path.
+    /// The port by which a frame goes on, live or not, where that takes no routing rule: at its last switch, and
+    /// under ECMP.
     #[inline(always)]
-    pub(super) fn route(&mut self, frame: &mut Frame, network: &Network, cx: &mut Context) -> Option<PortId> {
+    pub(super) fn plain_output(&self, frame: &Frame, network: &Network) -> Option<PortId> {
         let (goal, place) = network.placement.home_in(self.plane, frame.destination());
         if goal == self.id {
             return Some(PortId(self.first_endpoint_port + place as u16));
         }
-        self.hashed_output(frame, goal, network)
-            .filter(|output| !self.ports[output.index()].dead)
-            .or_else(|| self.ask_rule(frame, goal, network, cx))
-    }
-
-    /// Under ECMP, the port that the frame's hash picks, whether or not it is live.
-    #[inline(always)]
-    pub(super) fn hashed_output(&self, frame: &Frame, goal: RouterId, network: &Network) -> Option<PortId> {
         let fabric = network.ethernet();
         if !fabric.is_ecmp || frame.leg() != Leg::Direct {
             return None;
         }
-        let previous = Previous { input: frame.input, class: 0 };
-        network.topology.sole_hop(self.id, goal, previous).map(|(output, _)| output).or_else(|| {
-            let salt = mix(fabric.salt ^ frame.path_label());
-            let ports = network.topology.next_hops(Trip { at: self.id, to: goal, salt });
-            ports.at_share(mix(salt ^ u64::from(self.id.0)))
-        })
+        let salt = mix(fabric.salt ^ frame.path_label());
+        network.topology.hashed_hop(Trip { at: self.id, to: goal, salt }, mix(salt ^ u64::from(self.id.0)))
     }
 
-    #[inline(never)]
-    fn ask_rule(
+    /// The port that the routing rule picks, if there is any path. The rule may begin a new leg.
+    pub(super) fn ask_rule(
         &mut self,
         frame: &mut Frame,
-        goal: RouterId,
         network: &Network,
         cx: &mut Context,
     ) -> Option<PortId> {
+        let (goal, _) = network.placement.home_in(self.plane, frame.destination());
         let mut packet = Packet::new(frame.source(), frame.destination(), frame.sent(), frame.sequence, 0);
         packet.begin(frame.leg(), frame.waypoint());
         packet.input = frame.input;
