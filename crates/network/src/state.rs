@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 use smallbox::{SmallBox, smallbox};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, prefetch_unsized};
 
 /// A kind's state: plain Rust, with any collections that keep their order. The engine saves it, restores it and
 /// moves it between machines. Its `Debug` form is what a designer reads in a diagnostic.
@@ -43,6 +43,12 @@ unsafe impl Portable for AnyState {}
 impl AnyState {
     pub fn new(state: impl State) -> Self {
         Self(smallbox!(state))
+    }
+
+    /// Starts to bring it into the cache.
+    #[inline(always)]
+    pub(crate) fn prefetch(&self) {
+        prefetch_unsized(&*self.0);
     }
 
     /// It panics if the state has another type, which takes a checkpoint of another scenario.

@@ -38,7 +38,7 @@ impl Device {
     pub fn anticipate(&self, event: &Event, network: &Network) {
         match self {
             Self::Switch(switch) => switch.anticipate(event, network),
-            Self::Endpoint(endpoint) => endpoint.anticipate(),
+            Self::Endpoint(endpoint) => endpoint.anticipate(event),
         }
     }
 
@@ -46,7 +46,7 @@ impl Device {
     pub fn warm_up(&self) {
         match self {
             Self::Switch(switch) => switch.warm_up(),
-            Self::Endpoint(endpoint) => endpoint.anticipate(),
+            Self::Endpoint(endpoint) => endpoint.warm_up(),
         }
     }
 }

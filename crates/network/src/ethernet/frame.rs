@@ -125,6 +125,12 @@ impl Frame {
         }
     }
 
+    /// Whether it goes from a flow's receiver back to its sender.
+    #[inline(always)]
+    pub fn is_answer(&self) -> bool {
+        matches!(self.kind(), Kind::Ack | Kind::Nack | Kind::Grant)
+    }
+
     /// Whether it began as a data packet, and so counts in the results.
     #[inline]
     pub fn is_counted(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, prefetch};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Arrivals {
@@ -60,6 +60,11 @@ impl Arrivals {
     pub fn map(&self, start: u32) -> u64 {
         let pair = u128::from(self.word(start / 64 + 1)) << 64 | u128::from(self.word(start / 64));
         (pair >> (start % 64)) as u64
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(self.words.as_slices().0);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure, impossible};
+use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch, touch};
 
 use super::flow_table::FlowTable;
 use super::host::HostView;
@@ -119,7 +119,7 @@ impl Endpoint {
     #[inline]
     fn on_frame(&mut self, frame: &Frame, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         ensure!(frame.destination() == self.sender.id, "it has come to the wrong endpoint");
-        if matches!(frame.kind(), Kind::Data | Kind::Trimmed | Kind::Request) {
+        if !frame.is_answer() {
             return self.receive(frame, network, cx);
         }
         let completed = self.sender.on_answer(frame, network, cx)?;
@@ -270,10 +270,27 @@ impl Endpoint {
         flows.map(|((source, _), flow)| Message::new(source, self.sender.id, flow.manifest, flow.delivered))
     }
 
-    /// Prefetches the lists that an event will probably use.
+    /// Prefetches what an event will probably use.
     #[inline]
-    pub fn anticipate(&self) {
-        self.sender.prefetch();
+    pub fn anticipate(&self, event: &Event) {
+        prefetch(&self.sender.ports);
+        match event {
+            Event::Frame(frame) if !frame.is_answer() => self.prefetch_incoming(),
+            _ => self.sender.prefetch_flows(),
+        }
+    }
+
+    /// Brings into the cache what a busy turn will need.
+    #[inline]
+    pub fn warm_up(&self) {
+        touch(&self.sender.ports);
+        self.sender.prefetch_flows();
+        self.prefetch_incoming();
+    }
+
+    #[inline(always)]
+    fn prefetch_incoming(&self) {
+        self.incoming.first_few().for_each(Incoming::prefetch);
     }
 }
 

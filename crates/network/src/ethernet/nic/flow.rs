@@ -1,7 +1,7 @@
 //! One message at its sender, from its creation until all of it is acknowledged or it is given up.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Random, Time, ensure};
+use warpsim_model::{Impossible, Portable, Random, Time, ensure, prefetch, prefetch_one};
 
 use super::design::NicDesign;
 use super::entropy::{Entropies, Recycler, Round};
@@ -301,8 +301,11 @@ impl Flow {
         Ok(Expiry::Request(request))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self) {
+        prefetch_one(self);
+        self.control.prefetch();
+        prefetch(&self.entropies);
         if let Recovery::Selective(board) = &self.recovery {
             board.prefetch();
         }

@@ -52,6 +52,12 @@ impl<K: Ord + Copy, V> FlowTable<K, V> {
         self.0.iter().map(|(key, flow)| (*key, &**flow))
     }
 
+    /// The flows that are worth prefetching.
+    #[inline(always)]
+    pub fn first_few(&self) -> impl Iterator<Item = &V> {
+        self.0.as_slices().0.iter().take(2).map(|(_, flow)| &**flow)
+    }
+
     #[inline(always)]
     fn place(&self, key: K) -> Result<usize, usize> {
         self.0.binary_search_by_key(&key, |(key, _)| *key)

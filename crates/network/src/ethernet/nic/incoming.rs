@@ -1,7 +1,7 @@
 //! One message at its receiver, and the answers that its packets draw.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Portable, Time, prefetch_one};
 
 use super::arrivals::Arrivals;
 use super::design::NicDesign;
@@ -93,6 +93,12 @@ impl Incoming {
             }
         };
         (reception, answer)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch_one(self);
+        self.arrivals.prefetch();
     }
 
     #[inline(always)]

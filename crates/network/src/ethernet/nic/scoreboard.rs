@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, ensure};
+use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one};
 
 use super::extent::Extent;
 use super::recovery::{News, Overdue};
@@ -163,11 +163,11 @@ impl Scoreboard {
     }
 
     /// Prefetches the records that sending and an acknowledgement will probably touch.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self) {
-        [self.records.front(), self.records.back()]
-            .into_iter()
-            .flatten()
-            .for_each(warpsim_model::prefetch_one);
+        if let (Some(oldest), Some(newest)) = (self.records.front(), self.records.back()) {
+            prefetch_one(oldest);
+            prefetch_one(newest);
+        }
     }
 }

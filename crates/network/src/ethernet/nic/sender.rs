@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Impossible, Portable, Random, Time, impossible};
+use warpsim_model::{Bandwidth, Impossible, Portable, Random, Time, impossible, prefetch_one};
 
 use super::flow::{Expiry, Flow, Setting, Turn};
 use super::flow_table::FlowTable;
@@ -322,9 +322,9 @@ impl Sender {
     }
 
     #[inline]
-    pub fn prefetch(&self) {
-        warpsim_model::touch(&self.ports);
-        self.flows.iter().take(2).for_each(|(_, flow)| flow.prefetch());
+    pub fn prefetch_flows(&self) {
+        self.turns.first().and_then(VecDeque::front).into_iter().for_each(prefetch_one);
+        self.flows.first_few().for_each(Flow::prefetch);
     }
 }
 

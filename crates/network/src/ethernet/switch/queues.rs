@@ -95,6 +95,7 @@ impl Queues {
         let (frame, bytes) = (cell.frame, u32::from(cell.bytes));
         let next = std::mem::replace(&mut cell.next, self.free);
         self.free = std::mem::replace(&mut queue.head, next);
+        self.cells.get(next as usize).into_iter().for_each(prefetch_one);
         queue.bytes -= bytes;
         self.bytes -= u64::from(bytes);
         if self.bytes == 0 && self.cells.len() > SPARE_CELLS {
