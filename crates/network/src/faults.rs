@@ -39,7 +39,7 @@ impl Faults {
             planner.faults.due.push(fault.at);
             let lacks = match fault.kind {
                 FaultKind::DuplicateAck if given.transport.kind != TransportKind::Reliable => {
-                    "a reliable transport"
+                    "the transport \"reliable\", the only one in which a second acknowledgement is impossible"
                 }
                 FaultKind::DuplicateCredit if given.router.kind != RouterKind::Credit => "credit routers",
                 FaultKind::StaleHello if given.hello.is_none() => "[hello]",

@@ -104,7 +104,7 @@ pub struct Router {
     #[serde(default)]
     pub credit_delay: Time,
     /// For `credit`: the room in each virtual channel of each input, or by the kind of its link. It must hold a packet:
-    /// `mtu` + `header`.
+    /// `mtu` + `header`. Default: one packet, if there is a `shared_buffer`.
     pub buffer: Option<ByTier<Bytes>>,
     /// For `credit`: where packets wait. Default: `"voq"`.
     #[serde(default)]
@@ -132,8 +132,9 @@ pub struct Router {
     /// For `ethernet`: without PFC, how many control packets an output sends for each data packet while both wait. A
     /// weight of 10 or so keeps a flood's trimmed headers from crowding out its data. Default: `100000`.
     pub control_weight: Option<u64>,
-    /// For `ethernet`: packets that leave a long queue are marked. Without this table none is.
-    pub ecn: Option<Ecn>,
+    /// For `ethernet`: whether packets that leave a long queue are marked. A table turns that on, and sets its
+    /// thresholds. Default: `false`.
+    pub ecn: Option<EcnChoice>,
     /// For `ethernet`: whether a data packet that finds no room is cut down to its header, and not dropped.
     /// Default: `false`.
     #[serde(default)]
@@ -175,7 +176,31 @@ pub enum Forwarding {
     CutThrough,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, JsonSchema)]
+#[schemars(untagged)]
+pub enum EcnChoice {
+    Flag(bool),
+    Table(Ecn),
+}
+
+impl<'de> Deserialize<'de> for EcnChoice {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = "true, false, or { min = \"20KiB\", max = \"80KiB\", probability = 1.0 }";
+        text_or_table(deserializer, expected, Self::Flag, Self::Table)
+    }
+}
+
+impl Router {
+    /// The thresholds of marking, if it is on.
+    pub fn ecn(&self) -> Option<Ecn> {
+        match self.ecn? {
+            EcnChoice::Flag(is_on) => is_on.then(Ecn::default),
+            EcnChoice::Table(thresholds) => Some(thresholds),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Ecn {
     /// A queue of up to this length marks nothing. Default: a fifth of `queue` in whole packets, or 100kB in a shared

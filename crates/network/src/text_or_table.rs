@@ -1,4 +1,4 @@
-//! Reading a key whose value is either a string or a table.
+//! Reading a key whose value is either a string (or a flag) or a table.
 //!
 //! An untagged enum would do that too, but would swallow the complaints about units and keys.
 
@@ -35,6 +35,11 @@ impl<'de, Text: Deserialize<'de>, Table: Deserialize<'de>, Value> de::Visitor<'d
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Value, E> {
         Text::deserialize(text.into_deserializer()).map(self.from_text)
+    }
+
+    fn visit_bool<E: de::Error>(self, flag: bool) -> Result<Value, E> {
+        let text: Result<Text, E> = Text::deserialize(flag.into_deserializer());
+        text.map(self.from_text).map_err(|_| E::invalid_type(de::Unexpected::Bool(flag), &self))
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, table: A) -> Result<Value, A::Error> {

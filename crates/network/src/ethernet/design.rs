@@ -98,10 +98,10 @@ impl Fabric {
         let reorders = "go-back-N takes a packet that is out of order for a loss, and this reorders packets";
         for (applies, key, problem, fix) in [
             (
-                needs.marks && given.router.ecn.is_none(),
+                needs.marks && given.router.ecn().is_none(),
                 "router.ecn",
                 format!("\"{name}\" reacts to marks, and these switches make none"),
-                "add `ecn = {}` to [router], or give its `min`, `max` and `probability`",
+                "set it to true, or give its `min`, `max` and `probability`",
             ),
             (
                 needs.trimming && !self.switch.trims && !is_lossless,

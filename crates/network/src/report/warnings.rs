@@ -37,10 +37,12 @@ pub fn all(
         Some("The buffers are too small for this load: raise `router.buffer`.")
     } else if window_limited.is_some() {
         Some("The transport's window is too small for this load: raise `transport.window`.")
-    } else if packets.dropped as f64 >= HEAVY_LOSS * packets.sent as f64 {
-        Some("Many packets were lost, so the cause may be the faults or `links.loss`, and not the load.")
-    } else {
+    } else if (packets.dropped as f64) < HEAVY_LOSS * packets.sent as f64 {
         None
+    } else if network.ethernet.is_some() && network.links.given.loss == 0.0 && network.faults.due.is_empty() {
+        Some("Many packets found their queues full and were dropped: see `dropped` in the `links` table.")
+    } else {
+        Some("Many packets were lost, so the cause may be the faults or `links.loss`, and not the load.")
     };
     let mut warnings = network.warnings();
     warnings.extend(window_limited);

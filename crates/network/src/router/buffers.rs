@@ -37,7 +37,8 @@ impl Buffers {
                 given.queue.unwrap_or(packet * TYPICAL_QUEUE).min(LARGEST).max(packet).0 as u32,
             ));
         }
-        let buffer: ByTier<Bytes> = KEYS.required("buffer", given.buffer)?;
+        let beside_pool = given.shared_buffer.map(|_| ByTier::All(packet));
+        let buffer = KEYS.required("buffer", given.buffer.or(beside_pool))?;
         let mut own = [None; 3];
         for (own, (key, size)) in own.iter_mut().zip(buffer.entries("buffer")) {
             *own = size.map(|size| checked(&key, size, packet)).transpose()?;

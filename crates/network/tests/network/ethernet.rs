@@ -327,7 +327,9 @@ fn a_transport_that_needs_what_the_switch_lacks_is_warned_of_by_key() {
     for (mut study, keys) in [
         (tree(), &[][..]),
         (tree().with(ROCE), &[]),
+        (without_ecn.with("router.ecn = true"), &[]),
         (without_ecn, &["router.ecn"]),
+        (tree().with("router.ecn = false"), &["router.ecn"]),
         (
             tree().with("router = { queue = '10kB', ecn = { min = '10kB', max = '20kB' } }"),
             &["router.ecn.min"],

@@ -204,3 +204,13 @@ fn the_accepted_load_of_a_window_shorter_than_a_packet_is_at_most_one() {
     let outcome = study.with(&format!("output.measure.from = '{just_before_the_end}ps'")).run();
     assert_eq!(outcome.real("accepted_load"), 1.0);
 }
+
+#[test]
+fn beside_a_shared_buffer_a_channel_has_one_packet_of_its_own_by_default() {
+    let study = Study::whole(
+        "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 2 }
+         links = { bandwidth = '100Gbps', latency.endpoint = '10ns' }
+         router = { delay = '30ns', shared_buffer = '20kB' }",
+    );
+    assert_eq!(study.run().count("inventory/buffer_bytes_per_router"), 2 * (20_000 + 4096 + 64));
+}

@@ -67,11 +67,9 @@ impl Page {
             inner["description"] = key["description"].clone();
             self.table(&format!("{path}{name}."), &inner);
         }
-        for (name, table) in
-            plain().map(|(name, key)| (name, keys::as_table(key))).filter(|(_, table)| has_kind(table))
-        {
+        for (name, key) in plain().filter(|(_, key)| has_kind(keys::as_table(key)) || is_flag_or_table(key)) {
             self.blocks.push(format!("### `[{path}{name}]`"));
-            self.table(&format!("{path}{name}."), table);
+            self.table(&format!("{path}{name}."), keys::as_table(key));
         }
     }
 
@@ -110,6 +108,11 @@ impl Page {
 /// Whether it is a table whose keys depend on its `kind`. Such a table gets a section even if a name can stand for it.
 fn has_kind(table: &Value) -> bool {
     table["properties"]["kind"].is_object()
+}
+
+/// Such a table gets a section too.
+fn is_flag_or_table(key: &Value) -> bool {
+    key["anyOf"][0]["type"] == "boolean" && keys::is_table(keys::as_table(key))
 }
 
 /// A key's doc comment, in the parts that [`warpsim_model::schema_of`] describes.

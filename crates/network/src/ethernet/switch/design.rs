@@ -148,8 +148,8 @@ impl SwitchDesign {
             (None, true) => Buffer::Lossless(Pfc::new(given, pause_frame, parts, inputs)?),
         };
         report_unused_keys(given, inputs);
-        let marking = given.ecn.map(|ecn| Marking::new(ecn, queue, packet, inputs)).transpose()?;
-        let marks_last_hop = given.ecn.and_then(|ecn| ecn.last_hop).unwrap_or(!receivers_grant);
+        let marking = given.ecn().map(|ecn| Marking::new(ecn, queue, packet, inputs)).transpose()?;
+        let marks_last_hop = given.ecn().and_then(|ecn| ecn.last_hop).unwrap_or(!receivers_grant);
         let control_queue = given.control_queue.or(queue.map(|queue| Bytes(2 * queue)));
         let control_queue =
             control_queue.map(|bytes| KEYS.within("control_queue", bytes, Bytes(1)..=LARGEST_BUFFER));
