@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
 use crate::Network;
-use crate::endpoint::{AnyNic, Endpoint, MultiQueueNic};
+use crate::endpoint::{Endpoint, HostInterface, MultiQueueNic};
 use crate::ethernet::{device, port};
 use crate::ids::{EndpointId, EntryId};
 use crate::port::Booking;
@@ -52,14 +52,13 @@ impl Device {
 
     /// Exchanges an endpoint's parts in the traffic entries. A router has none.
     pub(crate) fn replace_roles(&mut self, roles: Vec<(EntryId, AnyState)>) -> Vec<(EntryId, AnyState)> {
-        match self {
-            Self::Endpoint(endpoint) => std::mem::replace(&mut endpoint.roles, roles.into()).into(),
-            Self::MultiQueue(endpoint) => std::mem::replace(&mut endpoint.roles, roles.into()).into(),
-            Self::Ethernet(device::Device::Endpoint(endpoint)) => {
-                std::mem::replace(&mut endpoint.roles, roles)
-            }
-            Self::Router(_) | Self::Ethernet(device::Device::Switch(_)) => Vec::new(),
-        }
+        let host = match self {
+            Self::Endpoint(endpoint) => &mut endpoint.host,
+            Self::MultiQueue(endpoint) => &mut endpoint.host,
+            Self::Ethernet(device::Device::Endpoint(endpoint)) => &mut endpoint.host,
+            Self::Router(_) | Self::Ethernet(device::Device::Switch(_)) => return Vec::new(),
+        };
+        std::mem::replace(&mut host.roles, roles.into()).into()
     }
 
     /// Fits its ports to the faults of another network, and returns how far those that are wired are booked.

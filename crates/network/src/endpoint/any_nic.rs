@@ -2,27 +2,19 @@
 
 use warpsim_model::{Bandwidth, Impossible};
 
-use super::nic::Nic;
+use super::host_view::HostInterface;
+use super::nic::{Nic, send_out_of_band};
 use super::outgoing::Outgoing;
 use super::submission::Submission;
+use crate::event::Event;
 use crate::ids::{Channel, EndpointId, PortId};
 use crate::packet::Packet;
 use crate::port::{Port, PortCounters};
 use crate::report::SenderStalls;
 use crate::{Context, Network};
 
-pub trait AnyNic {
+pub trait AnyNic: HostInterface {
     fn new(id: EndpointId, network: &Network, cx: &Context) -> Self;
-
-    fn id(&self) -> EndpointId;
-
-    /// Of all its links together.
-    fn bandwidth(&self, network: &Network) -> Bandwidth;
-
-    /// The sequence number that its next message will begin with.
-    fn next_sequence(&self) -> u32;
-
-    fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible>;
 
     /// Answers a data packet, by the port that it came to.
     fn acknowledge(&mut self, packet: &Packet, network: &Network, cx: &mut Context);
@@ -69,11 +61,7 @@ pub struct NicCounts<'a> {
     pub window_stalls: Option<&'a SenderStalls>,
 }
 
-impl AnyNic for Nic {
-    fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
-        Self::new(id, network, cx)
-    }
-
+impl HostInterface for Nic {
     #[inline(always)]
     fn id(&self) -> EndpointId {
         self.id
@@ -92,6 +80,17 @@ impl AnyNic for Nic {
     #[inline(always)]
     fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         self.submit(message, network, cx)
+    }
+
+    #[inline(always)]
+    fn send_out_of_band(&self, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
+        send_out_of_band(self.id, to, event, network, cx);
+    }
+}
+
+impl AnyNic for Nic {
+    fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
+        Self::new(id, network, cx)
     }
 
     #[inline(always)]

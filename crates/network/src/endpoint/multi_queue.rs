@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Credits, Impossible, Portable, Time, mix};
 
 use super::any_nic::{AnyNic, NicCounts};
+use super::host_view::HostInterface;
 use super::in_flight::InFlight;
-use super::nic::send_word;
+use super::nic::send_out_of_band;
 use super::outbox::Outbox;
 use super::outgoing::{Outgoing, Piece};
 use super::submission::Submission;
@@ -179,8 +180,8 @@ impl MultiQueueNic {
             queue.in_flight.take_retry(start, transport)
         } else {
             if let Some(manifest) = queue.outbox.take(piece, &queue.in_flight, network) {
-                let word = Event::Manifest(Announcement { source: self.id, manifest });
-                send_word(self.id, piece.destination, word, network, cx);
+                let announcement = Event::Manifest(Announcement { source: self.id, manifest });
+                send_out_of_band(self.id, piece.destination, announcement, network, cx);
             }
             transport.reliable.then(|| {
                 queue.in_flight.push(start, piece);
@@ -217,28 +218,7 @@ impl MultiQueueNic {
     }
 }
 
-impl AnyNic for MultiQueueNic {
-    fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
-        let (placement, pins_flows) = (&network.placement, network.routing.keeps_flows_together());
-        let planes = placement.planes as usize;
-        let queues = network.priorities.count() * if pins_flows { planes } else { 1 };
-        Self {
-            id,
-            uplinks: Uplinks::new(id, network, cx),
-            schedulers: vec![Scheduler::default(); planes],
-            queues: (0..queues).map(|_| SendQueue::default()).collect(),
-            pins_flows,
-            // So that the endpoints' first packets do not all take one plane.
-            next_plane: (id.0 % placement.planes) as usize,
-            timeout_at: Time::MAX,
-            next_sequence: 0,
-            messages_sent: 0,
-            retransmitted: 0,
-            window_stalls: None,
-            duplicates_next_ack: false,
-        }
-    }
-
+impl HostInterface for MultiQueueNic {
     fn id(&self) -> EndpointId {
         self.id
     }
@@ -260,6 +240,33 @@ impl AnyNic for MultiQueueNic {
         self.queues[place].outbox.push(message, self.id, network);
         self.offer(plane, network, cx);
         Ok(())
+    }
+
+    fn send_out_of_band(&self, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
+        send_out_of_band(self.id, to, event, network, cx);
+    }
+}
+
+impl AnyNic for MultiQueueNic {
+    fn new(id: EndpointId, network: &Network, cx: &Context) -> Self {
+        let (placement, pins_flows) = (&network.placement, network.routing.keeps_flows_together());
+        let planes = placement.planes as usize;
+        let queues = network.priorities.count() * if pins_flows { planes } else { 1 };
+        Self {
+            id,
+            uplinks: Uplinks::new(id, network, cx),
+            schedulers: vec![Scheduler::default(); planes],
+            queues: (0..queues).map(|_| SendQueue::default()).collect(),
+            pins_flows,
+            // So that the endpoints' first packets do not all take one plane.
+            next_plane: (id.0 % placement.planes) as usize,
+            timeout_at: Time::MAX,
+            next_sequence: 0,
+            messages_sent: 0,
+            retransmitted: 0,
+            window_stalls: None,
+            duplicates_next_ack: false,
+        }
     }
 
     fn acknowledge(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {

@@ -47,12 +47,12 @@ pub struct Nic {
     pub window_stalls: Option<Box<SenderStalls>>,
 }
 
-/// Word takes no bandwidth, less time than any packet could, and no less than the layout promises.
+/// An event that goes straight to another endpoint takes no bandwidth, less time than any packet could, and no less than the layout promises.
 #[inline(always)]
-pub fn send_word(from: EndpointId, to: EndpointId, word: Event, network: &Network, cx: &mut Context) {
+pub fn send_out_of_band(from: EndpointId, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
     let placement = &network.placement;
     let delay = network.router.delay + placement.separation(placement.home(from).0, placement.home(to).0);
-    cx.send(placement.endpoint_lp(to), delay, word);
+    cx.send(placement.endpoint_lp(to), delay, event);
 }
 
 /// Why no data is being booked.
@@ -208,8 +208,8 @@ impl Nic {
             self.in_flight.take_retry(start, transport)
         } else {
             if let Some(manifest) = self.outbox.take(piece, &self.in_flight, network) {
-                let word = Event::Manifest(Announcement { source: self.id, manifest });
-                send_word(self.id, piece.destination, word, network, cx);
+                let announcement = Event::Manifest(Announcement { source: self.id, manifest });
+                send_out_of_band(self.id, piece.destination, announcement, network, cx);
             }
             transport.reliable.then(|| {
                 self.in_flight.push(start, piece);

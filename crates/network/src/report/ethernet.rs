@@ -9,6 +9,7 @@ use super::tables::{ENDPOINTS, LINKS};
 use super::totals::Tally;
 use super::utilisation;
 use crate::Network;
+use crate::endpoint::HostInterface;
 use crate::ethernet::device::Device;
 use crate::ethernet::nic::endpoint::Endpoint;
 use crate::ethernet::port::Port;
@@ -79,7 +80,7 @@ fn finish_switch(switch: &Switch, end: Time, network: &Network, output: &mut Out
 
 fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &mut Output<Tally>) {
     let (sender, id) = (&endpoint.sender, endpoint.sender.id);
-    let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
+    let [mean_latency, worst_latency] = endpoint.host.latencies();
     let ports = (0..).map(PortId).zip(&sender.ports);
     let measured =
         ports.map(|(number, port)| measure((Node::Endpoint(id), number), port, network, output)).sum();
@@ -90,15 +91,15 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
     let row = [
         id.0.into(),
         network.placement.home(id).0.0.into(),
-        (sender.messages_sent + endpoint.chassis.as_ref().map_or(0, |chassis| chassis.messages_sent)).into(),
-        endpoint.messages_received.into(),
-        endpoint.bytes_received.into(),
+        (sender.messages_sent + endpoint.host.scale_up_messages()).into(),
+        endpoint.host.messages_received.into(),
+        endpoint.host.bytes_received.into(),
         sender.retransmitted.into(),
         sender.ports.iter().map(|port| port.bytes_sent).sum::<u64>().into(),
         utilisation::cell(sender.bandwidth(network), measured, network, output),
         sender.counters.iter().map(|counters| counters.pauses).sum::<u64>().into(),
         mean_latency.into(),
-        mean_latency.map(|_| endpoint.worst_latency.0).into(),
+        worst_latency.into(),
         paused.fold(0, u64::saturating_add).into(),
     ];
     output.record(ENDPOINTS, &row);
@@ -115,12 +116,7 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         }
     }
     if has_ended {
-        let mut is_waiting = false;
-        for (entry, role) in &endpoint.roles {
-            let pattern = &network.traffic[entry.index()];
-            is_waiting |= pattern.is_waiting(role);
-            pattern.finish(role, output.statistics.patterns.at(*entry));
-        }
-        output.statistics.waiting_endpoints += u64::from(is_waiting);
+        output.statistics.waiting_endpoints += u64::from(endpoint.host.is_waiting(network));
+        endpoint.host.finish_traffic(network, &mut output.statistics.patterns);
     }
 }

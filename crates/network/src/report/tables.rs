@@ -149,7 +149,7 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
 /// An endpoint with several planes has one row, with their sums and their mean utilisation.
 pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, output: &mut Output<Tally>) {
     let (id, counts) = (endpoint.nic.id(), endpoint.nic.counts());
-    let mean_latency = endpoint.total_latency.0.checked_div(endpoint.messages_received);
+    let [mean_latency, worst_latency] = endpoint.host.latencies();
     let (mut wire_bytes, mut measured, mut stalls) = (0, 0, 0);
     for (number, (port, counters)) in (0..).map(PortId).zip(endpoint.nic.ports()) {
         output.statistics.credits_owed += u64::from(port.credits.final_total(output));
@@ -162,15 +162,15 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
     let row = [
         id.0.into(),
         network.placement.home(id).0.0.into(),
-        (counts.messages_sent + endpoint.chassis.as_ref().map_or(0, |chassis| chassis.messages_sent)).into(),
-        endpoint.messages_received.into(),
-        endpoint.bytes_received.into(),
+        (counts.messages_sent + endpoint.host.scale_up_messages()).into(),
+        endpoint.host.messages_received.into(),
+        endpoint.host.bytes_received.into(),
         counts.retransmitted.into(),
         wire_bytes.into(),
         super::utilisation::cell(bandwidth, measured, network, output),
         stalls.into(),
         mean_latency.into(),
-        mean_latency.map(|_| endpoint.worst_latency.0).into(),
+        worst_latency.into(),
     ];
     output.record(ENDPOINTS, &row);
     if let Some(stalls) = counts.window_stalls {
@@ -180,7 +180,7 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
     if output.stopped_at().is_some() {
         return;
     }
-    output.statistics.waiting_endpoints += u64::from(endpoint.is_waiting(network));
+    output.statistics.waiting_endpoints += u64::from(endpoint.host.is_waiting(network));
     endpoint.finish_traffic(network, &mut output.statistics.patterns);
     endpoint.failed(network).for_each(|message| record_message(&message, Time::MAX, network, output));
 }

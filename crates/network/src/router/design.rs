@@ -57,7 +57,7 @@ impl RouterDesign {
         }
         let on_wire = least_time_on_wire(links, smallest_packet);
         let over = |link: &Link| link.latency + if link.tier == Tier::Endpoint { on_wire } else { overhead };
-        // Endpoints of one router send each other word in its delay.
+        // An out-of-band event between two endpoints of one router takes only that router's delay.
         links.kinds().iter().map(over).fold(self.delay, Time::min)
     }
 }

@@ -40,7 +40,7 @@ pub trait Host {
     /// Has [`on_timer`](super::Pattern::on_timer) called with `tag` after a delay.
     fn set_timer(&mut self, delay: Time, tag: u32);
 
-    /// Sets off the pattern's timer at another endpoint, as soon as word can get there. It takes no bandwidth.
+    /// Sets off the pattern's timer at another endpoint, sooner than any packet could get there. It takes no bandwidth.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
     /// Records, for the [timeline](super::Workload::has_timeline), what a rank has been doing until now.

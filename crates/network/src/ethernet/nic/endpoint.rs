@@ -1,22 +1,17 @@
 //! An endpoint with an Ethernet NIC: what it receives, and the traffic patterns that use it.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch, touch};
 
 use super::flow_table::FlowTable;
-use super::host::HostView;
 use super::incoming::{Incoming, Reception};
 use super::pacer::{FlowKey, Pacer};
 use super::sender::Sender;
-use crate::endpoint::chassis::Chassis;
+use crate::endpoint::HostState;
 use crate::ethernet::frame::{Flag, Frame, Kind, Signal};
-use crate::event::{Announcement, Event, Manifest};
-use crate::ids::{EndpointId, EntryId};
+use crate::event::{Announcement, Event};
+use crate::ids::EndpointId;
 use crate::report::{Delivery, Message, Observation};
-use crate::state::AnyState;
-use crate::traffic::start_entry;
 use crate::{Context, Network};
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -26,43 +21,14 @@ pub struct Endpoint {
     incoming: FlowTable<FlowKey, Incoming>,
     /// It exists once a flow has asked for a grant.
     pacer: Option<Box<Pacer>>,
-    /// Its part in each of the traffic entries that it has one in, in their order.
-    pub roles: Vec<(EntryId, AnyState)>,
-    pub chassis: Option<Box<Chassis>>,
-    pub messages_received: u64,
-    /// Payload.
-    pub bytes_received: u64,
-    /// Of the messages received.
-    pub total_latency: Time,
-    pub worst_latency: Time,
+    pub host: HostState,
 }
 
 impl Endpoint {
     pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
-        let (mut sender, mut chassis) = (Sender::new(id, network, cx), Chassis::if_needed(network));
-        let entries = (0..).map(EntryId).zip(&network.traffic);
-        let roles = entries.filter_map(|(entry, pattern)| {
-            start_entry(entry, (id, sender.bandwidth(network)), network, cx, |cx| {
-                pattern.start(&mut HostView {
-                    entry,
-                    sender: &mut sender,
-                    chassis: &mut chassis,
-                    network,
-                    cx,
-                })
-            })
-        });
-        Self {
-            roles: roles.collect(),
-            sender,
-            chassis,
-            incoming: FlowTable::default(),
-            pacer: None,
-            messages_received: 0,
-            bytes_received: 0,
-            total_latency: Time::ZERO,
-            worst_latency: Time::ZERO,
-        }
+        let mut sender = Sender::new(id, network, cx);
+        let host = HostState::start(&mut sender, network, cx);
+        Self { sender, incoming: FlowTable::default(), pacer: None, host }
     }
 
     #[inline(never)]
@@ -74,10 +40,7 @@ impl Endpoint {
             Event::Manifest(Announcement { source, manifest }) => {
                 self.incoming.entry((source, manifest.first), || Incoming::new(manifest, &network.transport));
             }
-            Event::Traffic { entry, tag } => {
-                let host = &mut HostView { entry, sender, chassis: &mut self.chassis, network, cx };
-                network.traffic[entry.index()].on_timer(role(&mut self.roles, entry)?, tag, host)?;
-            }
+            Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), sender, network, cx)?,
             Event::Signal(Signal::Pause { port, class }) => sender.on_pause(port, class, cx)?,
             Event::Signal(Signal::Resume { port, class }) => sender.on_resume(port, class, network, cx)?,
             Event::Signal(Signal::Timeout { flow }) => sender.on_timeout(flow, network, cx)?,
@@ -90,30 +53,15 @@ impl Endpoint {
                 self.close((source, flow), is_acknowledged, network, cx)?;
             }
             Event::Fault(_) => {}
-            _ => self.handle_in_chassis(event, network, cx)?,
+            // No sender will close a message that has come through a scale-up switch.
+            Event::ScaleUpTail(Announcement { source, manifest }) => {
+                let message = Message::new(source, sender.id, manifest, cx.now());
+                cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
+                self.host.handle_in_chassis(event, sender, network, cx)?;
+            }
+            _ => self.host.handle_in_chassis(event, sender, network, cx)?,
         }
         Ok(())
-    }
-
-    #[inline(never)]
-    fn handle_in_chassis(
-        &mut self,
-        event: &Event,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Result<(), Impossible> {
-        match (*event, &mut self.chassis) {
-            (Event::Handover, Some(chassis)) => self.sender.submit(chassis.on_handover(cx)?, network, cx),
-            (Event::ScaleUpHead(head), Some(chassis)) => chassis.on_scale_up_head(head, network, cx),
-            (Event::ScaleUpTail(Announcement { source, manifest }), _) => {
-                self.bytes_received += manifest.size.0;
-                cx.observe(Observation::ScaledUp { time: cx.now(), size: manifest.size });
-                let message = Message::new(source, self.sender.id, manifest, cx.now());
-                cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
-                self.on_message(source, manifest, network, cx)
-            }
-            _ => Err(event.unexpected_at("an Ethernet NIC")),
-        }
     }
 
     #[inline]
@@ -123,7 +71,11 @@ impl Endpoint {
             return self.receive(frame, network, cx);
         }
         let completed = self.sender.on_answer(frame, network, cx)?;
-        if network.traffic_awaits_acks { self.on_acknowledged(completed, network, cx) } else { Ok(()) }
+        // Patterns hear of all of a flow's packets at once, when the last is acknowledged.
+        if network.traffic_awaits_acks && !completed.is_empty() {
+            self.host.on_acknowledged(completed, &mut self.sender, network, cx)?;
+        }
+        Ok(())
     }
 
     #[inline]
@@ -163,7 +115,7 @@ impl Endpoint {
         self.grant(network, cx);
         match reception {
             Reception::New => {
-                self.bytes_received += u64::from(frame.payload());
+                self.host.bytes_received += u64::from(frame.payload());
                 cx.observe(Observation::Delivered(Delivery {
                     time: now,
                     latency: now - frame.sent(),
@@ -177,7 +129,10 @@ impl Endpoint {
             Reception::OutOfOrder => cx.observe(Observation::Dropped(now)),
             Reception::Header => {}
         }
-        if completes { self.on_message(source, manifest, network, cx) } else { Ok(()) }
+        if completes {
+            self.host.on_message((source, manifest), &mut self.sender, network, cx)?;
+        }
+        Ok(())
     }
 
     /// Gives a grant if it is time for one, and arranges to be called when it is time for the next.
@@ -192,47 +147,6 @@ impl Endpoint {
                 self.sender.send_control(&grant, plane, network, cx);
             }
         }
-    }
-
-    fn on_message(
-        &mut self,
-        source: EndpointId,
-        manifest: Manifest,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Result<(), Impossible> {
-        let Manifest { entry, tag, created, .. } = manifest;
-        self.messages_received += 1;
-        self.total_latency = self.total_latency.saturating_add(cx.now() - created);
-        self.worst_latency = self.worst_latency.max(cx.now() - created);
-        cx.observe(Observation::Completed(Message::new(source, self.sender.id, manifest, cx.now())));
-        let pattern = &network.traffic[entry.index()];
-        if !pattern.reacts() {
-            return Ok(());
-        }
-        let host = &mut HostView { entry, sender: &mut self.sender, chassis: &mut self.chassis, network, cx };
-        pattern.on_message(role(&mut self.roles, entry)?, source, tag, host)
-    }
-
-    /// Patterns hear of all of a flow's packets at once, when the last is acknowledged.
-    fn on_acknowledged(
-        &mut self,
-        packets: Range<u32>,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Result<(), Impossible> {
-        for (entry, role) in &mut self.roles {
-            let host = &mut HostView {
-                entry: *entry,
-                sender: &mut self.sender,
-                chassis: &mut self.chassis,
-                network,
-                cx,
-            };
-            let pattern = &network.traffic[entry.index()];
-            packets.clone().try_for_each(|sequence| pattern.on_acknowledged(role, sequence, host))?;
-        }
-        Ok(())
     }
 
     /// Forgets a flow that its sender has seen acknowledged, or has given up.
@@ -256,7 +170,7 @@ impl Endpoint {
                 pacer.end(key, grants);
             }
         } else if is_acknowledged {
-            let time = cx.now() - Sender::word_delay([source, me], network);
+            let time = cx.now() - Sender::out_of_band_delay([source, me], network);
             cx.observe(Observation::Closed { message, acknowledged: time });
         } else {
             cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
@@ -292,9 +206,4 @@ impl Endpoint {
     fn prefetch_incoming(&self) {
         self.incoming.first_few().for_each(Incoming::prefetch);
     }
-}
-
-fn role(roles: &mut [(EntryId, AnyState)], entry: EntryId) -> Result<&mut AnyState, Impossible> {
-    let place = roles.binary_search_by_key(&entry, |&(entry, _)| entry);
-    Ok(&mut roles[place.map_err(|_| impossible!("it has no part in {entry:?}"))?].1)
 }

@@ -15,7 +15,6 @@ mod extent;
 mod flow;
 mod flow_table;
 mod go_back_n;
-mod host;
 mod incoming;
 mod pacer;
 mod recovery;

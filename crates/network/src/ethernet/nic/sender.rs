@@ -9,6 +9,7 @@ use warpsim_model::{Bandwidth, Impossible, Portable, Random, Time, impossible, p
 use super::flow::{Expiry, Flow, Setting, Turn};
 use super::flow_table::FlowTable;
 use crate::capacity::ReleaseSpare;
+use crate::endpoint::HostInterface;
 use crate::endpoint::submission::Submission;
 use crate::ethernet::frame::{Flag, Frame, Signal};
 use crate::ethernet::port::{Port, PortCounters};
@@ -38,7 +39,7 @@ pub struct Sender {
     /// When it will next be woken, or [`Time::MAX`].
     wake_at: Time,
     random: Random,
-    pub next_sequence: u32,
+    next_sequence: u32,
     pub messages_sent: u64,
     pub retransmitted: u64,
     /// The messages that it has given up because of `transport.max_trims`.
@@ -72,35 +73,8 @@ impl Sender {
         }
     }
 
-    /// Of all its links together.
-    pub fn bandwidth(&self, network: &Network) -> Bandwidth {
-        Bandwidth(self.ports.iter().map(|port| network.links[port.link].bandwidth.0).sum())
-    }
-
-    /// Begins a flow.
-    pub fn submit(
-        &mut self,
-        message: Submission,
-        network: &Network,
-        cx: &mut Context,
-    ) -> Result<(), Impossible> {
-        let manifest = message.numbered(&mut self.next_sequence, &network.transport)?.manifest;
-        let (to, first) = (message.destination, manifest.first);
-        self.messages_sent += 1;
-        self.send_word(to, Event::Manifest(Announcement { source: self.id, manifest }), network, cx);
-        let flow = Flow::new([self.id, to], manifest, self.random.bits() as u16, network);
-        self.flows.entry(first, || flow);
-        self.offer(first, network, cx);
-        self.serve(network, cx);
-        Ok(())
-    }
-
-    pub fn send_word(&self, to: EndpointId, word: Event, network: &Network, cx: &mut Context) {
-        cx.send(network.placement.endpoint_lp(to), Self::word_delay([self.id, to], network), word);
-    }
-
-    /// Word takes no bandwidth, less time than any packet could, and no less than the model promises.
-    pub fn word_delay(ends: [EndpointId; 2], network: &Network) -> Time {
+    /// An event that goes straight to another endpoint takes no bandwidth, less time than any packet could, and no less than the model promises.
+    pub fn out_of_band_delay(ends: [EndpointId; 2], network: &Network) -> Time {
         let [from, to] = ends.map(|endpoint| network.placement.home(endpoint).0);
         network.least_delay.max(network.router.delay + network.placement.separation(from, to))
     }
@@ -212,8 +186,8 @@ impl Sender {
 
     fn close(&mut self, first: u32, is_acknowledged: bool, network: &Network, cx: &mut Context) {
         let Some(flow) = self.flows.remove(first) else { return };
-        let word = Signal::Close { source: self.id, flow: first, is_acknowledged };
-        self.send_word(flow.ends[1], Event::Signal(word), network, cx);
+        let close = Signal::Close { source: self.id, flow: first, is_acknowledged };
+        self.send_out_of_band(flow.ends[1], Event::Signal(close), network, cx);
     }
 
     #[inline(always)]
@@ -325,6 +299,37 @@ impl Sender {
     pub fn prefetch_flows(&self) {
         self.turns.first().and_then(VecDeque::front).into_iter().for_each(prefetch_one);
         self.flows.first_few().for_each(Flow::prefetch);
+    }
+}
+
+impl HostInterface for Sender {
+    fn id(&self) -> EndpointId {
+        self.id
+    }
+
+    fn next_sequence(&self) -> u32 {
+        self.next_sequence
+    }
+
+    fn bandwidth(&self, network: &Network) -> Bandwidth {
+        Bandwidth(self.ports.iter().map(|port| network.links[port.link].bandwidth.0).sum())
+    }
+
+    /// Begins a flow.
+    fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
+        let manifest = message.numbered(&mut self.next_sequence, &network.transport)?.manifest;
+        let (to, first) = (message.destination, manifest.first);
+        self.messages_sent += 1;
+        self.send_out_of_band(to, Event::Manifest(Announcement { source: self.id, manifest }), network, cx);
+        let flow = Flow::new([self.id, to], manifest, self.random.bits() as u16, network);
+        self.flows.entry(first, || flow);
+        self.offer(first, network, cx);
+        self.serve(network, cx);
+        Ok(())
+    }
+
+    fn send_out_of_band(&self, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
+        cx.send(network.placement.endpoint_lp(to), Self::out_of_band_delay([self.id, to], network), event);
     }
 }
 

@@ -1,29 +1,44 @@
-//! What a traffic pattern sees of an endpoint that has an Ethernet NIC.
+//! What a traffic pattern sees of an endpoint.
 
 use std::ops::Range;
 
 use warpsim_model::{Bandwidth, Bytes, Impossible, Random, Time};
 
-use super::sender::Sender;
-use crate::endpoint::chassis::Chassis;
-use crate::endpoint::submission::Submission;
+use super::chassis::Chassis;
+use super::submission::Submission;
 use crate::event::Event;
 use crate::ids::{EndpointId, EntryId};
 use crate::report::Observation;
 use crate::traffic::{Activity, Host};
 use crate::{Context, Network};
 
-pub struct HostView<'a, 'cx> {
+/// What a host asks of its NIC, in either kind of fabric.
+pub trait HostInterface {
+    fn id(&self) -> EndpointId;
+
+    /// Of all its links together.
+    fn bandwidth(&self, network: &Network) -> Bandwidth;
+
+    /// The sequence number that its next message will begin with.
+    fn next_sequence(&self) -> u32;
+
+    fn submit(&mut self, message: Submission, network: &Network, cx: &mut Context) -> Result<(), Impossible>;
+
+    /// Sends an event straight to another endpoint. It takes no bandwidth, and less time than any packet could.
+    fn send_out_of_band(&self, to: EndpointId, event: Event, network: &Network, cx: &mut Context);
+}
+
+pub struct HostView<'a, 'cx, N> {
     pub entry: EntryId,
-    pub sender: &'a mut Sender,
+    pub nic: &'a mut N,
     pub chassis: &'a mut Option<Box<Chassis>>,
     pub network: &'a Network,
     pub cx: &'a mut Context<'cx>,
 }
 
-impl Host for HostView<'_, '_> {
+impl<N: HostInterface> Host for HostView<'_, '_, N> {
     fn me(&self) -> EndpointId {
-        self.sender.id
+        self.nic.id()
     }
 
     fn now(&self) -> Time {
@@ -35,7 +50,7 @@ impl Host for HostView<'_, '_> {
     }
 
     fn bandwidth(&self) -> Bandwidth {
-        self.sender.bandwidth(self.network)
+        self.nic.bandwidth(self.network)
     }
 
     fn send_drawn(
@@ -43,19 +58,19 @@ impl Host for HostView<'_, '_> {
         to: EndpointId,
         size: Bytes,
         tag: u32,
-        random: Random,
+        before: Random,
     ) -> Result<Range<u32>, Impossible> {
         let Self { entry, network, .. } = *self;
-        let message = Submission { destination: to, size, created: self.now(), entry, tag, random };
+        let message = Submission { destination: to, size, created: self.now(), entry, tag, random: before };
         self.cx.observe(Observation::Created(entry));
-        let first = self.sender.next_sequence;
+        let first = self.nic.next_sequence();
         if let Some(chassis) = self.chassis
-            && let Some(packets) = chassis.take(self.sender.id, message, network, self.cx)?
+            && let Some(packets) = chassis.take(self.nic.id(), message, network, self.cx)?
         {
             return Ok(packets);
         }
-        self.sender.submit(message, network, self.cx)?;
-        Ok(first..self.sender.next_sequence)
+        self.nic.submit(message, network, self.cx)?;
+        Ok(first..self.nic.next_sequence())
     }
 
     fn set_timer(&mut self, delay: Time, tag: u32) {
@@ -63,10 +78,10 @@ impl Host for HostView<'_, '_> {
     }
 
     fn tell(&mut self, to: EndpointId, tag: u32) {
-        let word = Event::Traffic { entry: self.entry, tag };
+        let notice = Event::Traffic { entry: self.entry, tag };
         match self.network.servers.switch_between(self.me(), to) {
-            Some(switch) => self.cx.send(self.network.placement.endpoint_lp(to), switch.latency, word),
-            None => self.sender.send_word(to, word, self.network, self.cx),
+            Some(switch) => self.cx.send(self.network.placement.endpoint_lp(to), switch.latency, notice),
+            None => self.nic.send_out_of_band(to, notice, self.network, self.cx),
         }
     }
 
