@@ -165,6 +165,7 @@ impl Work {
         let on_machine = plan.working().filter(|member| member.location.machine == machine);
         PoolConfig {
             job: settings.job.clone(),
+            workers: settings.workers_of(*me, config.locations.len()).unwrap_or(0).max(host_plan.workers()),
             plan: host_plan,
             options,
             delay: settings.delay,
@@ -264,7 +265,7 @@ impl Work {
                     PoolEvent::Starved(it) => context.tell(Input::Starved(plan.epoch, it.is_short_of_cores().then_some(it.lost_time))),
                     PoolEvent::Rows(batch) => _ = log.send(Entry::Rows(batch)),
                     PoolEvent::Checkpoint(checkpoint) => {
-                        let so_far = workers.stats().time.checkpoints / workers.pids().len() as u32;
+                        let so_far = workers.stats().time.checkpoints / workers.seats() as u32;
                         let pause = so_far.saturating_sub(std::mem::replace(&mut paused, so_far));
                         _ = log.send(Entry::Marker(Marker::Checkpoint(checkpoint, pause)));
                     }

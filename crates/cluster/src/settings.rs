@@ -17,6 +17,9 @@ use crate::Completion;
 /// wrong.
 const USED_UNMEASURED: usize = 8;
 
+/// Whoever asks for several workers on one core is testing how they interact, so this many run at once in any case.
+const FEWEST_SEATS: usize = 2;
+
 /// What all hosts of a run are told alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -76,7 +79,7 @@ impl Settings {
             me: *me,
             locations: machines.iter().map(locate).collect(),
             incarnation: warpsim_transport::random(),
-            workers: self.workers_of(*me, &machines),
+            workers: self.seats_of(*me, &machines) as u32,
             most_working: machines.len(),
             // With messages held up for a test, the rounds say nothing about the machines.
             may_resize: self.workers.is_none() && self.delay.is_zero() && self.pause_point.is_none(),
@@ -100,17 +103,22 @@ impl Settings {
         hosts.min(useful.max(if config.may_resize { 1 } else { USED_UNMEASURED }) * hosts / machines)
     }
 
-    /// This host's share of the workers, or of its machine's cores. It is one at least.
-    fn workers_of(&self, me: HostId, machines: &[HostId]) -> u32 {
-        let share = |all: usize, among: usize, place: usize| all / among + usize::from(place < all % among);
+    /// This host's share of the workers that were asked for, if any were. It is one at least.
+    pub(crate) fn workers_of(&self, me: HostId, hosts: usize) -> Option<usize> {
+        self.workers.map(|workers| share(workers, hosts, me.index()))
+    }
+
+    /// How many of this host's workers run at once: no more than its share of its machine's cores. The work is divided
+    /// by that number, and any further workers take turns.
+    fn seats_of(&self, me: HostId, machines: &[HostId]) -> usize {
         let neighbours = |hosts: &[HostId]| hosts.iter().filter(|&&at| at == machines[me.index()]).count();
-        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        let workers = match self.workers {
-            Some(workers) => share(workers, machines.len(), me.index()),
-            None if me.index() < self.cores.len() => self.cores[me.index()],
-            None => share(cores(), neighbours(machines), neighbours(&machines[..me.index()])),
-        };
-        workers.max(1) as u32
+        let cores = self.cores.get(me.index()).copied().unwrap_or_else(|| {
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            share(cores, neighbours(machines), neighbours(&machines[..me.index()]))
+        });
+        self.workers_of(me, machines.len())
+            .map_or(cores, |workers| workers.min(cores.max(FEWEST_SEATS)))
+            .max(1)
     }
 
     /// What all hosts of a run must have in common. A host that differs in any of it is refused.
@@ -129,4 +137,9 @@ impl Settings {
         ];
         Ok(parts.map(|(what, value)| (what.into(), value)).into())
     }
+}
+
+/// The share of `all` that falls to this `place` among so many. It is one at least.
+fn share(all: usize, among: usize, place: usize) -> usize {
+    (all / among + usize::from(place < all % among)).max(1)
 }

@@ -40,6 +40,7 @@ pub(crate) fn hook<T>(name: &'static str, call: impl FnOnce() -> T) -> T {
 
 /// Runs an engine, and stops a panic in a hook. The engine must not be used again after one.
 pub fn catch_hook_panics<T>(run: impl FnOnce() -> T) -> Result<T, HookPanic> {
+    silence_model_panics();
     panic::catch_unwind(AssertUnwindSafe(run)).map_err(|panic| match PANICKED_HOOK.take() {
         Some(name) => HookPanic(reason_for_panic(name).to_string()),
         None => panic::resume_unwind(panic),

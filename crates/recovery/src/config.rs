@@ -30,7 +30,7 @@ pub struct Config {
     pub locations: Vec<Location>,
     /// A random number, drawn anew each time the host starts.
     pub incarnation: u64,
-    /// How many workers this host runs.
+    /// How many workers this host runs at once.
     pub workers: u32,
     /// How many hosts may have work at first. Any more are *spares*, which keep copies and stand in for those that fail.
     pub most_working: usize,

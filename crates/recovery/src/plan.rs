@@ -48,7 +48,7 @@ pub struct Member {
     pub incarnation: u64,
     /// Where it is.
     pub location: Location,
-    /// How many workers it runs. With none, it is there only to keep copies.
+    /// How many workers it runs at once. With none, it is there only to keep copies.
     pub workers: u32,
     /// The other hosts that get a copy of its files. There are none with a shared store.
     pub replicas: Vec<HostId>,

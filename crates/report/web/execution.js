@@ -31,7 +31,7 @@ function spendingCard(account) {
   };
   const layout = { height: 270, xaxis: shareAxis(""), yaxis: axis("", { autorange: "reversed" }) };
   return card(
-    { title, caption: `Wall time, added up over ${plural(account.workers, "worker")}.` },
+    { title, caption: `Wall time, added up over ${plural(account.workers_at_once || account.workers, "worker")}.` },
     chart([bars], layout),
   );
 }

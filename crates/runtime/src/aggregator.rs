@@ -55,6 +55,7 @@ impl Aggregator {
             WorkerMessage::WorkerStats(stats) => self.lock().stats[worker] = stats,
             WorkerMessage::Rows(rows) => self.pass_rows_on(worker, rows),
             WorkerMessage::Checkpoint(part) => self.lock().add_checkpoint(worker, part),
+            WorkerMessage::ShiftOver => {}
             WorkerMessage::Done(result) => self.lock().add_result(result),
         }
     }

@@ -28,6 +28,8 @@ pub(crate) struct WorkerConfig {
     #[serde(with = "crate::job::for_workers")]
     pub job: Job,
     pub plan: HostPlan,
+    /// How many processes share the seats that the plan has.
+    pub workers: usize,
     pub options: Options,
     pub delay: Duration,
     pub pause_point: Option<PausePoint>,
@@ -54,8 +56,23 @@ pub(crate) enum WorkerMessage {
     Failed(String),
     /// A [hook](warpsim_engine::HookPanic) of the model's has panicked, and it exits.
     HookPanicked(String),
+    /// It has left its [seat](crate::crew), and sleeps until it is given it again.
+    ShiftOver,
     /// Its last message.
     Done(WorkerResult),
+}
+
+/// A worker's socket to its host, which is its standard input. It has no state, so it serves whoever has a seat.
+pub(crate) struct ToHost;
+
+impl Write for ToHost {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(rustix::io::write(io::stdin(), bytes)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Writes a message's length and then its bytes. It makes no copy of a large one, such as a checkpoint, since

@@ -83,7 +83,7 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
             .stack_size(256 << 10)
             .spawn_scoped(scope, move || kill_if_stuck(pid, &is_done, was_blocked))?;
         control::write(&socket, config)?;
-        while workers.len() < config.plan.workers()
+        while workers.len() < config.workers
             && let Some(worker) = receive_worker(&socket)?
         {
             workers.push(worker);
@@ -108,7 +108,7 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
     if was_blocked.load(Relaxed) {
         return Err(io::Error::new(io::ErrorKind::Deadlock, BUILD_BLOCKED));
     }
-    if workers.len() < config.plan.workers() {
+    if workers.len() < config.workers {
         let why = received.err().map(|error| format!(": {error}")).unwrap_or_default();
         return Err(io::Error::other(format!("the process that forks them ended ({status}){why}")));
     }

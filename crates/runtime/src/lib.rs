@@ -7,6 +7,7 @@
 mod aggregator;
 mod compiled;
 mod control;
+mod crew;
 mod fork;
 mod gateway;
 mod job;

@@ -1,18 +1,20 @@
 //! One host's workers, for one epoch.
 
 use std::ops::Range;
-use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, thread};
 
+use warpsim_engine::current_event::Call;
 use warpsim_engine::gvt::Grid;
 use warpsim_engine::partition::HostPlan;
 use warpsim_engine::worker::{Checkpoint, Optimism, Options};
 use warpsim_model::Time;
 
 use crate::aggregator::Aggregator;
-use crate::control::{self, WorkerConfig, WorkerMessage};
+use crate::control::WorkerConfig;
+use crate::crew::{self, Crew};
 use crate::fork::{self, WorkerProcess};
 use crate::gateway::Gateway;
 use crate::shared::Region;
@@ -27,13 +29,15 @@ pub struct PoolConfig {
     pub job: Job,
     /// This host's part of the partition.
     pub plan: HostPlan,
+    /// How many worker processes to start. If the plan is for fewer, they take turns in its places.
+    pub workers: usize,
     /// How to run. All hosts must have the same `until` and `cut_at`.
     pub options: Options,
     /// For testing: mail between workers is held for a random time up to this.
     pub delay: Duration,
     /// For testing. Only the pool that is asked for checkpoints may have it.
     pub pause_point: Option<PausePoint>,
-    /// How many workers run on this machine, those of other hosts on it included.
+    /// How many workers run at once on this machine, those of other hosts on it included.
     pub workers_on_machine: usize,
     /// Whether there are other hosts that could take over some of its work, so that it is to report its load.
     pub reports_load: bool,
@@ -45,6 +49,8 @@ pub struct PoolConfig {
 pub struct WorkerPool {
     workers: Vec<WorkerProcess>,
     watchdogs: Vec<Watchdog>,
+    /// How often they have been checked.
+    checks: usize,
     /// The kernel's count of kills for lack of memory, before the workers started.
     memory_kills: Option<u64>,
     shared: Arc<Shared>,
@@ -56,6 +62,16 @@ struct Shared {
     region: Region,
     gateway: Gateway,
     grid: Grid,
+    /// The worker that has each [seat](crew).
+    seated: Vec<AtomicUsize>,
+}
+
+impl Shared {
+    /// The call of a handler that a worker is in.
+    fn call_of(&self, worker: usize) -> Option<Call> {
+        let seat = worker % self.seated.len();
+        self.region.current_event(seat).read().filter(|_| self.seated[seat].load(Relaxed) == worker)
+    }
 }
 
 /// Where frames from other hosts are handed in, from any thread.
@@ -82,6 +98,7 @@ impl WorkerPool {
         let PoolConfig {
             job,
             plan,
+            workers,
             options,
             delay,
             pause_point,
@@ -89,15 +106,16 @@ impl WorkerPool {
             reports_load,
             checkpoint,
         } = config;
-        let (workers, memory_kills) = (plan.workers(), memory::kills());
+        let (seats, memory_kills) = (plan.workers(), memory::kills());
         let grid = plan.grid();
-        let region = Region::create(workers, grid.channels(plan.rank))?;
+        let region = Region::create(seats, grid.channels(plan.rank))?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
         let cores = CorePolicy::new(&plan, workers_on_machine, machine_cores);
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
         let config = WorkerConfig {
             job,
             plan,
+            workers,
             options,
             delay,
             pause_point,
@@ -113,13 +131,22 @@ impl WorkerPool {
             watchdogs: (0..workers)
                 .map(|_| Watchdog::new(config.options.optimism != Optimism::None))
                 .collect(),
-            shared: Arc::new(Shared { gateway: Gateway::new(&region), region, grid }),
-            aggregator: Arc::new(Aggregator::new(workers, emit)),
+            checks: 0,
+            shared: Arc::new(Shared {
+                gateway: Gateway::new(&region),
+                region,
+                grid,
+                seated: (0..seats).map(AtomicUsize::new).collect(),
+            }),
+            aggregator: Arc::new(Aggregator::new(seats, emit)),
             memory_kills,
         };
         let checkpoint = Arc::new(checkpoint);
-        for (worker, socket) in sockets.into_iter().enumerate() {
-            pool.start_listener(worker, socket, config.plan.blocks[worker].clone(), checkpoint.clone())?;
+        let mut sockets = Vec::from_iter(sockets.into_iter().map(Some));
+        for (seat, lps) in config.plan.blocks.iter().enumerate() {
+            let members = crew::members(seat, seats, workers)
+                .filter_map(|worker| Some((worker, sockets[worker].take()?)));
+            pool.start_listener(Crew { seat, members: members.collect() }, lps.clone(), checkpoint.clone())?;
         }
         if config.plan.has_peers() {
             pool.start_starvation_monitor()?;
@@ -136,21 +163,18 @@ impl WorkerPool {
         Ok(pool)
     }
 
-    /// Starts the thread that sends a worker its part of the checkpoint, and listens to it until it is done.
+    /// Starts the thread that sends a seat its part of the checkpoint, and listens to its workers until they are done.
     fn start_listener(
         &self,
-        worker: usize,
-        socket: UnixStream,
+        crew: Crew,
         lps: Vec<Range<u32>>,
         checkpoint: Arc<Option<Checkpoint>>,
     ) -> io::Result<()> {
-        let aggregator = self.aggregator.clone();
+        let (shared, aggregator) = (self.shared.clone(), self.aggregator.clone());
         let listen = move || {
             let share = (*checkpoint).as_ref().map(|all| share_of(all, &lps));
             drop(checkpoint);
-            let sent = control::write(&socket, &share);
-            drop(share);
-            if sent.and_then(|()| listen(&socket, worker, &aggregator)).is_err() {
+            if let Err(worker) = crew.serve(share, &shared.seated[crew.seat], &aggregator) {
                 aggregator.emit(PoolEvent::Failed {
                     worker: Some(worker),
                     reason: format!("worker {worker} died"),
@@ -171,6 +195,11 @@ impl WorkerPool {
         thread::Builder::new().name("monitor".into()).spawn(monitor).map(drop)
     }
 
+    /// How many of the workers run at once.
+    pub fn seats(&self) -> usize {
+        self.shared.seated.len()
+    }
+
     /// The workers' process ids.
     pub fn pids(&self) -> Vec<u32> {
         self.workers.iter().map(WorkerProcess::id).collect()
@@ -188,10 +217,15 @@ impl WorkerPool {
 
     /// Looks for a worker that is stopped, or stuck in a handler. Call it now and then.
     pub fn check_workers(&mut self, limits: WatchdogLimits) -> Option<ProcessFailure> {
-        let region = &self.shared.region;
-        let mut watched = self.workers.iter().zip(&mut self.watchdogs).enumerate();
-        watched.find_map(|(worker, (child, watchdog))| {
-            watchdog.check(child.id(), region.current_event(worker).read(), limits)
+        let (shared, seats) = (&self.shared, self.shared.seated.len());
+        self.checks += 1;
+        // Of the workers that wait for a seat, each call looks at only one.
+        let turn = self.checks % self.workers.len().div_ceil(seats);
+        let is_due =
+            |worker: usize| worker / seats == turn || shared.seated[worker % seats].load(Relaxed) == worker;
+        let watched = self.workers.iter().zip(&mut self.watchdogs).enumerate();
+        watched.filter(|&(worker, _)| is_due(worker)).find_map(|(worker, (child, watchdog))| {
+            watchdog.check(child.id(), shared.call_of(worker), limits)
         })
     }
 
@@ -205,7 +239,7 @@ impl WorkerPool {
                 None
             })
         });
-        let call = self.shared.region.current_event(worker).read();
+        let call = self.shared.call_of(worker);
         match status {
             Some(status) => {
                 ProcessFailure::of_death(worker, status, call, memory::kills() > self.memory_kills)
@@ -233,18 +267,4 @@ fn share_of(checkpoint: &Checkpoint, lps: &[Range<u32>]) -> Checkpoint {
     let shards =
         checkpoint.shards.iter().filter(|shard| lps.iter().any(|lps| shard.overlaps(lps))).cloned().collect();
     Checkpoint { time: checkpoint.time, shards }
-}
-
-fn listen(socket: &UnixStream, worker: usize, aggregator: &Aggregator) -> io::Result<()> {
-    loop {
-        let message = control::read(socket)?;
-        let is_last = matches!(
-            message,
-            WorkerMessage::Done(_) | WorkerMessage::Failed(_) | WorkerMessage::HookPanicked(_)
-        );
-        aggregator.handle(worker, message);
-        if is_last {
-            return Ok(());
-        }
-    }
 }

@@ -78,6 +78,8 @@ pub struct WorkerResult {
     pub ledgers: Vec<ByteBuf>,
     /// The rows of tables that they still held.
     pub rows: Rows,
+    /// How many they are.
+    pub workers: usize,
     /// What they did.
     pub stats: WorkerStats,
     /// What they used.
@@ -89,6 +91,7 @@ impl WorkerResult {
     pub fn merge(&mut self, other: Self) {
         self.ledgers.extend(other.ledgers);
         self.rows.extend(&other.rows);
+        self.workers += other.workers;
         self.stats.merge(other.stats);
         self.usage.merge(other.usage);
     }

@@ -22,9 +22,12 @@ impl Usage {
     /// That of this process so far.
     pub fn own() -> Self {
         // `getrusage` would report the parent's peak, if that was higher when it forked.
-        let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
         let bytes = memory_status("VmHWM:");
-        Self { cpu, peak_rss: bytes, total_rss: bytes }
+        Self { cpu: Self::own_cpu(), peak_rss: bytes, total_rss: bytes }
+    }
+
+    pub(crate) fn own_cpu() -> Duration {
+        clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }
 
     /// What this process has resident outside shared memory and files.

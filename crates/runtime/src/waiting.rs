@@ -102,7 +102,6 @@ impl<'r> Waiter<'r> {
     pub fn new(region: &'r Region, me: usize, policy: CorePolicy) -> Self {
         let affinity =
             Affinity::of(me, region.workers()).filter(|_| policy.is_alone && !policy.spin.is_zero());
-        affinity.iter().for_each(|affinity| affinity.apply(false));
         Self {
             region,
             me,
@@ -114,6 +113,12 @@ impl<'r> Waiter<'r> {
             next_rest: REST.0,
             resting_until: None,
         }
+    }
+
+    /// For a worker that has just taken over the [seat](crate::crew) that this belongs to.
+    pub fn begin_shift(&mut self) {
+        self.affinity.iter().for_each(|affinity| affinity.apply(self.is_crowded));
+        (self.reviewed, self.slept) = ((Instant::now(), processor_time()), Duration::ZERO);
     }
 
     /// Whether a worker that has run its own tasks should steal others' without waiting.

@@ -7,12 +7,13 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use spin::mutex::SpinMutex;
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Work, Worker};
 use warpsim_engine::{Ledger, catch_hook_panics};
 use warpsim_model::{Model, Random};
 
-use crate::control::{self, WorkerConfig, WorkerMessage};
+use crate::control::{self, ToHost, WorkerConfig, WorkerMessage};
 use crate::gateway::WorkerTransport;
 use crate::memory_gauge::MemoryGauge;
 use crate::shared::{Region, SharedHeap, Sleep};
@@ -20,8 +21,8 @@ use crate::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::timeline::Timeline;
 use crate::waiting::Waiter;
 use crate::{
-    Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, fork, load, on_out_of_memory,
-    threads,
+    Job, OUT_OF_MEMORY_STATUS, Progress, Usage, WorkerResult, WorkerStats, crew, fork, load,
+    on_out_of_memory, threads,
 };
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
@@ -57,76 +58,104 @@ impl Template {
 
     /// Forks the workers. It returns at once in this process. A worker exits when it is done.
     pub(crate) fn serve<M: Model>(self, model: &M) -> io::Result<()> {
-        let WorkerConfig { plan, options, start, .. } = &self.config;
-        let (grid, layout, workers) = (plan.grid(), model.layout(), plan.workers());
+        let (config, layout) = (&self.config, model.layout());
+        let (plan, grid, seats) = (&config.plan, config.plan.grid(), config.plan.workers());
         let region: &Region =
-            Box::leak(Box::new(Region::open(&self.config.region, workers, grid.channels(plan.rank))?));
-        let heap = SharedHeap::create(workers + 1)?;
-        let pool: &Pool<M> = heap.leak(workers, || Pool::new(&layout, plan, grid, options, *start))?;
+            Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
+        let heap = SharedHeap::create(seats + 1)?;
+        let pool: &Pool<M> =
+            heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
         drop(layout);
         let timeline = Timeline::open(plan.rank)?;
-        let (inherited, forked) = (Usage::private_bytes(), Instant::now());
-        let Some((me, host)) = fork::fork_workers(self.host, workers)? else { return Ok(()) };
-
-        let stopwatch = Stopwatch::start();
-        // The host sends this once it has adopted the worker.
-        let origin: Option<Checkpoint> = control::read(&host)?;
-        fork::die_with(self.config.host_pid)?;
-        heap.enter(me);
-        region.current_event(me).install();
+        // All that a seat refers to is made before the fork, and so has the same address in each of its workers.
         let enter_arena = |arena| heap.enter(arena);
-        let mut worker_loop = WorkerLoop {
-            host,
-            config: &self.config,
-            region,
-            me,
-            worker: Worker::new(model, pool, me, origin),
-            waiter: Waiter::new(region, me, self.config.cores),
-            random: Random::new(std::process::id().into(), me as u64),
-            forked,
-            next_stats: forked,
-            stopwatch,
-            time: TimeBreakdown::default(),
-            timeline,
-            memory: MemoryGauge::new(heap, me, workers, inherited),
-        };
-        worker_loop.worker.set_arenas(&enter_arena);
-        let ledger = catch_hook_panics(|| worker_loop.run())
-            .or_else(|panic| worker_loop.fail(&WorkerMessage::HookPanicked(panic.to_string())))??;
-        worker_loop.send_result(ledger)?;
+        let seats_made = heap.leak(seats, || Vec::from_iter((0..seats).map(|_| SpinMutex::<_>::new(None))))?;
+        let (inherited, forked) = (Usage::private_bytes(), Instant::now());
+        let Some((number, host)) = fork::fork_workers(self.host, config.workers)? else { return Ok(()) };
+
+        let me = number % seats;
+        // The host sends this once it has adopted the worker.
+        let mut origin: Option<Checkpoint> = control::read(&host)?;
+        fork::die_with(config.host_pid)?;
+        region.current_event(me).install();
+        let mut counted = Duration::ZERO;
+        while crew::wait_for_shift(&host) {
+            heap.enter(me);
+            let mut place = seats_made[me].lock();
+            let seat: &mut Box<Seat<M>> = place.get_or_insert_with(|| {
+                let mut worker = Worker::new(model, pool, me, origin.take());
+                worker.set_arenas(&enter_arena);
+                worker.set_clock(Instant::now);
+                Box::new(Seat {
+                    config,
+                    region,
+                    me,
+                    worker,
+                    waiter: Waiter::new(region, me, config.cores),
+                    random: Random::new(std::process::id().into(), me as u64),
+                    forked,
+                    next_stats: forked,
+                    stopwatch: Stopwatch::start(),
+                    time: TimeBreakdown::default(),
+                    cpu: Duration::ZERO,
+                    timeline: timeline.as_ref(),
+                    memory: MemoryGauge::new(heap, me, seats, inherited),
+                })
+            });
+            let flow = catch_hook_panics(|| seat.work_a_shift())
+                .or_else(|panic| seat.fail(&WorkerMessage::HookPanicked(panic.to_string())))??;
+            let used = Usage::own_cpu();
+            seat.cpu += used - std::mem::replace(&mut counted, used);
+            if let Break(ledger) = flow {
+                seat.send_result(ledger)?;
+                break;
+            }
+            drop(place);
+            control::write(ToHost, &WorkerMessage::ShiftOver)?;
+        }
         // Ending the process frees millions of allocations faster than dropping them would.
         signal_hook::low_level::exit(0)
     }
 }
 
-/// One worker process's state.
-struct WorkerLoop<'a, M: Model> {
-    host: UnixStream,
+/// The state of one [seat](crew). It is in the shared heap, and passes from one worker process to the next.
+struct Seat<'a, M: Model> {
     config: &'a WorkerConfig,
     region: &'a Region,
     me: usize,
     worker: Worker<'a, M>,
     waiter: Waiter<'a>,
     random: Random,
-    /// When the workers were forked, and when this one next tells the host what it has done.
+    /// When the workers were forked, and when the host is next told what this seat has done.
     forked: Instant,
     next_stats: Instant,
     stopwatch: Stopwatch,
     time: TimeBreakdown,
-    timeline: Option<Timeline>,
+    /// The processor time of the shifts that are over.
+    cpu: Duration,
+    timeline: Option<&'a Timeline>,
     memory: MemoryGauge,
 }
 
-impl<M: Model> WorkerLoop<'_, M> {
-    /// Runs until the run is over, and returns the ledger if it ended well.
-    fn run(&mut self) -> io::Result<FinalLedger<M>> {
-        self.worker.set_clock(Instant::now);
+impl<M: Model> Seat<'_, M> {
+    fn crew_size(&self) -> usize {
+        crew::members(self.me, self.region.workers(), self.config.workers).len()
+    }
+
+    /// Works until the shift is over, or else the run. Then it has the ledger, if that ended well.
+    fn work_a_shift(&mut self) -> io::Result<ControlFlow<FinalLedger<M>>> {
+        self.waiter.begin_shift();
+        self.time.idle += self.stopwatch.lap();
+        let shift_ends = (self.crew_size() > 1).then(|| self.stopwatch.last() + crew::SHIFT);
         let (mut transport, mut may_steal) =
             (WorkerTransport { region: self.region, worker: self.me }, false);
         loop {
             let step = self.worker.step(&mut transport, may_steal || self.waiter.steals_at_once());
             match step.or_else(|error| self.fail(&WorkerMessage::Failed(error.to_string())))? {
                 Step::Worked(work) => self.record_work(work)?,
+                Step::Idle if shift_ends.is_some_and(|end| self.stopwatch.last() >= end) => {
+                    return Ok(Continue(()));
+                }
                 Step::Idle => may_steal = self.wait_for_work()?,
                 Step::Closed(run) => {
                     self.delay_messages();
@@ -151,8 +180,8 @@ impl<M: Model> WorkerLoop<'_, M> {
                 Step::Outcome(outcome) => {
                     let flow = self.send_outcome(outcome)?;
                     self.time.checkpoints += self.stopwatch.lap();
-                    if let Break(ledger) = flow {
-                        return Ok(ledger);
+                    if flow.is_break() {
+                        return Ok(flow);
                     }
                 }
             }
@@ -166,12 +195,13 @@ impl<M: Model> WorkerLoop<'_, M> {
             result.ledgers.push(postcard::to_stdvec(&ledger).map_err(io::Error::other)?.into());
         }
         self.memory.measure();
-        (result.stats, result.usage) = (self.stats(), Usage::own());
-        control::write(&self.host, &WorkerMessage::Done(result))
+        (result.stats, result.workers) = (self.stats(), self.crew_size());
+        result.usage = Usage { cpu: self.cpu, ..Usage::own() };
+        control::write(ToHost, &WorkerMessage::Done(result))
     }
 
     fn fail<T>(&self, why: &WorkerMessage) -> io::Result<T> {
-        control::write(&self.host, why)?;
+        control::write(ToHost, why)?;
         signal_hook::low_level::exit(1)
     }
 
@@ -227,7 +257,7 @@ impl<M: Model> WorkerLoop<'_, M> {
     fn send_stats(&mut self) -> io::Result<()> {
         self.next_stats = self.stopwatch.last() + 2 * PROGRESS_EVERY;
         self.memory.measure_if_due(self.stopwatch.last(), self.worker.activity().memory_stalls > 0);
-        control::write(&self.host, &WorkerMessage::WorkerStats(self.stats()))
+        control::write(ToHost, &WorkerMessage::WorkerStats(self.stats()))
     }
 
     fn send_stats_if_due(&mut self) -> io::Result<()> {
@@ -236,7 +266,7 @@ impl<M: Model> WorkerLoop<'_, M> {
 
     fn send_rows(&mut self, least_cells: usize) -> io::Result<()> {
         let rows = self.worker.take_rows(least_cells);
-        rows.map_or(Ok(()), |rows| control::write(&self.host, &WorkerMessage::Rows(rows)))
+        rows.map_or(Ok(()), |rows| control::write(ToHost, &WorkerMessage::Rows(rows)))
     }
 
     fn send_outcome(&mut self, outcome: Outcome<M::Statistics>) -> io::Result<ControlFlow<FinalLedger<M>>> {
@@ -246,13 +276,12 @@ impl<M: Model> WorkerLoop<'_, M> {
                 self.region.checkpoint_request().settle();
                 self.send_stats()?;
                 self.send_rows(1)?;
-                control::write(&self.host, &WorkerMessage::Checkpoint(checkpoint))?;
+                control::write(ToHost, &WorkerMessage::Checkpoint(checkpoint))?;
                 Ok(if is_last { Break(None) } else { Continue(()) })
             }
             Outcome::Ended(ledger) => Ok(Break(Some(ledger))),
             Outcome::Halted(diagnostic) => {
-                diagnostic
-                    .map_or(Ok(()), |found| control::write(&self.host, &WorkerMessage::Halted(found)))?;
+                diagnostic.map_or(Ok(()), |found| control::write(ToHost, &WorkerMessage::Halted(found)))?;
                 Ok(Break(None))
             }
         }
@@ -262,7 +291,7 @@ impl<M: Model> WorkerLoop<'_, M> {
     fn after_gvt(&mut self, run: &Report) -> io::Result<()> {
         let (WorkerConfig { plan, pause_point, .. }, region, gvt) =
             (self.config, self.region, run.gvt().time());
-        if let Some(timeline) = &self.timeline {
+        if let Some(timeline) = self.timeline {
             let safe = (0..plan.workers()).map(|worker| region.safe_nanoseconds(worker).load(Relaxed));
             timeline.record(run, safe.sum())?;
         }
@@ -284,7 +313,7 @@ impl<M: Model> WorkerLoop<'_, M> {
                 self.worker.take_profile(scale, grain)
             })
         {
-            control::write(&self.host, &WorkerMessage::Load(load))?;
+            control::write(ToHost, &WorkerMessage::Load(load))?;
         }
         // A worker that runs every round by itself never waits, which is when the others send their stats.
         self.send_stats_if_due()?;
@@ -297,6 +326,6 @@ impl<M: Model> WorkerLoop<'_, M> {
             return Ok(());
         }
         due.store((now + PROGRESS_EVERY).as_nanos() as u64, Relaxed);
-        control::write(&self.host, &WorkerMessage::Progress(Progress::of(run)))
+        control::write(ToHost, &WorkerMessage::Progress(Progress::of(run)))
     }
 }

@@ -271,14 +271,22 @@ impl Display {
         if self.was_finished {
             self.print_final(&extent);
         } else {
+            let turns = match metrics.workers_at_once {
+                at_once if at_once < metrics.workers => format!(" ({at_once} at a time)"),
+                _ => String::new(),
+            };
             self.print_final(&format!(
-                "{extent} in {:.2} s on {} worker{}, {:.1}% rolled back",
+                "{extent} in {:.2} s on {} worker{}{turns}, {:.1}% rolled back",
                 metrics.wall_s,
                 metrics.workers,
                 if metrics.workers == 1 { "" } else { "s" },
                 100.0 * metrics.events_rolled_back as f64 / metrics.events_processed.max(1) as f64,
             ));
-            metrics.worker_time_s.describe(metrics.workers).iter().for_each(|line| self.print_final(line));
+            metrics
+                .worker_time_s
+                .describe(metrics.workers_at_once)
+                .iter()
+                .for_each(|line| self.print_final(line));
         }
         assessment.lines().iter().for_each(|line| self.print_final(line));
         self.print_final(&format!("The result is {location_text}"));

@@ -25,6 +25,7 @@ pub(crate) struct RunMetrics {
     pub wall_s: f64,
     pub cpu_s: f64,
     pub workers: usize,
+    pub workers_at_once: usize,
     pub hosts: usize,
     pub events_processed: u64,
     pub events_speculated: u64,
@@ -70,6 +71,7 @@ impl RunMetrics {
         Self {
             cpu_s: usage.cpu.as_secs_f64(),
             workers,
+            workers_at_once: workers,
             hosts: 1,
             events_processed: activity.processed,
             events_speculated: activity.speculated,
@@ -101,8 +103,8 @@ pub(crate) fn outcome(
     let sent = |&(host, bytes, messages): &(HostId, u64, u64)| Traffic { host, bytes, messages };
     let network_by_host = Vec::from_iter(statistics.traffic.iter().map(sent));
     let plan = &statistics.plan;
-    let workers = plan.working().map(|member| member.workers as usize).sum();
     let run = RunMetrics {
+        workers_at_once: plan.working().map(|member| member.workers as usize).sum(),
         hosts: plan.working().count(),
         checkpoints: statistics.checkpoints,
         recoveries: plan.recoveries.into(),
@@ -114,7 +116,7 @@ pub(crate) fn outcome(
         network_by_host,
         peak_worker_rss_bytes: stats.peak_rss,
         total_worker_rss_bytes: stats.total_rss,
-        ..RunMetrics::new(workers, stats.activity, worker_result.usage)
+        ..RunMetrics::new(worker_result.workers, stats.activity, worker_result.usage)
     };
     match outcome {
         Outcome::Ended(rows) => {

@@ -66,7 +66,7 @@ impl SharedHeap {
     }
 
     /// Makes a value in an arena, with all that it allocates, and never frees it.
-    pub fn leak<T>(&'static self, arena: usize, make: impl FnOnce() -> T) -> io::Result<&'static T> {
+    pub fn leak<'a, T>(&'static self, arena: usize, make: impl FnOnce() -> T) -> io::Result<&'a T> {
         let value = self.within(arena, || Box::leak(Box::new(make())));
         match owner_of(ptr::from_mut(value).cast()) {
             Some(_) => Ok(value),

@@ -119,3 +119,41 @@ fn a_host_that_cannot_open_a_socket_for_each_worker_names_the_limit() {
     let run = Program::phold("lps=1000 end=10us").run_with_limit("-n 64", "--workers 100");
     assert!(run.status == Some(1) && run.stderr.contains("ulimit -n"), "{}", run.stderr);
 }
+
+/// More workers than any machine that runs this test has cores for.
+fn crowd() -> usize {
+    3 * std::thread::available_parallelism().unwrap().get().max(2)
+}
+
+#[test]
+fn workers_that_outnumber_the_cores_take_turns_until_each_has_worked() {
+    let mut run = Program::phold("lps=5000 end=1000s").start(&format!("--workers {}", crowd()));
+    let workers = workers(&mut run);
+    // A worker that has only ever slept has used no tick of processor time.
+    let has_worked = |pid: &Pid| {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).unwrap();
+        let fields = Vec::from_iter(stat.rsplit_once(')').unwrap().1.split_whitespace());
+        fields[11..13].iter().map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>() > 1
+    };
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !workers.iter().all(has_worked) {
+        assert!(Instant::now() < deadline, "some workers never had a turn");
+        sleep(Duration::from_millis(50));
+    }
+    assert_eq!(workers.len(), crowd());
+    // Whether it has a seat or waits for one, a worker's death starts a new epoch.
+    kill_process(workers[crowd() - 1], Signal::KILL).unwrap();
+    run.wait_for("started");
+    run.child.kill().unwrap();
+    assert_all_end(&workers);
+    run.finish();
+}
+
+#[test]
+fn taking_turns_through_checkpoints_changes_no_result() {
+    let scenario = || Program::phold("lps=2000 end=2ms");
+    let flags = "--optimism 4us --checkpoint-every 100ms --delay-messages 2ms";
+    let run = scenario().run(&format!("--workers {} {flags}", crowd()));
+    assert_eq!(run.result(), scenario().run("--sequential").result());
+    assert_eq!([run.count("workers"), 3 * run.count("workers_at_once")], [crowd() as u64; 2]);
+}
