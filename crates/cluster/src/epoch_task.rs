@@ -102,7 +102,7 @@ impl Work {
             pool_config.checkpoint = Some(replication::load(&self.context, origin, &lps).await?);
         }
         let (sender, events) = mpsc::unbounded_channel();
-        let send_frame = move |peer: usize, frame| senders[&peer].send(frame);
+        let send_frame = move |peer: usize, frame: &[u8]| senders[&peer].send(frame);
         let workers =
             offload(move || WorkerPool::start(pool_config, send_frame, move |item| drop(sender.send(item))))
                 .await;

@@ -92,7 +92,7 @@ impl WorkerPool {
     /// called from other threads.
     pub fn start(
         config: PoolConfig,
-        mut send_frame: impl FnMut(usize, Vec<u8>) + Send + 'static,
+        mut send_frame: impl FnMut(usize, &[u8]) + Send + 'static,
         emit: impl FnMut(PoolEvent) + Send + 'static,
     ) -> io::Result<Self> {
         let PoolConfig {
@@ -155,7 +155,7 @@ impl WorkerPool {
             let send_by_channel = move |channel, mut frame: Vec<u8>| {
                 let (peer, place) = grid.peer_of(channel);
                 frame.push(place as u8);
-                send_frame(peer, frame);
+                send_frame(peer, &frame);
             };
             let serve = move || shared.gateway.serve(&shared.region, send_by_channel);
             thread::Builder::new().name("gateway".into()).spawn(serve)?;

@@ -6,14 +6,14 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::{Notify, mpsc};
+use tokio::runtime::Handle;
+use tokio::sync::{self, Notify, OwnedMutexGuard, watch};
 use tokio::time::timeout;
 use warpsim_engine::HostId;
 
+use crate::link::Writer;
 use crate::{Channel, DialError, Link, Network};
 
-/// How many frames may wait for one link before the sender is blocked.
-const QUEUE_LENGTH: usize = 64;
 /// How many heartbeats an idle link sends within one timeout.
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
 /// How long a link is kept for an epoch that has not begun on this host.
@@ -58,13 +58,45 @@ impl PendingLinks {
 }
 
 /// Sends frames to one peer, from a thread that may block.
-pub struct FrameSender(mpsc::Sender<Vec<u8>>);
+///
+/// That thread writes to the socket itself. Handing a frame to the link's task would wake another core, and every
+/// host would wait for that in every round.
+pub struct FrameSender {
+    outgoing: Arc<sync::Mutex<Outgoing>>,
+    /// It is closed when the link's task ends or is dropped.
+    task: watch::Sender<()>,
+    runtime: Handle,
+}
+
+/// The sending half of a link. Its task keeps it locked until the link is open.
+#[derive(Default)]
+struct Outgoing {
+    writer: Option<Writer>,
+    /// Whether a frame has been sent since a heartbeat was last due.
+    was_used: bool,
+}
+
+impl Outgoing {
+    async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.writer.as_mut().ok_or(io::ErrorKind::NotConnected)?.send(frame).await
+    }
+}
 
 impl FrameSender {
-    /// Queues a frame, and blocks while the queue is full. If the link has failed, the frame is dropped.
-    pub fn send(&self, frame: Vec<u8>) {
+    /// Sends a frame, and blocks until the socket has taken it. If the link has failed, the frame is dropped.
+    pub fn send(&self, frame: &[u8]) {
         assert!(!frame.is_empty(), "an empty frame is a heartbeat");
-        _ = self.0.blocking_send(frame);
+        let send = async {
+            let mut outgoing = self.outgoing.lock().await;
+            outgoing.was_used = true;
+            if outgoing.send(frame).await.is_err() {
+                // Nothing may follow a frame that was lost. The next heartbeat fails, and so ends the link.
+                *outgoing = Outgoing::default();
+            }
+        };
+        self.runtime.block_on(async {
+            tokio::select! { biased; () = self.task.closed() => {}, () = send => {} }
+        });
     }
 }
 
@@ -98,29 +130,35 @@ impl Mesh {
         peer: HostId,
         receiver: F,
     ) -> (FrameSender, impl Future<Output = LinkFailure> + use<R, F>) {
-        let (mesh, (sender, queue)) = (self.clone(), mpsc::channel(QUEUE_LENGTH));
+        let (mesh, outgoing, (has_task, is_running)) =
+            (self.clone(), Arc::<sync::Mutex<_>>::default(), watch::channel(()));
+        let unopened = outgoing.clone().try_lock_owned().expect("nobody else has it yet");
         let task = async move {
-            match mesh.run_link(peer, queue, receiver).await {
+            let _is_running = is_running;
+            match mesh.run_link(peer, unopened, receiver).await {
                 Err(DialError::Other(error)) if is_closed_by_peer(&error) => LinkFailure::Closed,
                 _ => LinkFailure::Unreachable,
             }
         };
-        (FrameSender(sender), task)
+        (FrameSender { outgoing, task: has_task, runtime: Handle::current() }, task)
     }
 
     async fn run_link<R: FnMut(Vec<u8>)>(
         &self,
         peer: HostId,
-        mut queue: mpsc::Receiver<Vec<u8>>,
+        mut unopened: OwnedMutexGuard<Outgoing>,
         receiver: impl Future<Output = R>,
     ) -> Result<(), DialError> {
-        let Link { mut reader, mut writer } = if self.network.me() < peer {
+        let Link { mut reader, writer } = if self.network.me() < peer {
             self.network.dial(peer, Channel::Events(self.epoch), self.timeout).await?
         } else {
             timeout(self.timeout * 2, self.pending.wait_for(self.epoch, peer))
                 .await
                 .map_err(io::Error::from)?
         };
+        let outgoing = OwnedMutexGuard::mutex(&unopened).clone();
+        unopened.writer = Some(writer);
+        drop(unopened);
         let receiving = async {
             let mut deliver = receiver.await;
             loop {
@@ -130,20 +168,20 @@ impl Mesh {
                 }
             }
         };
-        let sending = async {
+        let heartbeats = async {
             loop {
-                let frame = tokio::select! {
-                    Some(frame) = queue.recv() => frame,
-                    () = tokio::time::sleep(self.timeout / HEARTBEATS_PER_TIMEOUT) => Vec::new(),
-                };
-                writer.send(&frame).await?;
+                tokio::time::sleep(self.timeout / HEARTBEATS_PER_TIMEOUT).await;
+                let mut outgoing = outgoing.lock().await;
+                if !std::mem::take(&mut outgoing.was_used) {
+                    outgoing.send(&[]).await?;
+                }
             }
         };
-        tokio::select! { failure = receiving => failure, failure = sending => failure }
+        tokio::select! { failure = receiving => failure, failure = heartbeats => failure }
     }
 }
 
 fn is_closed_by_peer(error: &io::Error) -> bool {
-    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
-    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | NotConnected | UnexpectedEof)
 }

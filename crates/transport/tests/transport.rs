@@ -61,7 +61,7 @@ async fn frames_arrive_whole_and_in_order() {
     let (sender, sending) = pair.mesh(0, "a").link(HostId(1), async { drop });
     tokio::spawn(async { tokio::join!(receiving, sending) });
     let frame = |n: usize| vec![n as u8; 1 + n * n * 50];
-    std::thread::spawn(move || (0..200).for_each(|n| sender.send(frame(n))));
+    std::thread::spawn(move || (0..200).for_each(|n| sender.send(&frame(n))));
     for n in 0..200 {
         assert!(frames.recv().await == Some(frame(n)));
     }
