@@ -10,7 +10,8 @@ use std::time::SystemTime;
 use warpsim_engine::gvt::Report;
 
 const VARIABLE: &str = "WARPSIM_TIMELINE";
-const HEADING: &str = "unix_s,gvt_ps,committed,processed,rolled_back,frame_bytes,host_safe_s\n";
+const HEADING: &str =
+    "unix_s,gvt_ps,committed,processed,rolled_back,frame_bytes,host_safe_s,host_awaited_s\n";
 
 /// The file, which all of a host's workers append to.
 pub(crate) struct Timeline(File);
@@ -27,12 +28,15 @@ impl Timeline {
         Ok(Some(Self(file)))
     }
 
-    /// Records a round of the whole run, and the time that this host's workers have spent on safe events so far.
-    pub fn record(&self, run: &Report, safe_nanoseconds: u64) -> io::Result<()> {
+    /// Records a round of the whole run, and two of this host's times so far: that which its workers have spent on safe
+    /// events, and that for which it has had nothing to do but wait for other hosts.
+    pub fn record(&self, run: &Report, nanoseconds: [u64; 2]) -> io::Result<()> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         let Report { committed, processed, rolled_back, frame_bytes, .. } = run;
-        let (gvt, safe) = (run.gvt().time().0, safe_nanoseconds as f64 / 1e9);
-        let line = format!("{now:.5},{gvt},{committed},{processed},{rolled_back},{frame_bytes},{safe:.5}\n");
+        let (gvt, [safe, awaited]) = (run.gvt().time().0, nanoseconds.map(|time| time as f64 / 1e9));
+        let line = format!(
+            "{now:.5},{gvt},{committed},{processed},{rolled_back},{frame_bytes},{safe:.5},{awaited:.5}\n"
+        );
         (&self.0).write_all(line.as_bytes())
     }
 }

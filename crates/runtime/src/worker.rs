@@ -294,7 +294,7 @@ impl<M: Model> Seat<'_, M> {
             (self.config, self.region, run.gvt().time());
         if let Some(timeline) = self.timeline {
             let safe = (0..plan.workers()).map(|worker| region.safe_nanoseconds(worker).load(Relaxed));
-            timeline.record(run, safe.sum())?;
+            timeline.record(run, [safe.sum(), region.awaited_nanoseconds().load(Relaxed)])?;
         }
         // Holding up the worker that is to open the next round holds up every other.
         while pause_point.as_ref().is_some_and(|pause_point| pause_point.holds(gvt))
