@@ -33,6 +33,7 @@ Some things that the entries take for granted:
 - [The first work on speed](speed.md): caches, bytes and waiting, none of which helped the main job.
 - [The cost of a safe event](safe-events.md): a calendar queue against a heap and a B-tree, and the size of a block.
 - [Workers that steal blocks](work-stealing.md): no round waits for one slow core.
+- [More workers than cores](seats.md): they take turns, and the work is divided for the cores.
 - [One heap for a host's workers](shared-heap.md): how separate processes can run each other's blocks.
 - [State that is safe to move](portable-state.md): the compiler refuses state that belongs to one process.
 - [Blocks that follow the load](blocks.md): hot blocks are split, and cold ones merged, as a run goes on.
