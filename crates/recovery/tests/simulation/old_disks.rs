@@ -21,7 +21,7 @@ fn two_lost_disks_take_no_commit_back() {
 }
 
 #[test]
-fn nor_do_they_if_some_hosts_were_lost_while_the_first_etcd_was_founded() {
+fn two_lost_disks_take_no_commit_back_if_some_hosts_were_lost_while_the_first_etcd_was_founded() {
     for_each_seed(|world| {
         world.boot_all();
         let behind = Vec::from_iter(world.hosts().filter(|_| world.random.chance(0.4)));

@@ -14,7 +14,7 @@ fn no_faults_retract_a_commit_or_keep_the_run_from_committing_and_ending() {
 }
 
 #[test]
-fn nor_do_they_where_some_hosts_are_spares() {
+fn no_faults_retract_a_commit_or_stall_a_run_that_has_spare_hosts() {
     for_each_seed(|world| {
         world.cut_power();
         world.run_for(3 * SECOND);

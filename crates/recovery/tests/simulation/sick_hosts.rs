@@ -15,17 +15,17 @@ fn no_host_behind_a_firewall_keeps_the_others_from_the_result() {
 }
 
 #[test]
-fn nor_does_one_whose_disk_hangs() {
+fn no_host_whose_disk_hangs_keeps_the_others_from_the_result() {
     for_each_seed(|world| finish_despite(world, Sickness::DiskHangs));
 }
 
 #[test]
-fn nor_does_one_that_cannot_start_its_workers() {
+fn no_host_that_cannot_start_its_workers_keeps_the_others_from_the_result() {
     for_each_seed(|world| finish_despite(world, Sickness::WorkersCrash));
 }
 
 #[test]
-fn nor_does_one_whose_workers_are_always_killed() {
+fn no_host_whose_workers_are_always_killed_keeps_the_others_from_the_result() {
     for_each_seed(|world| finish_despite(world, Sickness::WorkersAreKilled));
 }
 

@@ -21,7 +21,7 @@ fn no_storm_retracts_a_commit_or_keeps_the_run_from_ending() {
 }
 
 #[test]
-fn no_storm_does_so_while_records_are_being_damaged() {
+fn no_storm_retracts_a_commit_or_stalls_the_run_while_records_are_being_damaged() {
     for_each_seed(|world| {
         let chance = [0.002, 0.05][world.random.below(2) as usize];
         end_after_storm(world, |world| {
@@ -34,7 +34,7 @@ fn no_storm_does_so_while_records_are_being_damaged() {
 }
 
 #[test]
-fn no_storm_does_so_while_work_is_being_moved() {
+fn no_storm_retracts_a_commit_or_stalls_the_run_while_work_is_being_moved() {
     for_each_seed(|world| {
         let chance = [0.001, 0.01][world.random.below(2) as usize];
         end_after_storm(world, |world| {

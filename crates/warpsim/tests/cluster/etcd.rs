@@ -86,7 +86,7 @@ fn if_every_member_is_lost_for_good_the_same_command_resumes_with_a_new_etcd() {
 }
 
 #[test]
-fn and_if_their_machines_never_return_the_rest_finish_without_commits() {
+fn if_the_machines_of_all_members_never_return_the_rest_finish_without_commits() {
     let mut site = Site::under_way(Wiring::loopback(8));
     let members = await_voters(&mut site, 5, &[]);
     members.into_iter().for_each(|host| site.destroy(host));

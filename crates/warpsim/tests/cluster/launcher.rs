@@ -106,7 +106,7 @@ fn the_result_and_the_tables_come_back_from_machines_that_share_no_disk() {
 }
 
 #[test]
-fn so_does_a_partial_result_of_which_no_machine_has_the_whole_checkpoint() {
+fn a_partial_result_comes_back_though_no_machine_has_the_whole_checkpoint() {
     if !has_root() {
         return;
     }

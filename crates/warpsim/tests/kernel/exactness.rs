@@ -21,17 +21,17 @@ fn any_number_of_workers_gives_the_sequential_result() {
 }
 
 #[test]
-fn so_it_does_with_no_lookahead() {
+fn a_model_with_no_lookahead_gives_the_sequential_result() {
     matches_the_sequential_run(&Program::phold("lps=1000 lookahead=0ps end=30us"));
 }
 
 #[test]
-fn so_it_does_with_masses_of_equal_timestamps() {
+fn masses_of_equal_timestamps_give_the_sequential_result() {
     matches_the_sequential_run(&Program::phold("lps=2000 start_events=2 lookahead=1ns mean=0ps end=20ns"));
 }
 
 #[test]
-fn so_it_does_with_chains_of_events_that_take_no_time() {
+fn chains_of_events_that_take_no_time_give_the_sequential_result() {
     matches_the_sequential_run(&Program::phold("lps=1000 lookahead=0ps mean=1ps end=25ps"));
 }
 
