@@ -22,7 +22,7 @@ const HANDLER_LIMIT: &str = "10s";
 #[derive(Parser)]
 pub(crate) struct Run {
     #[command(flatten)]
-    pub work: Work,
+    pub common: CommonFlags,
 
     /// A what-if: start from the latest checkpoint of the run in DIR that the scenario's differences can't have
     /// affected. The result is that of a run from zero
@@ -38,7 +38,7 @@ pub(crate) struct Run {
     #[arg(long)]
     pub check_handlers: bool,
 
-    /// So many separate hosts on this machine, or one for each line (name or name:port) of a file
+    /// This many separate hosts on this machine, or one for each line (name or name:port) of a file
     /// [default: this machine, or the nodes of the Slurm job]
     #[arg(long, value_name = "H|FILE", help_heading = "Cluster")]
     pub hosts: Option<HostsFlag>,
@@ -85,7 +85,7 @@ impl FromStr for HostsFlag {
 #[derive(Args)]
 pub(crate) struct Host {
     #[command(flatten)]
-    pub work: Work,
+    pub common: CommonFlags,
 
     /// The file of all hosts, the same on every machine: one name or name:port on each line, which may
     /// end in rack=NAME
@@ -110,7 +110,7 @@ pub(crate) struct Verify {
 
 /// What `run` and `host` have in common.
 #[derive(Args)]
-pub(crate) struct Work {
+pub(crate) struct CommonFlags {
     #[command(flatten)]
     pub source: Source,
 
@@ -182,7 +182,7 @@ pub(crate) struct Work {
     pub run_name: Option<String>,
 }
 
-impl Work {
+impl CommonFlags {
     pub fn out(&self) -> PathBuf {
         self.out.clone().unwrap_or_else(|| self.source.scenario.file_stem().unwrap_or("out".as_ref()).into())
     }

@@ -27,28 +27,28 @@ use crate::{arguments, directory, publish};
 const TICK: Duration = Duration::from_millis(20);
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
-    let (launch, me, work) = (Instant::now(), HostId(arguments.index), &arguments.work);
-    let scenario = Scenario::load(&work.source, models)?;
+    let (launch, me, common) = (Instant::now(), HostId(arguments.index), &arguments.common);
+    let scenario = Scenario::load(&common.source, models)?;
     let hosts = read_hosts(&arguments.hosts)?;
     if me.index() >= hosts.0.len() {
         let (file, last) = (arguments.hosts.display(), hosts.0.len() - 1);
         return Err(Failure::BadInput(miette!("there is no {me}: {file} lists hosts 0 to {last}")));
     }
     scenario.require_memory(count_machines(&hosts))?;
-    let out = work.out();
+    let out = common.out();
     let _lock = directory::lock(&out, false)?;
     directory::claim(&out, &scenario.job)?;
     let secret =
         Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
 
-    let (folder, mut display) = (Folder::open(&out, me)?, work.display(&scenario));
+    let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
     let place = Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion() };
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }
     // A signal to one host must not stop the whole run, so none is caught. The run's default name in etcd is empty,
     // because each host may have a different folder.
-    let (settings, signals) = (work.settings(&scenario, "")?, StopSignals::default());
+    let (settings, signals) = (common.settings(&scenario, "")?, StopSignals::default());
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;

@@ -15,12 +15,13 @@ use warpsim_store::{DataFile, Error};
 use crate::failure::Failure;
 use crate::records::Stores;
 
-/// So many are spread evenly over the time for which a model expects to be busy.
+/// This many checkpoints are spread evenly over the time for which a model expects to be busy.
 const EVENLY_SPREAD: u64 = 10;
-/// After that, or in a run that lasts longer than it expects to, each is later than the last by one part in so many.
+/// After that, or in a run that lasts longer than it expects to, each is later than the last by `1 / GROWTH` of its
+/// time.
 const GROWTH: u64 = 4;
 
-/// The virtual times at which a run that is `busy` for so long takes checkpoints to keep, besides those that the wall
+/// The virtual times at which a run that is `busy` for this long takes checkpoints to keep, besides those that the wall
 /// clock calls for.
 pub(crate) fn spread_over(Time(busy): Time) -> Vec<Time> {
     let Some(digits) = (busy / EVENLY_SPREAD).checked_ilog10() else { return Vec::new() };
@@ -32,7 +33,7 @@ pub(crate) fn spread_over(Time(busy): Time) -> Vec<Time> {
 }
 
 /// Stores a sequential run's checkpoints, and the rows before each, as the only host of a parallel run would.
-pub(crate) struct Keeper {
+pub(crate) struct CheckpointWriter {
     stores: Stores,
     tables: Vec<Table>,
     lps: u32,
@@ -42,7 +43,7 @@ pub(crate) struct Keeper {
     unstored: Rows,
 }
 
-impl Keeper {
+impl CheckpointWriter {
     pub fn new(out: &Path, job: &Job, simulation: &dyn Simulation) -> Result<Self, Failure> {
         Ok(Self {
             stores: Stores::for_writing(out, job, None)?,

@@ -54,14 +54,15 @@ fn run_in_folder(
     models: &[ModelKind],
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let (launch, work) = (Instant::now(), &arguments.work);
-    let scenario = Scenario::load(&work.source, models)?;
+    let (launch, common) = (Instant::now(), &arguments.common);
+    let scenario = Scenario::load(&common.source, models)?;
     let (fleet, cores) = find_hosts(arguments)?;
     scenario.require_memory(fleet.as_ref().map_or(1, Fleet::machines))?;
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
-    let (out, exclusive) = (work.out(), fleet.as_ref().is_none_or(Fleet::is_local));
-    let parent = arguments.from.as_deref().map(|from| Parent::open(from, work.store.as_deref())).transpose();
+    let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));
+    let parent =
+        arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
     // A what-if that has begun can do without its parent.
     let parent = parent
         .or_else(|failure| if directory::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
@@ -71,9 +72,9 @@ fn run_in_folder(
         directory::remove_drafts(&out);
     }
 
-    let mut display = work.display(&scenario);
+    let mut display = common.display(&scenario);
     let branch = |display: &Display| {
-        parent?.branch((&scenario.job, &*scenario.simulation), work.until, models, display)
+        parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
     };
     if arguments.is_sequential() {
         explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
@@ -84,7 +85,7 @@ fn run_in_folder(
         return display.verdict(&out);
     }
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
-    let settings = Settings { cores, ..work.settings(&scenario, &full_path.to_string_lossy())? };
+    let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
     let has_no_commit = || {
         Stores::of_run(&out, &scenario.job, settings.store.as_deref()).map(|own| own.last_commit().is_none())
     };

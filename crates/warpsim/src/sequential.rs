@@ -17,7 +17,7 @@ use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
-use crate::kept_checkpoints::Keeper;
+use crate::kept_checkpoints::CheckpointWriter;
 use crate::publish::{self, RunMetrics};
 use crate::scenario::Scenario;
 use crate::what_if::Branch;
@@ -33,23 +33,25 @@ pub(crate) fn run(
     display: &mut Display,
     launch: Instant,
 ) -> Result<(), Failure> {
-    watch_handlers(scenario.simulation.clone(), arguments.work.handler_limit)?;
+    watch_handlers(scenario.simulation.clone(), arguments.common.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
-    let (out, until) = (arguments.work.out(), arguments.work.until.unwrap_or(Time::MAX));
+    let (out, until) = (arguments.common.out(), arguments.common.until.unwrap_or(Time::MAX));
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
-    let keeper =
-        arguments.work.keep_checkpoints.then(|| Keeper::new(&out, &scenario.job, &*scenario.simulation));
-    let mut keeper = keeper.transpose()?;
+    let checkpoints = arguments
+        .common
+        .keep_checkpoints
+        .then(|| CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation));
+    let mut checkpoints = checkpoints.transpose()?;
     let (mut replay, start) = match branch {
         Some(branch) => {
             for piece in branch.pieces() {
                 let piece = piece?;
                 rows.add_piece(piece.rows().while_(&storing)?).while_(&storing)?;
-                keeper
+                checkpoints
                     .iter_mut()
-                    .try_for_each(|keeper| keeper.inherit(&piece, &branch.commit))
+                    .try_for_each(|checkpoints| checkpoints.inherit(&piece, &branch.commit))
                     .while_(&storing)?;
             }
             display.show(Status::Announcement(Announcement::Resumed(branch.commit.time())));
@@ -61,16 +63,16 @@ pub(crate) fn run(
         None => (scenario.simulation.replay(arguments.check_handlers), Time::ZERO),
     };
     let inherited_events = replay.totals().events();
-    let mut cuts = BTreeSet::from_iter(arguments.work.checkpoint_times(scenario));
+    let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
     cuts.retain(|&cut| start < cut && cut < until);
     loop {
         let stop = cuts.first().copied().unwrap_or(until);
         let (pause, new_rows) = (replay.run(stop, EVENTS_PER_UPDATE), replay.take_rows());
         rows.add_rows(&new_rows).while_(&storing)?;
-        if let Some(keeper) = &mut keeper {
-            keeper.add_rows(&new_rows).while_(&storing)?;
+        if let Some(checkpoints) = &mut checkpoints {
+            checkpoints.add_rows(&new_rows).while_(&storing)?;
             if matches!(pause, Ok(Pause::Reached)) {
-                keeper.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
+                checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
             }
         }
         let committed = replay.totals().events();

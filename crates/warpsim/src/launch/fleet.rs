@@ -99,7 +99,7 @@ impl Fleet {
 
 /// Whether these are the arguments with which a launcher starts its hosts.
 pub(crate) fn has_launched(host: &arguments::Host) -> bool {
-    host.work.source.scenario == Path::new(FROM_STDIN)
+    host.common.source.scenario == Path::new(FROM_STDIN)
 }
 
 /// Makes hosts of names and racks. Their ports start at random, so that they seldom meet another launch's.

@@ -22,11 +22,11 @@ use crate::preemption::StopSignals;
 use crate::scenario::{self, ModelKind};
 use crate::{directory, kept_checkpoints, what_if};
 
-/// The folder for them, in the sweep's.
+/// The subfolder of the sweep's folder that holds the shared beginnings.
 const FOLDER: &str = "beginnings";
-/// A beginning is not worth a run of its own if it is shorter than one part in so many of the traffic.
+/// A beginning is not worth a run of its own if it is shorter than `1 / SHORTEST` of the traffic's duration.
 const SHORTEST: u64 = 10;
-/// A beginning is cut into so many steps, and runs that differ within one step share a checkpoint.
+/// A beginning is cut into this many steps, and runs that differ within one step share a checkpoint.
 const STEPS: u64 = 50;
 
 /// The first part of one run, which several others share.
@@ -127,7 +127,7 @@ impl<'a> Beginnings<'a> {
 }
 
 impl Beginning {
-    /// That of some runs which are alike in all that acts from time zero.
+    /// The shared beginning of some runs which are alike in all that acts from time zero.
     fn of(family: &[usize], plan: &Plan, models: &[ModelKind]) -> Option<Self> {
         let common = |one: usize, other: usize| in_common(&plan.points[one], &plan.points[other], models);
         // The trunk is one of the two that stay alike the longest, such as the run with the latest fault.
@@ -180,7 +180,7 @@ fn classify_values<'a>(plan: &'a Plan, axis: usize, models: &[ModelKind]) -> Has
     line.iter().map(|point| &*point.values[axis]).zip(numbers).collect()
 }
 
-/// Nothing, unless it is worth sharing.
+/// The beginning that two runs have in common, if it is long enough to be worth sharing.
 fn in_common(one: &Point, other: &Point, models: &[ModelKind]) -> Option<Common> {
     let (old, new) = (scenario::rebuild(&one.job, models).ok()?, scenario::rebuild(&other.job, models).ok()?);
     let time = what_if::converter((&one.job, &*old), (&other.job, &*new)).ok()?.divergence().time;

@@ -27,7 +27,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "FILE")]
     pub designs: Option<PathBuf>,
 
-    /// Run each point with so many seeds, from the scenario's on, and give means with 95% intervals
+    /// Run each point with this many seeds, from the scenario's on, and give means with 95% intervals
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub seeds: Option<u16>,
 
@@ -82,14 +82,14 @@ impl Flags {
             ["run", "scenario", "--json", "--lenient", "--out=folder", "--workers=1"].map(OsString::from);
         match Run::try_parse_from(ours.iter().chain(&flags)) {
             Ok(run)
-                if run.work.source.overrides.is_empty()
-                    && run.work.until.is_none()
+                if run.common.source.overrides.is_empty()
+                    && run.common.until.is_none()
                     && run.hosts.is_none() =>
             {
                 // In a store or an etcd, a beginning would be taken for the run that it is the first part of.
-                let is_apart = run.work.store.is_none() && run.work.etcd.is_empty();
+                let is_apart = run.common.store.is_none() && run.common.etcd.is_empty();
                 let begins_its_own_way =
-                    run.from.is_some() || run.work.keep_checkpoints || run.check_handlers;
+                    run.from.is_some() || run.common.keep_checkpoints || run.check_handlers;
                 Ok((flags, is_apart && !begins_its_own_way && !self.no_sharing))
             }
             Ok(_) => {
