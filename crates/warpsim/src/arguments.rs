@@ -26,7 +26,7 @@ pub(crate) struct Run {
 
     /// A what-if: start from the latest checkpoint of the run in DIR that the scenario's differences can't have
     /// affected. The result is that of a run from zero
-    #[arg(long, value_name = "DIR", conflicts_with = "check_handlers")]
+    #[arg(long, value_name = "DIR", conflicts_with = "check_handlers", help_heading = "What-ifs")]
     pub from: Option<PathBuf>,
 
     /// Run the reference: one process, one queue, no speculation
@@ -127,31 +127,37 @@ pub(crate) struct CommonFlags {
     pub until: Option<Time>,
 
     /// Wall time between checkpoints, such as 500ms [default: from what one costs, and a minute at most]
-    #[arg(long, value_name = "WALL", value_parser = wall_time)]
+    #[arg(long, value_name = "WALL", value_parser = wall_time, help_heading = "Tuning")]
     pub checkpoint_every: Option<Duration>,
 
     /// Keep every checkpoint, for --from and `explain`, and take ten more in the course of the traffic
-    #[arg(long)]
+    #[arg(long, help_heading = "What-ifs")]
     pub keep_checkpoints: bool,
 
-    /// Take those at these virtual times instead, such as 35us,90us
-    #[arg(long, value_name = "TIME,...", value_delimiter = ',', requires = "keep_checkpoints")]
+    /// With --keep-checkpoints: take the extra ones at these virtual times, such as 35us,90us
+    #[arg(
+        long,
+        value_name = "TIME,...",
+        value_delimiter = ',',
+        requires = "keep_checkpoints",
+        help_heading = "What-ifs"
+    )]
     pub checkpoint_at: Vec<Time>,
 
     /// The processor time after which one call of a handler counts as endless, and stops the run
-    #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time)]
+    #[arg(long, value_name = "WALL", default_value = HANDLER_LIMIT, value_parser = wall_time, help_heading = "Tuning")]
     pub handler_limit: Duration,
 
     /// How long a worker may be stopped, by a signal say, before it is replaced
-    #[arg(long, value_name = "WALL", default_value = "1s", value_parser = wall_time)]
+    #[arg(long, value_name = "WALL", default_value = "1s", value_parser = wall_time, help_heading = "Tuning")]
     pub pause_limit: Duration,
 
     /// The most that one worker may hold for speculation. With the allocator's slack, it may take up to twice that
-    #[arg(long, value_name = "SIZE", default_value_t = Options::default().memory)]
+    #[arg(long, value_name = "SIZE", default_value_t = Options::default().memory, help_heading = "Tuning")]
     pub memory: Bytes,
 
-    /// How far past GVT a worker may run: auto, unbounded, none (only what is safe), or a virtual time
-    #[arg(long, value_name = "auto|unbounded|none|TIME", default_value = "auto")]
+    /// How far a worker may run ahead of what is certain (GVT): auto, unbounded, none, or a virtual time
+    #[arg(long, value_name = "auto|unbounded|none|TIME", default_value = "auto", help_heading = "Tuning")]
     pub optimism: Optimism,
 
     /// For testing: hold what workers send each other for a random wall time up to this, such as 2ms
