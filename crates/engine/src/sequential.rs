@@ -141,6 +141,7 @@ impl<'m, M: Model> Sequential<'m, M> {
         Ok(Pause::Ended)
     }
 
+    #[inline(always)]
     fn apply_effects(&mut self) {
         for envelope in self.effects.sends.drain(..) {
             self.real_events_pending += u64::from(!envelope.event.is_maintenance());
