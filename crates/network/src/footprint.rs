@@ -5,7 +5,7 @@
 use warpsim_model::{Bytes, Time};
 
 use crate::traffic::Volume;
-use crate::{Network, round_trip, workload};
+use crate::{Network, event_estimate, round_trip};
 
 /// A port and a node with nothing to do, with their rows in the tables.
 const PORT_BYTES: f64 = 270.0;
@@ -133,7 +133,8 @@ impl<'a> Footprint<'a> {
     fn rows(&self) -> f64 {
         let recording = &self.network.recording;
         let messages = if recording.messages { self.sum(|volume| volume.messages) } else { 0.0 };
-        let events = if recording.events { workload::expected_events(self.network) as f64 } else { 0.0 };
+        let events =
+            if recording.events { event_estimate::expected_events(self.network) as f64 } else { 0.0 };
         ((messages + events) * ROW_BYTES).min(MOST_ROW_BYTES)
     }
 

@@ -13,8 +13,8 @@ pub struct Inventory {
     /// The ports of the largest router, wired or not.
     max_radix: u32,
     links: LinkCounts,
-    /// The input buffers of the largest router: one for each virtual channel of each class of each port. In an Ethernet switch,
-    /// the room for data.
+    /// The input buffers of the largest router: one for each virtual channel of each class of each port. In an
+    /// Ethernet switch, the room for data.
     buffer_bytes_per_router: u64,
     /// In one direction. It is known only for topologies that have a formula for it.
     bisection_bandwidth_bps: Option<u64>,

@@ -76,13 +76,13 @@ pub struct Link {
     pub tier: Tier,
     pub latency: Time,
     pub bandwidth: Bandwidth,
-    /// The bytes that go out, at full speed, before the credit for the first of them can be back.
+    /// Its bandwidth-delay product: the bytes that go out, at full speed, before the first credit can be back.
     pub pipe: u32,
     /// The bytes that one virtual channel can count on at its far end.
     pub buffer: u32,
     /// A byte's time on the wire, times two to the power of [`TIME_FRACTION`] and rounded down: the low and high words.
     byte_time: [u64; 2],
-    /// Times two to the power of [`FRACTION`].
+    /// Its rate, times two to the power of [`FRACTION`].
     bytes_per_picosecond: u64,
 }
 

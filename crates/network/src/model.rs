@@ -171,6 +171,6 @@ impl Model for Network {
     }
 
     fn expected_events(&self) -> Option<u64> {
-        Some(crate::workload::expected_events(self))
+        Some(crate::event_estimate::expected_events(self))
     }
 }

@@ -111,8 +111,8 @@ pub struct Router {
     pub queueing: Queueing,
     /// For `credit`: the crossbar's rate over a link's. Default: no limit under `voq`, and 1 under `fifo`.
     pub speedup: Option<f64>,
-    /// For `credit`: from 1 to 255 for each link and priority class. Too few get a warning, and may deadlock. Default: as many as the routing
-    /// needs.
+    /// For `credit`: from 1 to 255 for each link and priority class. Too few get a warning, and may deadlock.
+    /// Default: as many as the routing needs.
     pub virtual_channels: Option<u64>,
     /// For `ethernet`: when a packet may go on. Default: `"store-and-forward"`.
     #[serde(default)]

@@ -67,8 +67,8 @@ pub struct Grants {
     pub least: u32,
     /// How far beyond what it has asked for a flow may get.
     pub ahead: u32,
-    /// Whether each unfinished flow has one place among those that don't ask. Otherwise a flow gets another each time
-    /// that it has had all that it asked for, and keeps them when it ends.
+    /// Whether an unfinished flow has just one entry in the queue for grants that nobody has asked for. Otherwise it gets
+    /// another each time that its demand is met, and keeps them when it ends.
     pub is_fair: bool,
 }
 

@@ -93,7 +93,7 @@ struct QuickAdapt {
     achieved: u64,
     /// Whether a packet has been trimmed since it last acted.
     is_armed: bool,
-    /// What is left of the bytes that were in flight when it last acted. Their marks are old news.
+    /// What is left of the bytes that were in flight when it last acted. Their marks are ignored.
     stale: u64,
 }
 
@@ -143,7 +143,7 @@ impl Nscc {
         window.average_delay += self.delay_gain * (delay - window.average_delay);
     }
 
-    /// Shows quick adapt an answer for so many `bytes`. Returns whether it has dealt with that answer.
+    /// Shows quick adapt an answer for so many `bytes`. Returns whether it absorbs that answer, which then changes nothing else.
     fn quick_adapt(&self, window: &mut Window, bytes: u64, is_marked: bool, delay: f64, flow: &Flow) -> bool {
         let adapt = &mut window.quick_adapt;
         adapt.stale = adapt.stale.saturating_sub(bytes);

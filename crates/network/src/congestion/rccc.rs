@@ -48,7 +48,7 @@ pub struct Credit {
 
 impl Credit {
     /// What is left of the first credit is lost as soon as the receiver is heard from.
-    fn hear(&mut self) {
+    fn end_speculation(&mut self) {
         if std::mem::take(&mut self.is_speculative) {
             self.bytes = self.bytes.min(0);
         }
@@ -98,11 +98,11 @@ impl Control for Rccc {
     }
 
     fn on_ack(&self, credit: &mut Credit, _: Ack, _: &Flow) {
-        credit.hear();
+        credit.end_speculation();
     }
 
     fn on_nack(&self, credit: &mut Credit, _: u32, _: Option<Time>, _: &Flow) {
-        credit.hear();
+        credit.end_speculation();
     }
 
     /// A flow that shares its own link asks only for its share, so that the receiver can give the rest to others.
@@ -116,7 +116,7 @@ impl Control for Rccc {
     }
 
     fn on_grant(&self, credit: &mut Credit, bytes: u32, _: &Flow) {
-        credit.hear();
+        credit.end_speculation();
         credit.bytes = (credit.bytes + i64::from(bytes)).min(self.window);
     }
 }

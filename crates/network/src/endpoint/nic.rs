@@ -47,7 +47,8 @@ pub struct Nic {
     pub window_stalls: Option<Box<SenderStalls>>,
 }
 
-/// An event that goes straight to another endpoint takes no bandwidth, less time than any packet could, and no less than the layout promises.
+/// Sends an event straight to another endpoint. It takes less time than any packet could, and no less than the layout
+/// promises.
 #[inline(always)]
 pub fn send_out_of_band(from: EndpointId, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
     let placement = &network.placement;

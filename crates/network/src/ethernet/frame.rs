@@ -16,19 +16,19 @@ use crate::packet::Leg;
 pub struct Frame {
     source: [u8; 3],
     /// From the lowest bit up: its kind, its priority class and its leg.
-    form: u8,
+    kind_class_leg: u8,
     destination: [u8; 3],
     flags: u8,
     /// The data packet that it is or that it answers, by its place among all the packets of its flow's source.
     pub sequence: u32,
-    /// A time of sending, or a map of packets.
-    long: u64,
+    /// A time of sending, or a selective acknowledgement's map.
+    time_or_map: u64,
     /// A running count of bytes, which wraps round.
-    count: u32,
+    running_total: u32,
     /// What switches hash, together with its two ends.
     pub entropy: u16,
-    /// A payload, or a distance between sequence numbers.
-    short: u16,
+    /// A payload, or the distance from `sequence` to an acknowledgement's cumulative number.
+    payload_or_offset: u16,
     waypoint: [u8; 3],
     /// How many switches it has crossed.
     pub hops: u8,
@@ -77,29 +77,29 @@ impl Frame {
     #[inline]
     pub fn new(kind: Kind, [source, destination]: [EndpointId; 2], sequence: u32, entropy: u16) -> Self {
         let (source, destination) = (narrow(source.0), narrow(destination.0));
-        Self { source, form: kind as u8, destination, sequence, entropy, ..Self::new_zeroed() }
+        Self { source, kind_class_leg: kind as u8, destination, sequence, entropy, ..Self::new_zeroed() }
     }
 
-    /// Makes it a data packet's: of a `class`, with so much `payload`, and with its first bit `sent` then.
+    /// Fills in a data packet's `class`, its `payload`, and when its first bit is `sent`.
     #[inline]
-    pub fn carry(&mut self, class: u8, payload: u32, sent: Time) {
-        self.form |= class << CLASS_SHIFT;
-        (self.short, self.long) = (payload as u16, sent.0);
+    pub fn set_data(&mut self, class: u8, payload: u32, sent: Time) {
+        self.kind_class_leg |= class << CLASS_SHIFT;
+        (self.payload_or_offset, self.time_or_map) = (payload as u16, sent.0);
     }
 
     /// A control packet that goes back to its source with its entropy, its flags and its time of sending.
     #[inline]
     pub fn answer(&self, kind: Kind) -> Self {
         let back = Self::new(kind, [self.destination(), self.source()], self.sequence, self.entropy);
-        Self { flags: self.flags, long: self.long, ..back }
+        Self { flags: self.flags, time_or_map: self.time_or_map, ..back }
     }
 
-    /// Makes it an acknowledgement's: all packets before `cumulative` have come, and so many `bytes` in all.
+    /// Fills in an acknowledgement: all packets before `cumulative` have come, and so many `bytes` in all.
     /// A cumulative number that is too far ahead is understated.
     #[inline]
-    pub fn acknowledge(&mut self, cumulative: u32, bytes: u32) {
+    pub fn set_acknowledged(&mut self, cumulative: u32, bytes: u32) {
         let ahead = (i64::from(cumulative) - i64::from(self.sequence)).min(Self::SPAN.into());
-        (self.short, self.count) = (ahead as u16, bytes);
+        (self.payload_or_offset, self.running_total) = (ahead as u16, bytes);
     }
 
     /// The frame as it crosses its next link. A copy that was changed afterwards would go by way of the stack.
@@ -110,12 +110,12 @@ impl Frame {
 
     #[inline]
     pub fn trim(&mut self) {
-        self.form = self.form & !KIND_MASK | Kind::Trimmed as u8;
+        self.kind_class_leg = self.kind_class_leg & !KIND_MASK | Kind::Trimmed as u8;
     }
 
     #[inline(always)]
     pub fn kind(&self) -> Kind {
-        match self.form & KIND_MASK {
+        match self.kind_class_leg & KIND_MASK {
             0 => Kind::Data,
             1 => Kind::Trimmed,
             2 => Kind::Request,
@@ -155,7 +155,7 @@ impl Frame {
 
     #[inline(always)]
     pub fn class(&self) -> u8 {
-        (self.form >> CLASS_SHIFT) % Self::CLASSES
+        (self.kind_class_leg >> CLASS_SHIFT) % Self::CLASSES
     }
 
     #[inline(always)]
@@ -171,19 +171,19 @@ impl Frame {
     /// Of a data packet.
     #[inline(always)]
     pub fn payload(&self) -> u32 {
-        self.short.into()
+        self.payload_or_offset.into()
     }
 
     /// When a data packet's first bit left its source. An answer has it too, unless it has a [map](Self::map).
     #[inline]
     pub fn sent(&self) -> Time {
-        Time(self.long)
+        Time(self.time_or_map)
     }
 
     /// Of an acknowledgement.
     #[inline]
     pub fn cumulative(&self) -> u32 {
-        self.sequence.wrapping_add_signed((self.short as i16).into())
+        self.sequence.wrapping_add_signed((self.payload_or_offset as i16).into())
     }
 
     /// The sequence number at which a selective acknowledgement's map begins.
@@ -198,29 +198,29 @@ impl Frame {
     /// A bit for each of the 64 packets from there on that has arrived.
     #[inline]
     pub fn map(&self) -> u64 {
-        self.long
+        self.time_or_map
     }
 
     #[inline]
     pub fn set_map(&mut self, map: u64) {
-        self.long = map;
+        self.time_or_map = map;
     }
 
     /// For the whole flow so far: the bytes that an acknowledgement has seen, that a grant allows, or that any other
     /// kind asks to be allowed.
     #[inline]
     pub fn running_total(&self) -> u32 {
-        self.count
+        self.running_total
     }
 
     #[inline]
     pub fn set_running_total(&mut self, bytes: u32) {
-        self.count = bytes;
+        self.running_total = bytes;
     }
 
     #[inline(always)]
     pub fn leg(&self) -> Leg {
-        [Leg::Direct, Leg::Outbound, Leg::Inbound, Leg::Detour][usize::from(self.form >> LEG_SHIFT)]
+        [Leg::Direct, Leg::Outbound, Leg::Inbound, Leg::Detour][usize::from(self.kind_class_leg >> LEG_SHIFT)]
     }
 
     pub fn waypoint(&self) -> RouterId {
@@ -228,8 +228,8 @@ impl Frame {
     }
 
     pub fn begin(&mut self, leg: Leg, waypoint: RouterId) {
-        (self.form, self.waypoint) =
-            ((self.form % (1 << LEG_SHIFT)) | (leg as u8) << LEG_SHIFT, narrow(waypoint.0));
+        (self.kind_class_leg, self.waypoint) =
+            ((self.kind_class_leg % (1 << LEG_SHIFT)) | (leg as u8) << LEG_SHIFT, narrow(waypoint.0));
     }
 
     /// Its bytes, as the fields of a [`Packed`](warpsim_model::Packed) event.
@@ -259,7 +259,7 @@ fn widen([low, middle, high]: [u8; 3]) -> u32 {
 
 /// By how much one running total is ahead of another, which is negative if it is behind.
 #[inline]
-pub fn lead(total: u32, other: u32) -> i32 {
+pub fn serial_difference(total: u32, other: u32) -> i32 {
     total.wrapping_sub(other) as i32
 }
 

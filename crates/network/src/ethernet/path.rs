@@ -17,7 +17,7 @@ pub struct LongestPath {
 }
 
 impl LongestPath {
-    /// Links that `links.slow` names count at their full rate, since nothing is told of them.
+    /// Links that `links.slow` names count at their full rate, since NICs do not know that they are slow.
     pub fn find(ack_bytes: u32, cuts_through: bool, parts: Parts) -> Self {
         let Parts { links, router, transport, .. } = parts;
         let round_trip = |path: Vec<LinkKind>| {

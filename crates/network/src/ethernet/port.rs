@@ -15,7 +15,7 @@ use crate::ids::PortId;
 use crate::link::LinkKind;
 use crate::port::{Booking, Far};
 use crate::report::{DropSite, Observation, Transmission};
-use crate::router::hello::Greeted;
+use crate::router::hello::HelloPort;
 use crate::{Context, Network};
 
 /// It is as large as a cache line, and has no padding, so that snapshots can copy it [in bulk](warpsim_model::in_bulk).
@@ -217,7 +217,7 @@ impl Port {
 
     /// Drops a frame for which its queue has no room.
     #[cold]
-    pub fn refuse(&self, frame: &Frame, cx: &mut Context) {
+    pub fn tail_drop(&self, frame: &Frame, cx: &mut Context) {
         drop_frame(frame, cx.now(), DropSite::Queue(self.peer.lp(), self.peer_port), cx);
     }
 
@@ -228,7 +228,7 @@ impl Port {
     }
 }
 
-impl Greeted for Port {
+impl HelloPort for Port {
     fn neighbour(&self) -> Option<(Link, PortId, LinkKind)> {
         (self.far == Far::Router).then_some((self.peer, self.peer_port, self.link))
     }

@@ -70,7 +70,7 @@ fn slower_direction(router: RouterId, port: PortId, network: &Network) -> Option
 }
 
 /// What the protocol needs of a port, on any kind of router.
-pub trait Greeted {
+pub trait HelloPort {
     /// The router that it leads to, if it does, with that router's port and the link there.
     fn neighbour(&self) -> Option<(Link, PortId, LinkKind)>;
 
@@ -81,7 +81,7 @@ pub trait Greeted {
     fn dead(&mut self) -> &mut bool;
 }
 
-impl Greeted for Port {
+impl HelloPort for Port {
     fn neighbour(&self) -> Option<(Link, PortId, LinkKind)> {
         (self.far == Far::Router).then_some((self.peer, self.peer_port, self.link))
     }
@@ -118,7 +118,7 @@ impl HelloState {
     pub fn on_timer(
         &mut self,
         me: RouterId,
-        ports: &mut [impl Greeted],
+        ports: &mut [impl HelloPort],
         network: &Network,
         cx: &mut Context,
     ) {
@@ -156,7 +156,7 @@ impl HelloState {
         &mut self,
         id: PortId,
         sequence: u64,
-        port: &mut impl Greeted,
+        port: &mut impl HelloPort,
     ) -> Result<(), Impossible> {
         let heard = &mut self.heard[id.index()];
         ensure!(

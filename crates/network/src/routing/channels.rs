@@ -15,7 +15,8 @@ const FOR_DETOURS: u8 = 3;
 pub struct Channels {
     /// How many classes the routing needs while no link is dead. Detours take those above.
     pub classes: u8,
-    /// How many channels a router must be built with for each priority class: as many as the scenario gives, or else as it needs.
+    /// How many channels a router must be built with for each priority class: as many as the scenario gives, or
+    /// else as it needs.
     pub count: u8,
     /// How many channels share the flows of each of those classes.
     copies: u8,

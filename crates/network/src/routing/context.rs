@@ -2,7 +2,7 @@
 
 use warpsim_model::{Random, Time};
 
-use super::lots;
+use super::tie_break;
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::port_set::PortSet;
 use crate::topology::{Topology, Trip};
@@ -26,13 +26,13 @@ pub trait Switch {
         if self.is_live(port) { self.load(port) } else { u64::MAX }
     }
 
-    /// The live port with the least load, and of those the one that wins the [draw](lots::draw). It is here so that
+    /// The live port with the least load, and of those the one that wins the [draw](tie_break::draw). It is here so that
     /// many ports take one dynamic call.
     fn least_loaded(&mut self, ports: &PortSet, seed: u64) -> Option<PortId> {
         if let Some(port) = ports.sole() {
             return self.is_live(port).then_some(port);
         }
-        lots::draw_among_cheapest(
+        tie_break::draw_among_cheapest(
             ports,
             seed,
             #[inline(always)]
@@ -96,13 +96,13 @@ impl<'a> RouteContext<'a> {
     /// One of the live `ports`, if any. It is random, but the same for the same `salt`.
     #[inline]
     pub fn pick(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
-        let winner = ports.sole().or_else(|| lots::draw(ports, self.seed(salt)))?;
+        let winner = ports.sole().or_else(|| tie_break::draw(ports, self.seed(salt)))?;
         if self.is_live(winner) { Some(winner) } else { self.pick_among_live(ports, salt) }
     }
 
     #[cold]
     fn pick_among_live(&self, ports: &PortSet, salt: u64) -> Option<PortId> {
-        lots::draw(&ports.iter().filter(|&port| self.is_live(port)).collect(), self.seed(salt))
+        tie_break::draw(&ports.iter().filter(|&port| self.is_live(port)).collect(), self.seed(salt))
     }
 
     /// The least loaded of the live `ports`, if any. Ties go as in [`Self::pick`].

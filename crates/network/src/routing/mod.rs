@@ -7,10 +7,10 @@
 mod channels;
 mod context;
 mod detour;
-mod lots;
 mod route;
 mod rule;
 pub(crate) mod rules;
+mod tie_break;
 
 pub use self::context::RouteContext;
 pub(crate) use self::context::Switch;

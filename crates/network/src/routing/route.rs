@@ -101,7 +101,7 @@ impl Routing {
             .then_some((output, class))
     }
 
-    /// How it goes on otherwise, if there is any path.
+    /// How a packet goes on where the rule has a choice to make, or a link is dead. It is `None` if there is no path.
     #[inline(always)]
     pub fn route(
         &self,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch, touch};
 
 use super::flow_table::FlowTable;
-use super::incoming::{Incoming, Reception};
+use super::incoming::{IncomingFlow, Reception};
 use super::pacer::{FlowKey, Pacer};
 use super::sender::Sender;
 use crate::endpoint::HostState;
@@ -18,7 +18,7 @@ use crate::{Context, Network};
 pub struct Endpoint {
     pub sender: Sender,
     /// The flows that their senders have not closed.
-    incoming: FlowTable<FlowKey, Incoming>,
+    incoming: FlowTable<FlowKey, IncomingFlow>,
     /// It exists once a flow has asked for a grant.
     pacer: Option<Box<Pacer>>,
     pub host: HostState,
@@ -38,7 +38,8 @@ impl Endpoint {
             Event::Frame(ref frame) => self.on_frame(frame, network, cx)?,
             Event::Wake(_) => sender.on_wake(network, cx),
             Event::Manifest(Announcement { source, manifest }) => {
-                self.incoming.entry((source, manifest.first), || Incoming::new(manifest, &network.transport));
+                self.incoming
+                    .entry((source, manifest.first), || IncomingFlow::new(manifest, &network.transport));
             }
             Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), sender, network, cx)?,
             Event::Signal(Signal::Pause { port, class }) => sender.on_pause(port, class, cx)?,
@@ -87,8 +88,8 @@ impl Endpoint {
             Kind::Data if frame.has(Flag::Marked) => cx.observe(Observation::Marked(now)),
             _ => {}
         }
-        let covers = |((from, first), flow): &(FlowKey, &mut Incoming)| {
-            *from == source && sequence - first < flow.extent.packets
+        let covers = |((from, first), flow): &(FlowKey, &mut IncomingFlow)| {
+            *from == source && sequence - first < flow.segments.packets
         };
         // The sender has closed any flow that is not here, and wants no answer.
         let Some((key, flow)) = self.incoming.at_or_before((source, sequence)).filter(covers) else {
@@ -104,7 +105,7 @@ impl Endpoint {
         }
         if let Some(grants) = design.grants.as_ref().filter(|_| completes || !flow.is_complete()) {
             let pacer = self.pacer.get_or_insert_default();
-            pacer.hear(key, frame);
+            pacer.on_packet(key, frame);
             if completes {
                 pacer.end(key, grants);
             }
@@ -204,6 +205,6 @@ impl Endpoint {
 
     #[inline(always)]
     fn prefetch_incoming(&self) {
-        self.incoming.first_few().for_each(Incoming::prefetch);
+        self.incoming.first_few().for_each(IncomingFlow::prefetch);
     }
 }

@@ -9,13 +9,13 @@ const CACHED: u8 = 8;
 /// A flow's choice of entropies in one plane. They are numbered from 0.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
 pub enum Entropies {
-    Oblivious(Round),
-    Reps(Recycler),
+    Oblivious(Permutation),
+    Reps(RepsCache),
 }
 
 /// A walk that visits each value once, by a step that has no factor in common with their count.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Round {
+pub struct Permutation {
     at: u16,
     step: u16,
     left: u32,
@@ -23,7 +23,7 @@ pub struct Round {
 
 /// The entropies that have lately come back unmarked.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Recycler {
+pub struct RepsCache {
     ring: [u16; CACHED as usize],
     /// Where the next one goes. The `unused` ones are just before it, and the `stored` ones are the ring's first.
     end: u8,
@@ -39,8 +39,8 @@ impl Entropies {
     pub fn next(&mut self, count: u32, [now, frozen_until]: [Time; 2], random: &mut Random) -> u16 {
         match self {
             Self::Oblivious(round) => round.next(count, random),
-            Self::Reps(recycler) => {
-                recycler.next(now < frozen_until).unwrap_or_else(|| random.below(count.into()) as u16)
+            Self::Reps(cache) => {
+                cache.next(now < frozen_until).unwrap_or_else(|| random.below(count.into()) as u16)
             }
         }
     }
@@ -48,7 +48,7 @@ impl Entropies {
     /// Notes that a packet with this entropy has crossed the fabric unmarked.
     #[inline]
     pub fn recycle(&mut self, entropy: u16) {
-        if let Self::Reps(Recycler { ring, end, unused, stored, .. }) = self {
+        if let Self::Reps(RepsCache { ring, end, unused, stored, .. }) = self {
             ring[usize::from(*end % CACHED)] = entropy;
             (*end, *unused, *stored) =
                 ((*end + 1) % CACHED, CACHED.min(*unused + 1), CACHED.min(*stored + 1));
@@ -56,7 +56,7 @@ impl Entropies {
     }
 }
 
-impl Round {
+impl Permutation {
     #[inline]
     fn next(&mut self, count: u32, random: &mut Random) -> u16 {
         if self.left == 0 {
@@ -75,7 +75,7 @@ fn greatest_common_divisor(a: u32, b: u32) -> u32 {
     if a == 0 { b } else { greatest_common_divisor(b % a, a) }
 }
 
-impl Recycler {
+impl RepsCache {
     #[inline]
     fn next(&mut self, is_frozen: bool) -> Option<u16> {
         if is_frozen && self.stored > 0 {
@@ -98,7 +98,7 @@ mod tests {
     fn oblivious_spraying_uses_each_value_once_a_round_in_a_new_order() {
         let random = &mut Random::new(1, 0);
         for count in [1, 2, 12, 64, 1 << 16] {
-            let mut entropies = Entropies::Oblivious(Round::default());
+            let mut entropies = Entropies::Oblivious(Permutation::default());
             let mut round =
                 || Vec::from_iter((0..count).map(|_| u32::from(entropies.next(count, THAWED, random))));
             let (mut first, second) = (round(), round());
@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn reps_reuses_the_last_eight_oldest_first_and_keeps_to_them_while_frozen() {
-        let (mut entropies, random) = (Entropies::Reps(Recycler::default()), &mut Random::new(1, 0));
+        let (mut entropies, random) = (Entropies::Reps(RepsCache::default()), &mut Random::new(1, 0));
         (100..110).for_each(|entropy| entropies.recycle(entropy));
         let mut draw = |times| Vec::from_iter((0..9).map(|_| entropies.next(1, times, random)));
         assert_eq!(draw(THAWED), [102, 103, 104, 105, 106, 107, 108, 109, 0]);

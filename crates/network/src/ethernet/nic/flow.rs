@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Random, Time, ensure, prefetch, prefetch_one};
 
 use super::design::NicDesign;
-use super::entropy::{Entropies, Recycler, Round};
-use super::extent::Extent;
+use super::entropy::{Entropies, Permutation, RepsCache};
 use super::go_back_n::GoBackN;
 use super::scoreboard::Scoreboard;
+use super::segmentation::Segmentation;
 use crate::Network;
 use crate::congestion::{self, Ack, Protocol};
-use crate::ethernet::frame::{Flag, Frame, Kind, lead};
+use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
 use crate::event::Manifest;
 use crate::ids::EndpointId;
 use crate::scenario::LoadBalancing;
@@ -21,11 +21,11 @@ pub struct Flow {
     pub ends: [EndpointId; 2],
     /// The sequence number of its first packet.
     pub first: u32,
-    pub extent: Extent,
+    pub segments: Segmentation,
     pub class: u8,
-    pub turn: Turn,
+    pub waits_for: WaitsFor,
     pub has_timer: bool,
-    /// Its entropies are counted from here.
+    /// A random number that is added to each of its entropies, so that flows hash differently.
     first_entropy: u16,
     /// The requests that have gone unanswered in a row, and when it last sent or heard anything.
     probes: u16,
@@ -36,17 +36,18 @@ pub struct Flow {
     control: AnyState,
     /// For each plane, if it sprays.
     entropies: Vec<Entropies>,
+    /// After a timeout, REPS tries no new entropies until then.
     frozen_until: Time,
 }
 
 /// What a flow's next packet waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
-pub enum Turn {
-    /// An answer, if there is such a packet at all.
+pub enum WaitsFor {
+    /// An acknowledgement or a grant. A flow that has sent everything waits for that too.
     Answer,
     /// The time that its congestion control has named.
     Pacing,
-    /// The flows ahead of it.
+    /// Its turn on the link.
     Link,
 }
 
@@ -56,9 +57,17 @@ enum Recovery {
     GoBackN(GoBackN),
 }
 
+/// How far a flow has got, in packets from its first.
+struct SendPointers {
+    /// The first that is not acknowledged, the one to send next, and the first that has never been sent.
+    unacknowledged: u32,
+    next: u32,
+    unsent: u32,
+}
+
 /// What a flow needs to know of its NIC.
 #[derive(Clone, Copy)]
-pub struct Setting<'a> {
+pub struct NicContext<'a> {
     pub design: &'a NicDesign,
     pub now: Time,
     pub waiting_flows: u32,
@@ -77,9 +86,9 @@ impl Flow {
         Self {
             ends,
             first: manifest.first,
-            extent: Extent::new(manifest.size, &network.transport),
+            segments: Segmentation::new(manifest.size, &network.transport),
             class: network.classes[manifest.entry.index()],
-            turn: Turn::Answer,
+            waits_for: WaitsFor::Answer,
             has_timer: false,
             first_entropy,
             probes: 0,
@@ -92,8 +101,8 @@ impl Flow {
             control: design.control.start(manifest.created),
             entropies: match design.load_balancing {
                 LoadBalancing::Ecmp => Vec::new(),
-                LoadBalancing::Oblivious => vec![Entropies::Oblivious(Round::default()); planes],
-                LoadBalancing::Reps => vec![Entropies::Reps(Recycler::default()); planes],
+                LoadBalancing::Oblivious => vec![Entropies::Oblivious(Permutation::default()); planes],
+                LoadBalancing::Reps => vec![Entropies::Reps(RepsCache::default()); planes],
             },
             frozen_until: Time::ZERO,
         }
@@ -101,22 +110,25 @@ impl Flow {
 
     /// The plane that it keeps to if it does not spray.
     #[inline]
-    pub fn home_plane(&self, planes: usize) -> usize {
+    pub fn pinned_plane(&self, planes: usize) -> usize {
         (usize::from(self.first_entropy) * planes) >> u16::BITS
     }
 
-    /// Its first unacknowledged packet, the one to send next, and the first that has never been sent.
     #[inline(always)]
-    fn positions(&self) -> [u32; 3] {
+    fn pointers(&self) -> SendPointers {
         match &self.recovery {
-            Recovery::Selective(board) => [board.acknowledged, board.next(), board.sent()],
-            Recovery::GoBackN(state) => [state.acknowledged, state.next, state.sent],
+            Recovery::Selective(board) => {
+                SendPointers { unacknowledged: board.acknowledged, next: board.next(), unsent: board.sent() }
+            }
+            Recovery::GoBackN(state) => {
+                SendPointers { unacknowledged: state.acknowledged, next: state.next, unsent: state.sent }
+            }
         }
     }
 
     #[inline]
     pub fn is_acknowledged(&self) -> bool {
-        self.positions()[0] == self.extent.packets
+        self.pointers().unacknowledged == self.segments.packets
     }
 
     /// How often its first unacknowledged packet has been trimmed, since it became the first.
@@ -129,23 +141,23 @@ impl Flow {
     }
 
     #[inline(always)]
-    fn view(&self, Setting { now, waiting_flows, .. }: Setting) -> congestion::Flow {
+    fn view(&self, NicContext { now, waiting_flows, .. }: NicContext) -> congestion::Flow {
         let (in_flight, backlog) = match &self.recovery {
-            Recovery::Selective(board) => board.flight_and_backlog(self.extent),
-            Recovery::GoBackN(state) => state.flight_and_backlog(self.extent),
+            Recovery::Selective(board) => board.flight_and_backlog(self.segments),
+            Recovery::GoBackN(state) => state.flight_and_backlog(self.segments),
         };
-        let has_new_data = self.positions()[2] < self.extent.packets;
+        let has_new_data = self.pointers().unsent < self.segments.packets;
         congestion::Flow { now, in_flight, backlog, has_new_data, waiting_flows }
     }
 
     /// The time from which its next packet may go, unless it has none or must wait for an answer.
     #[inline]
-    pub fn may_send(&self, setting: Setting) -> Option<Time> {
-        let [acknowledged, next, _] = self.positions();
-        if next == self.extent.packets || next - acknowledged >= setting.design.span {
+    pub fn may_send(&self, nic: NicContext) -> Option<Time> {
+        let SendPointers { unacknowledged, next, .. } = self.pointers();
+        if next == self.segments.packets || next - unacknowledged >= nic.design.span {
             return None;
         }
-        setting.design.control.may_send(&self.control, self.extent.bytes(next), &self.view(setting))
+        nic.design.control.may_send(&self.control, self.segments.bytes(next), &self.view(nic))
     }
 
     /// Takes its next packet, which leaves into a `plane` at `start`.
@@ -155,23 +167,23 @@ impl Flow {
         (plane, start): (usize, Time),
         header: u32,
         random: &mut Random,
-        setting: Setting,
+        nic: NicContext,
     ) -> Frame {
-        let ([_, packet, sent], control) = (self.positions(), &setting.design.control);
+        let (SendPointers { next: packet, unsent, .. }, control) = (self.pointers(), &nic.design.control);
         match &mut self.recovery {
-            Recovery::Selective(board) => board.send(self.extent, start),
+            Recovery::Selective(board) => board.send(self.segments, start),
             Recovery::GoBackN(state) => state.send(start),
         }
-        let (bytes, view) = (self.extent.bytes(packet), self.view(setting));
+        let (bytes, view) = (self.segments.bytes(packet), self.view(nic));
         let asks = control.on_send(&mut self.control, bytes, &view);
-        let mut frame = self.frame(Kind::Data, packet, plane, random, setting);
-        frame.carry(self.class, bytes - header, start);
-        frame.set(Flag::Retransmitted, packet < sent);
-        let is_at_limit =
-            packet + 1 == self.extent.packets || packet + 1 - self.positions()[0] >= setting.design.span;
-        frame.set(Flag::AsksForAck, asks || packet < sent || is_at_limit);
-        frame.set_running_total(self.target(&view, setting));
-        self.last_active = setting.now;
+        let mut frame = self.frame(Kind::Data, packet, plane, random, nic);
+        frame.set_data(self.class, bytes - header, start);
+        frame.set(Flag::Retransmitted, packet < unsent);
+        let is_at_limit = packet + 1 == self.segments.packets
+            || packet + 1 - self.pointers().unacknowledged >= nic.design.span;
+        frame.set(Flag::AsksForAck, asks || packet < unsent || is_at_limit);
+        frame.set_running_total(self.target(&view, nic));
+        self.last_active = nic.now;
         frame
     }
 
@@ -182,55 +194,55 @@ impl Flow {
         packet: u32,
         plane: usize,
         random: &mut Random,
-        setting: Setting,
+        nic: NicContext,
     ) -> Frame {
-        let times = [setting.now, self.frozen_until];
-        let choose = |entropies: &mut Entropies| entropies.next(setting.design.entropies, times, random);
+        let times = [nic.now, self.frozen_until];
+        let choose = |entropies: &mut Entropies| entropies.next(nic.design.entropies, times, random);
         let entropy = self.first_entropy.wrapping_add(self.entropies.get_mut(plane).map_or(0, choose));
         Frame::new(kind, self.ends, self.first + packet, entropy)
     }
 
     /// The total that it wants its receiver to grant.
     #[inline(always)]
-    fn target(&self, view: &congestion::Flow, Setting { design, .. }: Setting) -> u32 {
+    fn target(&self, view: &congestion::Flow, NicContext { design, .. }: NicContext) -> u32 {
         let demand = design.grants.map_or(0, |_| design.control.demand(&self.control, view));
         self.granted.wrapping_add(demand as u32)
     }
 
     /// Takes what its receiver has sent back.
     #[inline]
-    pub fn on_answer(&mut self, answer: &Frame, setting: Setting) -> Result<(), Impossible> {
-        let (Setting { design, now, .. }, first, extent) = (setting, self.first, self.extent);
+    pub fn on_answer(&mut self, answer: &Frame, nic: NicContext) -> Result<(), Impossible> {
+        let (NicContext { design, now, .. }, first, segments) = (nic, self.first, self.segments);
         ensure!(answer.source() == self.ends[1], "the answer is for a flow to {:?}", self.ends[1]);
         (self.probes, self.last_active) = (0, now);
         let packet = answer.sequence - first;
         match answer.kind() {
-            // Its running total can't be compared any more, and later ones have said all that it does.
-            Kind::Ack if packet + design.span < self.positions()[0] => return Ok(()),
+            // This acknowledgement is so old that its count of bytes may have wrapped round, and later ones cover it.
+            Kind::Ack if packet + design.span < self.pointers().unacknowledged => return Ok(()),
             Kind::Ack => {
-                let news = match &mut self.recovery {
-                    Recovery::Selective(board) => board.on_ack(answer, first, extent, now)?,
-                    Recovery::GoBackN(state) => state.on_ack(answer, first, extent, now)?,
+                let feedback = match &mut self.recovery {
+                    Recovery::Selective(board) => board.on_ack(answer, first, segments, now)?,
+                    Recovery::GoBackN(state) => state.on_ack(answer, first, segments, now)?,
                 };
                 let ack = Ack {
-                    bytes: news.bytes,
+                    bytes: feedback.bytes,
                     is_marked: answer.has(Flag::Marked),
-                    round_trip: news.round_trip,
+                    round_trip: feedback.round_trip,
                 };
-                let view = self.view(setting);
+                let view = self.view(nic);
                 design.control.on_ack(&mut self.control, ack, &view);
             }
             Kind::Nack => {
-                let news = match &mut self.recovery {
-                    Recovery::Selective(board) => board.on_nack(answer, packet, extent, now),
-                    Recovery::GoBackN(state) => state.on_nack(packet, extent),
+                let feedback = match &mut self.recovery {
+                    Recovery::Selective(board) => board.on_nack(answer, packet, segments, now),
+                    Recovery::GoBackN(state) => state.on_nack(packet, segments),
                 };
-                let (Some(news), view) = (news, self.view(setting)) else { return Ok(()) };
-                design.control.on_nack(&mut self.control, news.bytes as u32, news.round_trip, &view);
+                let (Some(feedback), view) = (feedback, self.view(nic)) else { return Ok(()) };
+                design.control.on_nack(&mut self.control, feedback.bytes as u32, feedback.round_trip, &view);
             }
             _ => {
                 let (bytes, view) =
-                    (lead(answer.running_total(), self.granted).max(0) as u32, self.view(setting));
+                    (serial_difference(answer.running_total(), self.granted).max(0) as u32, self.view(nic));
                 self.granted = self.granted.wrapping_add(bytes);
                 design.control.on_grant(&mut self.control, bytes, &view);
                 return Ok(());
@@ -250,7 +262,8 @@ impl Flow {
     /// When its timer must next go off, if it must. A flow with nothing in flight still needs one while it waits for
     /// a grant, which may have been lost.
     pub fn deadline(&self, design: &NicDesign) -> Option<Time> {
-        let since = self.waiting_since().or((self.turn == Turn::Answer).then_some(self.last_active))?;
+        let since =
+            self.waiting_since().or((self.waits_for == WaitsFor::Answer).then_some(self.last_active))?;
         Some(since + design.timeout)
     }
 
@@ -261,25 +274,25 @@ impl Flow {
         }
     }
 
-    /// Has what is overdue sent again. Any request is for this `plane`.
+    /// Marks the overdue packets for retransmission. If the flow may not send, it asks its receiver, by way of `plane`.
     pub fn expire(
         &mut self,
         plane: usize,
         random: &mut Random,
-        setting: Setting,
+        nic: NicContext,
     ) -> Result<Expiry, Impossible> {
-        let Setting { design, now, .. } = setting;
+        let NicContext { design, now, .. } = nic;
         if self.deadline(design).is_none_or(|deadline| deadline > now) {
             return Ok(Expiry::Nothing);
         }
         let overdue = match &mut self.recovery {
-            Recovery::Selective(board) => board.expire(now - design.timeout, self.extent),
-            Recovery::GoBackN(state) => state.expire(now - design.timeout, self.extent),
+            Recovery::Selective(board) => board.expire(now - design.timeout, self.segments),
+            Recovery::GoBackN(state) => state.expire(now - design.timeout, self.segments),
         };
-        let (view, mut target) = (self.view(setting), self.granted);
+        let (view, mut target) = (self.view(nic), self.granted);
         if overdue.bytes > 0 {
             design.control.on_timeout(&mut self.control, overdue.bytes, &view);
-            (self.frozen_until, target) = (now + design.freeze, self.target(&view, setting));
+            (self.frozen_until, target) = (now + design.freeze, self.target(&view, nic));
         } else {
             ensure!(
                 design.grants.is_some(),
@@ -289,12 +302,12 @@ impl Flow {
         if overdue.timeouts.max(self.probes) > design.max_retries {
             return Ok(Expiry::GiveUp);
         }
-        if design.protocol == Protocol::Roce || self.may_send(setting).is_some() {
+        if design.protocol == Protocol::Roce || self.may_send(nic).is_some() {
             return Ok(Expiry::Nothing);
         }
         (self.probes, self.last_active) = (self.probes + u16::from(overdue.bytes == 0), now);
-        let packet = self.positions()[1].min(self.positions()[2].saturating_sub(1));
-        let mut request = self.frame(Kind::Request, packet, plane, random, setting);
+        let packet = self.pointers().next.min(self.pointers().unsent.saturating_sub(1));
+        let mut request = self.frame(Kind::Request, packet, plane, random, nic);
         request.set(Flag::AsksForAck, true);
         request.set(Flag::Probe, true);
         request.set_running_total(target);

@@ -3,19 +3,19 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time, prefetch_one};
 
-use super::arrivals::Arrivals;
 use super::design::NicDesign;
-use super::extent::Extent;
+use super::receive_bitmap::ReceiveBitmap;
+use super::segmentation::Segmentation;
 use crate::congestion::Protocol;
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::{Flag, Frame, Kind};
 use crate::event::Manifest;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
-pub struct Incoming {
+pub struct IncomingFlow {
     pub manifest: Manifest,
-    pub extent: Extent,
-    arrivals: Arrivals,
+    pub segments: Segmentation,
+    received: ReceiveBitmap,
     /// The bytes of distinct packets: in all, which wraps round, and since the last acknowledgement.
     bytes: u32,
     unacknowledged: u32,
@@ -38,12 +38,12 @@ pub enum Reception {
     Header,
 }
 
-impl Incoming {
+impl IncomingFlow {
     pub fn new(manifest: Manifest, transport: &Transport) -> Self {
         Self {
             manifest,
-            extent: Extent::new(manifest.size, transport),
-            arrivals: Arrivals::default(),
+            segments: Segmentation::new(manifest.size, transport),
+            received: ReceiveBitmap::default(),
             bytes: 0,
             unacknowledged: 0,
             has_begun: false,
@@ -54,7 +54,7 @@ impl Incoming {
 
     #[inline(always)]
     pub fn is_complete(&self) -> bool {
-        self.arrivals.cumulative == self.extent.packets
+        self.received.cumulative == self.segments.packets
     }
 
     /// Takes a packet from the sender, and gives the answer, if it draws one.
@@ -62,29 +62,29 @@ impl Incoming {
     pub fn receive(&mut self, frame: &Frame, design: &NicDesign) -> (Reception, Option<Frame>) {
         let packet = frame.sequence - self.manifest.first;
         let reception = match frame.kind() {
-            Kind::Data if self.arrivals.contains(packet) => Reception::Copy,
-            Kind::Data if design.protocol == Protocol::Roce && packet > self.arrivals.cumulative => {
+            Kind::Data if self.received.contains(packet) => Reception::Copy,
+            Kind::Data if design.protocol == Protocol::Roce && packet > self.received.cumulative => {
                 Reception::OutOfOrder
             }
             Kind::Data => Reception::New,
             _ => Reception::Header,
         };
         if reception == Reception::New {
-            self.arrivals.insert(packet);
-            self.bytes = self.bytes.wrapping_add(self.extent.bytes(packet));
-            self.unacknowledged += self.extent.bytes(packet);
+            self.received.insert(packet);
+            self.bytes = self.bytes.wrapping_add(self.segments.bytes(packet));
+            self.unacknowledged += self.segments.bytes(packet);
         }
-        let is_missing = frame.kind() != Kind::Request && !self.arrivals.contains(packet);
+        let is_missing = frame.kind() != Kind::Request && !self.received.contains(packet);
         let answer = match design.protocol {
             Protocol::Uet if is_missing => Some(frame.answer(Kind::Nack)),
             Protocol::Uet => self.is_ack_due(frame, reception, design).then(|| {
                 let mut ack = self.acknowledge(frame);
-                ack.set_map(self.arrivals.map(ack.map_start() - self.manifest.first));
+                ack.set_map(self.received.map(ack.map_start() - self.manifest.first));
                 ack
             }),
             Protocol::Roce if is_missing => (!std::mem::replace(&mut self.has_noted_gap, true)).then(|| {
                 let mut nack = frame.answer(Kind::Nack);
-                nack.sequence = self.manifest.first + self.arrivals.cumulative;
+                nack.sequence = self.manifest.first + self.received.cumulative;
                 nack
             }),
             Protocol::Roce => {
@@ -98,19 +98,19 @@ impl Incoming {
     #[inline(always)]
     pub fn prefetch(&self) {
         prefetch_one(self);
-        self.arrivals.prefetch();
+        self.received.prefetch();
     }
 
     #[inline(always)]
     fn is_ack_due(&mut self, frame: &Frame, reception: Reception, design: &NicDesign) -> bool {
         let has_asked = self.has_noted_gap || frame.has(Flag::AsksForAck);
-        self.has_noted_gap = has_asked && self.arrivals.has_gaps();
+        self.has_noted_gap = has_asked && self.received.has_gaps();
         let is_first = !std::mem::replace(&mut self.has_begun, true);
         is_first
             || reception != Reception::New
             || frame.has(Flag::Marked)
             || frame.has(Flag::AsksForAck)
-            || (has_asked && !self.arrivals.has_gaps())
+            || (has_asked && !self.received.has_gaps())
             || self.unacknowledged >= design.ack_every
     }
 
@@ -118,7 +118,7 @@ impl Incoming {
     fn acknowledge(&mut self, frame: &Frame) -> Frame {
         self.unacknowledged = 0;
         let mut ack = frame.answer(Kind::Ack);
-        ack.acknowledge(self.manifest.first + self.arrivals.cumulative, self.bytes);
+        ack.set_acknowledged(self.manifest.first + self.received.cumulative, self.bytes);
         ack
     }
 }

@@ -7,16 +7,16 @@
 //!   recovery, entropy         Grant ◀───────────────  pacer
 //! ```
 
-mod arrivals;
 pub mod design;
 pub mod endpoint;
 mod entropy;
-mod extent;
+mod feedback;
 mod flow;
 mod flow_table;
 mod go_back_n;
 mod incoming;
 mod pacer;
-mod recovery;
+mod receive_bitmap;
 mod scoreboard;
+mod segmentation;
 mod sender;

@@ -8,7 +8,7 @@ use warpsim_model::{Bytes, Portable, Time};
 use super::flow_table::FlowTable;
 use crate::capacity::ReleaseSpare;
 use crate::congestion::Grants;
-use crate::ethernet::frame::{Frame, Kind, lead};
+use crate::ethernet::frame::{Frame, Kind, serial_difference};
 use crate::ids::{EndpointId, PortId};
 
 /// A flow's grants go round so many entropies.
@@ -19,23 +19,23 @@ pub type FlowKey = (EndpointId, u32);
 
 /// What one flow has asked for and has been granted, as running totals.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
-struct Claim {
+struct Demand {
     target: u32,
     granted: u32,
-    /// Whether it is in the line of active flows, and how often it is in that of idle ones.
+    /// Whether it is in the queue of active flows, and how many entries it has in that of idle ones.
     is_active: bool,
-    idle_turns: u32,
+    idle_entries: u32,
     /// Whether all of the flow has arrived, so that it is forgotten once it is in neither.
     has_ended: bool,
-    /// Its grants' entropies are counted from that of its first packet. They go by the plane of its latest.
+    /// A grant's entropy is that of the flow's first packet plus the offset. It takes the plane of the latest packet.
     first_entropy: u16,
-    turn: u16,
+    entropy_offset: u16,
     plane: PortId,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Pacer {
-    claims: FlowTable<FlowKey, Claim>,
+    demands: FlowTable<FlowKey, Demand>,
     active: VecDeque<FlowKey>,
     idle: VecDeque<FlowKey>,
     /// When it may give the next grant, and whether a timer is set for then.
@@ -46,25 +46,25 @@ pub struct Pacer {
 impl Pacer {
     /// Takes note of what a flow's packet asks for.
     #[inline]
-    pub fn hear(&mut self, key: FlowKey, frame: &Frame) {
-        let claim = self.claims.entry(key, || Claim { first_entropy: frame.entropy, ..Claim::default() });
-        let asks_more = lead(frame.running_total(), claim.target) > 0;
+    pub fn on_packet(&mut self, key: FlowKey, frame: &Frame) {
+        let demand = self.demands.entry(key, || Demand { first_entropy: frame.entropy, ..Demand::default() });
+        let asks_more = serial_difference(frame.running_total(), demand.target) > 0;
         if asks_more {
-            claim.target = frame.running_total();
+            demand.target = frame.running_total();
         }
-        claim.plane = frame.input;
-        if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut claim.is_active, true) {
+        demand.plane = frame.input;
+        if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut demand.is_active, true) {
             self.active.push_back(key);
         }
     }
 
-    /// Notes that no more of a flow will be heard.
+    /// Notes that a flow is complete, or has been given up.
     pub fn end(&mut self, key: FlowKey, grants: &Grants) {
-        match self.claims.get_mut(key) {
-            Some(claim) if (claim.is_active || claim.idle_turns > 0) && !grants.is_fair => {
-                claim.has_ended = true
+        match self.demands.get_mut(key) {
+            Some(demand) if (demand.is_active || demand.idle_entries > 0) && !grants.is_fair => {
+                demand.has_ended = true
             }
-            _ => drop(self.claims.remove(key)),
+            _ => drop(self.demands.remove(key)),
         }
     }
 
@@ -77,32 +77,36 @@ impl Pacer {
     #[inline]
     pub fn grant(&mut self, me: EndpointId, now: Time, grants: &Grants) -> Option<(Frame, PortId)> {
         let has_asked = !self.active.is_empty();
-        let line = if has_asked { &mut self.active } else { &mut self.idle };
-        let key = line.pop_front()?;
-        line.release_spare();
-        let claim = self.claims.get_mut(key)?;
-        let wanted = lead(claim.target, claim.granted).max(0) as u32;
+        let queue = if has_asked { &mut self.active } else { &mut self.idle };
+        let key = queue.pop_front()?;
+        queue.release_spare();
+        let demand = self.demands.get_mut(key)?;
+        let wanted = serial_difference(demand.target, demand.granted).max(0) as u32;
         let bytes = if has_asked { wanted.min(grants.quantum) } else { grants.quantum };
-        claim.granted = claim.granted.wrapping_add(bytes);
-        claim.is_active = has_asked && wanted > bytes;
-        claim.idle_turns -= u32::from(!has_asked);
-        let has_room = i64::from(lead(claim.granted, claim.target)) < grants.ahead.into();
+        demand.granted = demand.granted.wrapping_add(bytes);
+        demand.is_active = has_asked && wanted > bytes;
+        demand.idle_entries -= u32::from(!has_asked);
+        let has_room = i64::from(serial_difference(demand.granted, demand.target)) < grants.ahead.into();
         let joins_idle =
-            if grants.is_fair { has_room && claim.idle_turns == 0 } else { has_room || has_asked };
-        if claim.is_active {
+            if grants.is_fair { has_room && demand.idle_entries == 0 } else { has_room || has_asked };
+        if demand.is_active {
             self.active.push_back(key);
         } else if joins_idle {
-            claim.idle_turns += 1;
+            demand.idle_entries += 1;
             self.idle.push_back(key);
         }
         self.free_at =
             now + grants.rate.time_for(Bytes(if bytes == 0 { grants.least } else { bytes }.into()));
-        claim.turn = (claim.turn + 1) % ENTROPIES;
-        let mut grant =
-            Frame::new(Kind::Grant, [me, key.0], key.1, claim.first_entropy.wrapping_add(claim.turn));
-        grant.set_running_total(claim.granted);
-        let plane = claim.plane;
-        if claim.has_ended {
+        demand.entropy_offset = (demand.entropy_offset + 1) % ENTROPIES;
+        let mut grant = Frame::new(
+            Kind::Grant,
+            [me, key.0],
+            key.1,
+            demand.first_entropy.wrapping_add(demand.entropy_offset),
+        );
+        grant.set_running_total(demand.granted);
+        let plane = demand.plane;
+        if demand.has_ended {
             self.end(key, grants);
         }
         Some((grant, plane))

@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, prefetch_one};
 
-use super::extent::Extent;
-use super::recovery::{News, Overdue};
-use crate::ethernet::frame::{Flag, Frame, lead};
+use super::feedback::{Feedback, Overdue};
+use super::segmentation::Segmentation;
+use crate::ethernet::frame::{Flag, Frame, serial_difference};
 use crate::port_set::bits;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -57,18 +57,18 @@ impl Scoreboard {
     /// The bytes in flight, and those still to send. A packet that is given up too early can count both as lost and
     /// as arrived, until it is sent again or acknowledged.
     #[inline(always)]
-    pub fn flight_and_backlog(&self, extent: Extent) -> (u64, u64) {
-        let out = extent.bytes_before(self.sent()) - self.lost_bytes;
-        (out.saturating_sub(self.arrived), extent.bytes_before(extent.packets) - out)
+    pub fn flight_and_backlog(&self, segments: Segmentation) -> (u64, u64) {
+        let out = segments.bytes_before(self.sent()) - self.lost_bytes;
+        (out.saturating_sub(self.arrived), segments.bytes_before(segments.packets) - out)
     }
 
     /// Notes that the [next](Self::next) packet leaves.
     #[inline]
-    pub fn send(&mut self, extent: Extent, now: Time) {
+    pub fn send(&mut self, segments: Segmentation, now: Time) {
         if self.lost_bytes > 0
             && let Some(packet) = self.lost.pop_first()
         {
-            self.lost_bytes -= u64::from(extent.bytes(packet));
+            self.lost_bytes -= u64::from(segments.bytes(packet));
             let record = &mut self.records[(packet - self.acknowledged) as usize];
             (record.sent, record.status, record.copies) =
                 (now, Status::Outstanding, record.copies.saturating_add(1));
@@ -79,7 +79,13 @@ impl Scoreboard {
 
     /// `first` is the sequence number of the flow's first packet.
     #[inline]
-    pub fn on_ack(&mut self, ack: &Frame, first: u32, extent: Extent, now: Time) -> Result<News, Impossible> {
+    pub fn on_ack(
+        &mut self,
+        ack: &Frame,
+        first: u32,
+        segments: Segmentation,
+        now: Time,
+    ) -> Result<Feedback, Impossible> {
         let (cumulative, map_start) = (ack.cumulative() - first, ack.map_start() - first);
         let round_trip = self.round_trip(ack, ack.sequence - first, now);
         let past_map = map_start + u64::BITS - ack.map().leading_zeros();
@@ -89,44 +95,50 @@ impl Scoreboard {
         );
         let oldest = self.acknowledged;
         while self.acknowledged < cumulative {
-            self.settle(self.acknowledged, extent);
+            self.settle(self.acknowledged, segments);
             self.records.pop_front();
             self.acknowledged += 1;
         }
         let known = self.acknowledged.saturating_sub(map_start);
-        let news = ack.map() & u64::MAX.checked_shl(known).unwrap_or(0);
-        bits(news).for_each(|bit| self.settle(map_start + bit, extent));
+        let newly_acknowledged = ack.map() & u64::MAX.checked_shl(known).unwrap_or(0);
+        bits(newly_acknowledged).for_each(|bit| self.settle(map_start + bit, segments));
         while self.records.pop_front_if(|record| record.status == Status::Arrived).is_some() {
             self.acknowledged += 1;
         }
         self.trims_of_oldest *= u32::from(self.acknowledged == oldest);
-        let bytes = lead(ack.running_total(), self.arrived as u32).max(0) as u64;
+        let bytes = serial_difference(ack.running_total(), self.arrived as u32).max(0) as u64;
         self.arrived += bytes;
         ensure!(
-            self.arrived <= extent.bytes_before(self.sent()),
+            self.arrived <= segments.bytes_before(self.sent()),
             "more bytes are acknowledged than have been sent"
         );
-        Ok(News { bytes, round_trip })
+        Ok(Feedback { bytes, round_trip })
     }
 
-    /// Has a trimmed packet sent again, unless that has been seen to.
-    pub fn on_nack(&mut self, nack: &Frame, packet: u32, extent: Extent, now: Time) -> Option<News> {
+    /// Marks a trimmed packet for retransmission, unless it is marked or acknowledged already.
+    pub fn on_nack(
+        &mut self,
+        nack: &Frame,
+        packet: u32,
+        segments: Segmentation,
+        now: Time,
+    ) -> Option<Feedback> {
         let round_trip = self.round_trip(nack, packet, now);
         let record = self.records.get_mut(packet.checked_sub(self.acknowledged)? as usize);
         record.filter(|record| record.status == Status::Outstanding)?.status = Status::Lost;
         self.trims_of_oldest += u32::from(packet == self.acknowledged);
         self.lost.insert(packet);
-        self.lost_bytes += u64::from(extent.bytes(packet));
-        Some(News { bytes: extent.bytes(packet).into(), round_trip })
+        self.lost_bytes += u64::from(segments.bytes(packet));
+        Some(Feedback { bytes: segments.bytes(packet).into(), round_trip })
     }
 
-    /// Gives up on the copies that left at the `cutoff` or before.
-    pub fn expire(&mut self, cutoff: Time, extent: Extent) -> Overdue {
+    /// Marks for retransmission the unanswered packets that left at the `cutoff` or before.
+    pub fn expire(&mut self, cutoff: Time, segments: Segmentation) -> Overdue {
         let mut overdue = Overdue::default();
         for (packet, record) in (self.acknowledged..).zip(&mut self.records) {
             if record.status == Status::Outstanding && { record.sent } <= cutoff {
                 (record.status, record.timeouts) = (Status::Lost, record.timeouts + 1);
-                overdue.bytes += u64::from(extent.bytes(packet));
+                overdue.bytes += u64::from(segments.bytes(packet));
                 overdue.timeouts = overdue.timeouts.max(record.timeouts);
                 self.lost.insert(packet);
             }
@@ -145,15 +157,16 @@ impl Scoreboard {
     }
 
     #[inline(always)]
-    fn settle(&mut self, packet: u32, extent: Extent) {
+    fn settle(&mut self, packet: u32, segments: Segmentation) {
         let status = &mut self.records[(packet - self.acknowledged) as usize].status;
         if std::mem::replace(status, Status::Arrived) == Status::Lost {
             self.lost.remove(&packet);
-            self.lost_bytes -= u64::from(extent.bytes(packet));
+            self.lost_bytes -= u64::from(segments.bytes(packet));
         }
     }
 
-    /// An answer tells only whether it is for a first copy, so that of a third says nothing sure.
+    /// The round trip of the packet that is answered, unless it is in doubt which transmission that is. An answer says
+    /// only whether it is for a retransmission, so there is no sample from the third transmission on.
     #[inline(always)]
     fn round_trip(&self, answer: &Frame, packet: u32, now: Time) -> Option<Time> {
         let record = self.records.get(packet.checked_sub(self.acknowledged)? as usize)?;

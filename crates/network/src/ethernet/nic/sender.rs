@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Impossible, Portable, Random, Time, impossible, prefetch_one};
 
-use super::flow::{Expiry, Flow, Setting, Turn};
+use super::flow::{Expiry, Flow, NicContext, WaitsFor};
 use super::flow_table::FlowTable;
 use crate::capacity::ReleaseSpare;
 use crate::endpoint::HostInterface;
@@ -31,8 +31,8 @@ pub struct Sender {
     pub ports: Vec<Port>,
     /// By the sequence number of the first packet.
     flows: FlowTable<u32, Flow>,
-    /// The flows that wait for a link, for each class; and for each plane too, unless they spray.
-    turns: Vec<VecDeque<u32>>,
+    /// A round-robin queue of the flows that wait for a link: for each class, and for each plane too unless they spray.
+    ready_flows: Vec<VecDeque<u32>>,
     waiting_flows: u32,
     /// The plane that is offered the next packet first.
     next_plane: u16,
@@ -55,12 +55,12 @@ impl Sender {
             let (router, port, link) = network.placement.attachment(id, plane as u8, &*network.topology);
             Port::new(network, Far::Router, cx.link_to(network.placement.router_lp(router)), port, link)
         });
-        let lanes = if fabric.nic.is_sprayed() { 1 } else { planes.into() };
+        let queues_per_class = if fabric.nic.is_sprayed() { 1 } else { planes.into() };
         Self {
             id,
             ports: ports.collect(),
             flows: FlowTable::default(),
-            turns: vec![VecDeque::new(); lanes * usize::from(fabric.switch.classes)],
+            ready_flows: vec![VecDeque::new(); queues_per_class * usize::from(fabric.switch.classes)],
             waiting_flows: 0,
             next_plane: (id.0 % u32::from(planes)) as u16,
             wake_at: Time::MAX,
@@ -73,7 +73,8 @@ impl Sender {
         }
     }
 
-    /// An event that goes straight to another endpoint takes no bandwidth, less time than any packet could, and no less than the model promises.
+    /// The delay of an event that goes straight to another endpoint: less than any packet could take, and no less than
+    /// the model promises.
     pub fn out_of_band_delay(ends: [EndpointId; 2], network: &Network) -> Time {
         let [from, to] = ends.map(|endpoint| network.placement.home(endpoint).0);
         network.least_delay.max(network.router.delay + network.placement.separation(from, to))
@@ -90,7 +91,7 @@ impl Sender {
             self.send_data(plane.index(), network, cx);
         }
         self.ports[plane.index()].send_control(frame, network, cx);
-        self.set_alarm(network, cx);
+        self.schedule_wake(network, cx);
     }
 
     /// Takes an acknowledgement or a grant. Returns the packets of the flow that it completes, if any.
@@ -101,25 +102,25 @@ impl Sender {
         network: &Network,
         cx: &mut Context,
     ) -> Result<Range<u32>, Impossible> {
-        let (setting, sequence) = (self.setting(network, cx), answer.sequence);
-        let covers = |(first, flow): &(u32, &mut Flow)| sequence - first < flow.extent.packets;
+        let (nic, sequence) = (self.nic(network, cx), answer.sequence);
+        let covers = |(first, flow): &(u32, &mut Flow)| sequence - first < flow.segments.packets;
         let Some((first, flow)) = self.flows.at_or_before(sequence).filter(covers) else {
             return match sequence < self.next_sequence {
                 true => Ok(0..0),
                 false => Err(impossible!("a packet is answered that has not been sent")),
             };
         };
-        flow.on_answer(answer, setting)?;
+        flow.on_answer(answer, nic)?;
         if flow.is_acknowledged() {
-            let packets = first..first + flow.extent.packets;
+            let packets = first..first + flow.segments.packets;
             self.close(first, true, network, cx);
             return Ok(packets);
         }
-        if flow.trims_of_oldest() > setting.design.max_trims {
+        if flow.trims_of_oldest() > nic.design.max_trims {
             self.trimmed_out += 1;
             self.close(first, false, network, cx);
-        } else if flow.turn == Turn::Answer {
-            self.offer(first, network, cx);
+        } else if flow.waits_for == WaitsFor::Answer {
+            self.schedule_flow(first, network, cx);
             self.serve(network, cx);
         }
         Ok(0..0)
@@ -134,7 +135,7 @@ impl Sender {
     }
 
     pub fn on_pace(&mut self, first: u32, network: &Network, cx: &mut Context) {
-        self.offer(first, network, cx);
+        self.schedule_flow(first, network, cx);
         self.serve(network, cx);
     }
 
@@ -157,21 +158,21 @@ impl Sender {
     }
 
     pub fn on_timeout(&mut self, first: u32, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
-        let (setting, planes) = (self.setting(network, cx), self.ports.len());
+        let (nic, planes) = (self.nic(network, cx), self.ports.len());
         let Some(flow) = self.flows.get_mut(first) else { return Ok(()) };
-        let plane = match setting.design.is_sprayed() {
+        let plane = match nic.design.is_sprayed() {
             true => self.random.below(planes as u64) as usize,
-            false => flow.home_plane(planes),
+            false => flow.pinned_plane(planes),
         };
-        let is_blocked = flow.turn == Turn::Answer;
-        match flow.expire(plane, &mut self.random, setting)? {
+        let is_blocked = flow.waits_for == WaitsFor::Answer;
+        match flow.expire(plane, &mut self.random, nic)? {
             Expiry::GiveUp => self.close(first, false, network, cx),
             Expiry::Request(request) => self.send_control(&request, PortId(plane as u16), network, cx),
-            Expiry::Nothing if is_blocked => self.offer(first, network, cx),
+            Expiry::Nothing if is_blocked => self.schedule_flow(first, network, cx),
             Expiry::Nothing => {}
         }
         if let Some(flow) = self.flows.get_mut(first) {
-            let deadline = flow.deadline(setting.design);
+            let deadline = flow.deadline(nic.design);
             flow.has_timer = deadline.is_some();
             if let Some(deadline) = deadline {
                 cx.schedule(
@@ -191,39 +192,40 @@ impl Sender {
     }
 
     #[inline(always)]
-    fn setting<'a>(&self, network: &'a Network, cx: &Context) -> Setting<'a> {
-        Setting { design: &network.ethernet().nic, now: cx.now(), waiting_flows: self.waiting_flows }
+    fn nic<'a>(&self, network: &'a Network, cx: &Context) -> NicContext<'a> {
+        NicContext { design: &network.ethernet().nic, now: cx.now(), waiting_flows: self.waiting_flows }
     }
 
-    /// The place in [`Self::turns`] of a plane's lowest class.
+    /// The place in [`Self::ready_flows`] of a plane's lowest class.
     #[inline(always)]
-    fn lane(plane: usize, network: &Network) -> usize {
+    fn first_queue(plane: usize, network: &Network) -> usize {
         let fabric = network.ethernet();
         if fabric.nic.is_sprayed() { 0 } else { plane * usize::from(fabric.switch.classes) }
     }
 
-    /// Finds out what a flow that is not in line waits for, and puts it in line if that is only the link.
+    /// Finds out what a flow that is not queued waits for, and queues it if that is only the link.
     #[inline]
-    fn offer(&mut self, first: u32, network: &Network, cx: &mut Context) {
-        let setting = self.setting(network, cx);
+    fn schedule_flow(&mut self, first: u32, network: &Network, cx: &mut Context) {
+        let nic = self.nic(network, cx);
         let Some(flow) = self.flows.get_mut(first) else { return };
-        let plane = flow.home_plane(self.ports.len());
+        let plane = flow.pinned_plane(self.ports.len());
         // It could not go before its link is free in any case.
         let soonest =
-            if setting.design.is_sprayed() { cx.now() } else { self.ports[plane].free_at.max(cx.now()) };
-        flow.turn = match flow.may_send(setting) {
+            if nic.design.is_sprayed() { cx.now() } else { self.ports[plane].free_at.max(cx.now()) };
+        flow.waits_for = match flow.may_send(nic) {
             Some(time) if time <= soonest => {
-                self.turns[Self::lane(plane, network) + usize::from(flow.class)].push_back(first);
+                self.ready_flows[Self::first_queue(plane, network) + usize::from(flow.class)]
+                    .push_back(first);
                 self.waiting_flows += 1;
-                Turn::Link
+                WaitsFor::Link
             }
             Some(time) => {
                 cx.schedule(time - cx.now(), Event::Signal(Signal::Pace { flow: first }));
-                Turn::Pacing
+                WaitsFor::Pacing
             }
             None => {
-                set_timer(flow, setting, cx);
-                Turn::Answer
+                set_timer(flow, nic, cx);
+                WaitsFor::Answer
             }
         };
     }
@@ -240,16 +242,16 @@ impl Sender {
                 self.send_data(plane, network, cx);
             }
         }
-        self.set_alarm(network, cx);
+        self.schedule_wake(network, cx);
     }
 
     #[inline]
-    fn set_alarm(&mut self, network: &Network, cx: &mut Context) {
+    fn schedule_wake(&mut self, network: &Network, cx: &mut Context) {
         if self.waiting_flows == 0 {
             return;
         }
         let wanted =
-            self.ports.iter().enumerate().filter(|&(plane, _)| self.next_lane(plane, network).is_some());
+            self.ports.iter().enumerate().filter(|&(plane, _)| self.next_queue(plane, network).is_some());
         if let Some(time) =
             wanted.map(|(_, port)| port.free_at.max(cx.now())).min().filter(|&time| time < self.wake_at)
         {
@@ -258,46 +260,44 @@ impl Sender {
         }
     }
 
-    /// The line of the highest class that has a flow waiting for a plane, and is not paused there.
+    /// The queue of the highest class that has a flow waiting for a plane, and is not paused there.
     #[inline(always)]
-    fn next_lane(&self, plane: usize, network: &Network) -> Option<usize> {
-        let (lowest, port) = (Self::lane(plane, network), &self.ports[plane]);
+    fn next_queue(&self, plane: usize, network: &Network) -> Option<usize> {
+        let (lowest, port) = (Self::first_queue(plane, network), &self.ports[plane]);
         let classes = (0..network.ethernet().switch.classes).rev().filter(|&class| !port.is_paused(class));
-        classes.map(|class| lowest + usize::from(class)).find(|&lane| !self.turns[lane].is_empty())
+        classes.map(|class| lowest + usize::from(class)).find(|&queue| !self.ready_flows[queue].is_empty())
     }
 
     /// Sends the packet whose turn it is into a plane, if there is one.
     #[inline]
     fn send_data(&mut self, plane: usize, network: &Network, cx: &mut Context) {
-        while let Some(lane) = self.next_lane(plane, network)
-            && let Some(first) = self.turns[lane].pop_front()
+        while let Some(queue) = self.next_queue(plane, network)
+            && let Some(first) = self.ready_flows[queue].pop_front()
         {
-            self.turns[lane].release_spare();
-            let (setting, start) = (self.setting(network, cx), self.ports[plane].free_at.max(cx.now()));
+            self.ready_flows[queue].release_spare();
+            let (nic, start) = (self.nic(network, cx), self.ports[plane].free_at.max(cx.now()));
             self.waiting_flows -= 1;
             // While it waited it may have ended, or its window may have shrunk.
-            let flow = self
-                .flows
-                .get_mut(first)
-                .filter(|flow| flow.may_send(setting).is_some_and(|time| time <= start));
+            let flow =
+                self.flows.get_mut(first).filter(|flow| flow.may_send(nic).is_some_and(|time| time <= start));
             let Some(flow) = flow else {
-                self.offer(first, network, cx);
+                self.schedule_flow(first, network, cx);
                 continue;
             };
-            let frame = flow.send((plane, start), network.transport.header, &mut self.random, setting);
-            set_timer(flow, setting, cx);
+            let frame = flow.send((plane, start), network.transport.header, &mut self.random, nic);
+            set_timer(flow, nic, cx);
             let retry = frame.has(Flag::Retransmitted);
             self.retransmitted += u64::from(retry);
             cx.observe(Observation::Sent { time: start, retry });
             self.ports[plane].send_data(&frame, network, cx);
             self.next_plane = if plane + 1 == self.ports.len() { 0 } else { plane as u16 + 1 };
-            return self.offer(first, network, cx);
+            return self.schedule_flow(first, network, cx);
         }
     }
 
     #[inline]
     pub fn prefetch_flows(&self) {
-        self.turns.first().and_then(VecDeque::front).into_iter().for_each(prefetch_one);
+        self.ready_flows.first().and_then(VecDeque::front).into_iter().for_each(prefetch_one);
         self.flows.first_few().for_each(Flow::prefetch);
     }
 }
@@ -323,7 +323,7 @@ impl HostInterface for Sender {
         self.send_out_of_band(to, Event::Manifest(Announcement { source: self.id, manifest }), network, cx);
         let flow = Flow::new([self.id, to], manifest, self.random.bits() as u16, network);
         self.flows.entry(first, || flow);
-        self.offer(first, network, cx);
+        self.schedule_flow(first, network, cx);
         self.serve(network, cx);
         Ok(())
     }
@@ -335,8 +335,8 @@ impl HostInterface for Sender {
 
 /// A flow has one timer. It is not moved when packets are answered.
 #[inline(always)]
-fn set_timer(flow: &mut Flow, setting: Setting, cx: &mut Context) {
+fn set_timer(flow: &mut Flow, nic: NicContext, cx: &mut Context) {
     if !std::mem::replace(&mut flow.has_timer, true) {
-        cx.schedule(setting.design.timeout, Event::Signal(Signal::Timeout { flow: flow.first }));
+        cx.schedule(nic.design.timeout, Event::Signal(Signal::Timeout { flow: flow.first }));
     }
 }

@@ -39,7 +39,7 @@ impl ControlQueues {
         } else if has_room(port, Time::ZERO, network, cx) {
             port.send_control(frame, network, cx);
         } else {
-            port.refuse(frame, cx);
+            port.tail_drop(frame, cx);
         }
     }
 
@@ -47,7 +47,7 @@ impl ControlQueues {
     fn queue(&mut self, frame: &Frame, output: PortId, port: &Port, network: &Network, cx: &mut Context) {
         let queued = self.0.get(&output).map_or(0, |queue| queue.bytes);
         if !has_room(port, network.links[port.link].time_for(queued), network, cx) {
-            return port.refuse(frame, cx);
+            return port.tail_drop(frame, cx);
         }
         let queue = self.0.entry(output).or_default();
         queue.frames.push_back(*frame);

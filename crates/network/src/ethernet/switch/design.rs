@@ -25,7 +25,7 @@ pub struct SwitchDesign {
     pub buffer: Buffer,
     /// The size of each queue at full rate; or of the whole buffer, if they share one.
     size: u64,
-    /// Times two to the power of [`FRACTION`].
+    /// `router.dynamic_threshold`, times two to the power of [`FRACTION`].
     threshold_factor: u64,
     /// By kind of link.
     limits: Vec<Limits>,
@@ -124,7 +124,7 @@ impl Marking {
 }
 
 impl SwitchDesign {
-    /// With `receivers_grant`, it is the receivers that look after their own links, and not marks.
+    /// If `receivers_grant`, they control the congestion of the last hop, which therefore does not mark by default.
     pub fn new(
         given: &scenario::Router,
         path: &LongestPath,

@@ -208,7 +208,7 @@ impl Switch {
     ) {
         if !network.ethernet().switch.trims {
             counters(&mut self.counters, output).dropped += 1;
-            return self.ports[output.index()].refuse(frame, cx);
+            return self.ports[output.index()].tail_drop(frame, cx);
         }
         let (port, mut victim) = (&mut self.ports[output.index()], *frame);
         // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.

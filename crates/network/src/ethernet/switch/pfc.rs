@@ -53,7 +53,7 @@ impl Ingress {
         Ok(true)
     }
 
-    /// Lets go of a packet of so many `bytes` that has begun to leave.
+    /// Takes a packet that has begun to leave off the charge, and resumes the neighbour if there is room again.
     #[inline]
     pub fn release(&mut self, bytes: u32, input: Input, pfc: &Pfc, network: &Network, cx: &mut Context) {
         self.charge -= bytes;

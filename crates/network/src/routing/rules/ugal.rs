@@ -13,7 +13,7 @@ use crate::topology::Trip;
 
 pub const ABOUT: &str = "Direct, or by way of a random router when that looks quicker. Only on a dragonfly, a dragonfly+ or a HyperX.";
 
-/// In full packets, unless that is more than half a buffer.
+/// The default threshold, in full packets. Half a buffer is used if that is less.
 const DEFAULT_BIAS: u64 = 8;
 
 /// How often it tries for a waypoint that is worth comparing.

@@ -50,7 +50,7 @@ impl Rule for Valiant {
     }
 }
 
-/// There is none if the draw falls on one of the trip's ends.
+/// Draws an intermediate router. There is none if the draw falls on one of the trip's ends.
 #[inline]
 pub fn random_waypoint(via: Via, trip: Trip, cx: &mut RouteContext) -> Option<RouterId> {
     let routers = cx.topology().waypoints();

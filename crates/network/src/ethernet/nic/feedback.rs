@@ -1,10 +1,10 @@
-//! What the two ways of recovering from loss tell a flow.
+//! What selective retransmission and go-back-N both report to a flow.
 
 use warpsim_model::Time;
 
-/// What an answer has told a sender.
+/// What a sender has learnt from an acknowledgement, or from a negative one.
 #[derive(Clone, Copy, Default)]
-pub struct News {
+pub struct Feedback {
     /// So many more bytes have arrived; or in a negative acknowledgement, must be sent again.
     pub bytes: u64,
     pub round_trip: Option<Time>,

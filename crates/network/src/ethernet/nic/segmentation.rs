@@ -7,13 +7,13 @@ use crate::endpoint::transport::Transport;
 
 /// Packets are numbered from 0 here, and their sizes are on the wire.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
-pub struct Extent {
+pub struct Segmentation {
     pub packets: u32,
     full: u16,
     last: u16,
 }
 
-impl Extent {
+impl Segmentation {
     pub fn new(size: Bytes, transport: &Transport) -> Self {
         let packets = transport.packets(size);
         let last = (size.0 - (packets - 1) * u64::from(transport.mtu)) as u32;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, prefetch};
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
-pub struct Arrivals {
+pub struct ReceiveBitmap {
     /// The first packet that is missing.
     pub cumulative: u32,
     /// A bit for each packet that has overtaken it. The first word is the one that it is in. It is empty if none has.
@@ -15,7 +15,7 @@ pub struct Arrivals {
     early: u32,
 }
 
-impl Arrivals {
+impl ReceiveBitmap {
     #[inline(always)]
     pub fn has_gaps(&self) -> bool {
         self.early > 0
@@ -82,17 +82,17 @@ mod tests {
         for spread in [1, 3, 70, 500] {
             let mut packets = Vec::from_iter(0..1000);
             packets.sort_by_cached_key(|&packet| u64::from(packet) + random.below(spread));
-            let (mut arrivals, mut set) = (Arrivals::default(), BTreeSet::new());
+            let (mut received, mut set) = (ReceiveBitmap::default(), BTreeSet::new());
             for packet in packets {
-                assert!(!arrivals.contains(packet));
-                arrivals.insert(packet);
+                assert!(!received.contains(packet));
+                received.insert(packet);
                 set.insert(packet);
-                assert!(arrivals.contains(packet));
-                assert_eq!(Some(arrivals.cumulative), (0..).find(|packet| !set.contains(packet)));
-                assert_eq!(arrivals.has_gaps(), set.len() as u32 > arrivals.cumulative);
-                let start = arrivals.cumulative + random.below(100) as u32;
+                assert!(received.contains(packet));
+                assert_eq!(Some(received.cumulative), (0..).find(|packet| !set.contains(packet)));
+                assert_eq!(received.has_gaps(), set.len() as u32 > received.cumulative);
+                let start = received.cumulative + random.below(100) as u32;
                 assert_eq!(
-                    arrivals.map(start),
+                    received.map(start),
                     set.range(start..start + 64).map(|at| 1 << (at - start)).sum::<u64>()
                 );
             }
