@@ -18,6 +18,8 @@ use warpsim_transport::{Channel, Credentials, Hosts, Link, Network, Secret};
 /// A loopback address of its own, so that it takes no ports from anything else.
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 70, 70, 70);
 const NAME: &str = "warpsim";
+/// The number of a message's variant that has no fields.
+const GOODBYE: u8 = 4;
 
 struct Door {
     runtime: Runtime,
@@ -74,7 +76,7 @@ fn seeds() -> [Vec<u8>; 2] {
     let frame = |bytes: &[u8]| [&(bytes.len() as u64).to_le_bytes(), bytes].concat();
     let greeting =
         postcard::to_stdvec(&(vec![("job", "a")], HostId(0), HostId(1), Channel::Control)).unwrap();
-    let (incarnation, number, age, message) = (1u64, 1u64, Duration::ZERO, [0u8, 1]);
+    let (incarnation, number, age, message) = (1u64, 1u64, Duration::ZERO, GOODBYE);
     let hail = postcard::to_stdvec(&(incarnation, number, age, message)).unwrap();
     postcard::from_bytes::<Message>(&hail).expect("the seed has kept up with the format");
     [hello, [vec![1], frame(&greeting), frame(&hail)].concat()]
