@@ -142,15 +142,53 @@ pub(crate) struct Measurements {
 impl Body {
     /// Whether it can be acted on. Hosts are trusted not to lie: this only keeps one host's garbage from
     /// crashing the rest.
-    pub fn is_well_formed(&self, config: &Config) -> bool {
+    pub fn is_well_formed(&self, from: HostId, config: &Config) -> bool {
         let is_sound =
             |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config.host_count()));
         match self {
             Self::Heartbeat(beat) => {
                 is_sound(&beat.orders.etcd) && beat.plan.iter().all(|plan| plan.is_well_formed(config))
             }
-            Self::Status(status) => is_sound(&status.etcd.remembered),
+            // A member that is offered for another host would never be seen to run, and the leader would found one etcd
+            // after another.
+            Self::Status(status) => {
+                is_sound(&status.etcd.remembered)
+                    && status.etcd.offered.is_none_or(|member| member.host == from)
+            }
             _ => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{EtcdMember, EtcdMode, Location, Ports};
+
+    #[test]
+    fn a_host_may_offer_an_etcd_member_only_for_itself() {
+        let ports = Ports { client: 1, peer: 2 };
+        let config = Config {
+            me: HostId(0),
+            locations: (0..3).map(|host| Location { machine: HostId(host), rack: HostId(0) }).collect(),
+            incarnation: 0,
+            workers: 1,
+            most_working: 3,
+            may_resize: false,
+            layout: Arc::default(),
+            etcd: EtcdMode::Own(ports),
+            shared_store: false,
+            checkpoint_every: None,
+            until: None,
+        };
+        let offered = Some(EtcdMember { id: 1, host: HostId(1), ports });
+        let status = Body::Status(Box::new(Status {
+            activity: Activity::default(),
+            etcd: EtcdStatus { offered, ..EtcdStatus::default() },
+            floor: None,
+            disk_silence: Duration::ZERO,
+            measurements: Measurements::default(),
+        }));
+        assert_eq!([1, 2].map(|from| status.is_well_formed(HostId(from), &config)), [true, false]);
     }
 }

@@ -163,7 +163,7 @@ impl Node {
     fn receive(&mut self, from: HostId, Message { incarnation, number, age, body }: Message) {
         self.out.age = self.out.age.max(age);
         let last = self.last_messages.entry((from, incarnation)).or_default();
-        if std::mem::replace(last, number.max(*last)) >= number || !body.is_well_formed(&self.config) {
+        if std::mem::replace(last, number.max(*last)) >= number || !body.is_well_formed(from, &self.config) {
             return;
         }
         match (body, &mut self.role) {
