@@ -41,7 +41,7 @@ pub(crate) fn command(Arguments { source, json }: &Arguments, models: &[ModelKin
 fn as_text(scenario: &Scenario) -> String {
     let lps = count_lps(&scenario.simulation.layout());
     let mut lines = vec![format!("{} is a valid {} scenario", scenario.name(), scenario.job.model)];
-    lines.extend_from_slice(&scenario.description);
+    lines.extend(scenario.overview.description());
     lines.push(format!("{lps} logical processes, in about {}", HumanBytes(scenario.memory.total().0)));
     lines.push(format!(
         "in a parallel run each worker adds about {}, and up to --memory for speculation",
@@ -119,8 +119,8 @@ fn as_json(scenario: &Scenario) -> Value {
         "expected_core_s": events.map(core_seconds),
         "useful_machines": scaling.useful_vms(),
         "useful_machines_reason": reason(scaling),
-        "inventory": scenario.inventory,
-        "description": scenario.description,
+        "inventory": scenario.overview.inventory(),
+        "description": scenario.overview.description(),
     })
 }
 

@@ -51,10 +51,28 @@ pub struct ModelKind {
     schema: fn() -> Value,
 }
 
+/// What `warpsim check` prints of a model. It may visit every link, so it is worked out only when it is asked for.
+pub(crate) trait Overview: Send + Sync {
+    /// See [`FromScenario::describe`].
+    fn description(&self) -> Vec<String>;
+
+    /// See [`FromScenario::inventory`].
+    fn inventory(&self) -> Option<Value>;
+}
+
+impl<M: FromScenario> Overview for M {
+    fn description(&self) -> Vec<String> {
+        self.describe()
+    }
+
+    fn inventory(&self) -> Option<Value> {
+        FromScenario::inventory(self)
+    }
+}
+
 struct Built {
     simulation: Arc<dyn Simulation>,
-    description: Vec<String>,
-    inventory: Option<Value>,
+    overview: Arc<dyn Overview>,
     model_warnings: Vec<Warning>,
     memory: MemoryEstimate,
 }
@@ -72,16 +90,15 @@ impl ModelKind {
             // Even a key that does not apply must be well formed.
             M::check_form(&parse(table.clone())?).map_err(explain)?;
             inputs.ignored.extend(ignored::remove_other_kinds(&mut table, &schema, ""));
-            let model = M::build(parse(table)?, inputs)?;
+            let model = Arc::new(M::build(parse(table)?, inputs)?);
             Ok(Built {
-                description: model.describe(),
-                inventory: model.inventory(),
+                overview: model.clone(),
                 model_warnings: model.warnings().into_iter().map(Warning::from).collect(),
                 memory: match inputs.was_validated() {
                     true => MemoryEstimate::default(),
-                    false => MemoryEstimate::of(&model, &inputs.read),
+                    false => MemoryEstimate::of(&*model, &inputs.read),
                 },
-                simulation: Arc::new(model),
+                simulation: model,
             })
         };
         Self { name: M::NAME, version: M::VERSION, build, schema: schema_of::<M> }
@@ -107,8 +124,7 @@ fn schema_of<M: FromScenario>() -> Value {
 pub(crate) struct Scenario {
     pub job: Job,
     pub simulation: Arc<dyn Simulation>,
-    pub description: Vec<String>,
-    pub inventory: Option<Value>,
+    pub overview: Arc<dyn Overview>,
     /// Those of the result's warnings that are known without running it.
     pub model_warnings: Vec<Warning>,
     /// The keys that are given, and do not apply.
@@ -138,7 +154,7 @@ impl Scenario {
         let scenario = table.to_string();
         let mut inputs = Files { folder: source.scenario.parent().map(Path::to_owned), ..Files::default() };
         let schema = (kind.schema)();
-        let Built { simulation, description, inventory, model_warnings, memory } =
+        let Built { simulation, overview, model_warnings, memory } =
             table_check::refuse_lists_for_tables(&table, &schema, "")
                 .and_then(|()| (kind.build)(table, &mut inputs))
                 .map_err(|invalid| describe_missing_key(invalid, &schema))
@@ -158,8 +174,7 @@ impl Scenario {
         Ok(Self {
             job,
             simulation,
-            description,
-            inventory,
+            overview,
             model_warnings,
             ignored,
             doubtful: inputs.warnings,
