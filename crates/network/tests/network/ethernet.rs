@@ -112,6 +112,23 @@ fn a_full_queue_trims_or_drops_and_never_outgrows_its_size() {
 }
 
 #[test]
+fn a_sender_whose_packets_come_just_as_room_is_made_loses_some_too() {
+    let flow = "kind = 'incast', to = [0], messages = 1, arrivals = 'together', size = '600kB'";
+    let study = tree().with(NO_CONTROL).with(&format!(
+        "transport.window = '1MB'
+         traffic = [
+             {{ {flow}, endpoints = {{ list = [1] }}, start = '10ns' }},
+             {{ {flow}, endpoints = {{ list = [2] }}, start = '50ns' }},
+         ]"
+    ));
+    for trimming in [true, false] {
+        let outcome = study.with(&format!("router = {{ queue = '20kB', trimming = {trimming} }}")).run();
+        let rows = outcome.rows("endpoints", ["endpoint", "packets_retransmitted"]);
+        assert!(rows[1][1].min(rows[2][1]) > 100, "{:?}", &rows[1..3]);
+    }
+}
+
+#[test]
 fn one_queue_takes_its_dynamic_share_of_a_shared_buffer() {
     let one_switch = "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 32 }";
     for (factor, share) in [(1.0, 0.5), (3.0, 0.75), (0.25, 0.2)] {

@@ -206,17 +206,21 @@ impl Switch {
         network: &Network,
         cx: &mut Context,
     ) {
-        if !network.ethernet().switch.trims {
-            counters(&mut self.counters, output).dropped += 1;
-            return self.ports[output.index()].tail_drop(frame, cx);
-        }
-        let (port, mut victim) = (&mut self.ports[output.index()], *frame);
+        let (design, port, mut victim) =
+            (&network.ethernet().switch, &mut self.ports[output.index()], *frame);
         // If it were always the newcomer, a sender whose packets come just as room is made would never lose one.
-        if let Some(last) = self.queues.last_bytes(output, frame.class()).filter(|last| bytes <= room + last)
+        // Under PFC it is the newcomer's input that is full, and not the queue.
+        if !design.is_lossless()
+            && let Some(last) =
+                self.queues.last_bytes(output, frame.class()).filter(|last| bytes <= room + last)
             && cx.random().chance(0.5)
         {
             victim = self.queues.replace_last(output, frame, bytes);
             port.waiting = port.waiting - last + bytes;
+        }
+        if !design.trims {
+            counters(&mut self.counters, output).dropped += 1;
+            return port.tail_drop(&victim, cx);
         }
         victim.trim();
         victim.set(Flag::TrimmedAtLastHop, port.far == Far::Endpoint);
