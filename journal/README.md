@@ -61,6 +61,7 @@ Some things that the entries take for granted:
 ## The network model
 
 - [How few events a packet can cost](router-events.md): a port books a packet's departure ahead, so a hop takes two events.
+- [Priority classes](priority-classes.md): a copy of every virtual channel for each, at no cost to a scenario that has none.
 - [What UGAL compares](ugal.md): how it draws an intermediate router, and its default bias.
 - [Detours around dead links](detours.md): they always arrive, never deadlock, and cost little to find.
 - [Ethernet](ethernet.md): few events a packet, and how the last case came to agree with htsim.

@@ -17,7 +17,7 @@ The model was written from notes on how uet-htsim and conweave-ns3 behave (*the 
 
 A data packet then takes 13 to 14 events on three tiers (`halves8192`, `perm1024_oblivious`), with its share of the acknowledgements, and 11 under RoCE on two.
 
-`ai-131k` takes 7.4 events a packet. Run side by side on 8 workers each, on a busy machine, it took 202 core-seconds and 2.5 GiB, and the main job at 8592cfd took 217 core-seconds. It has not been timed on 32 idle cores.
+`ai-131k` takes 7.4 events a packet. Run side by side on 8 workers each, on a busy machine, it took 202 core-seconds and 2.5 GiB, and the main job at 8592cfd took 217 core-seconds.
 
 The main job's first 30 us took 23.9 core-seconds before Ethernet was added and 24.2 after, with the same digest: means of four runs side by side, which themselves ranged from 22.7 to 25.4.
 
@@ -60,7 +60,50 @@ Wrong guesses on the way: the request that a waiting flow sends after a timeout,
 
 Letting a busy port send several packets at one wake-up. A packet must be sent a whole lookahead before it arrives, which leaves slack for only one.
 
-## A collapse that never ends
+## A collapse that never ended
 
-Random scenario 3219 floods one endpoint under `uet` with trimming and no congestion control. From 200 µs on nothing more is delivered: the link carries 781 headers a microsecond, which is all of its 400 Gb/s,
-and each brings a retry that is trimmed again. That is what strict priority does, so the model was left as it is, and the pair of keys gets a warning. Ending such a run by itself would need a rule for progress, which was not built.
+Random scenario 3219 floods one endpoint under `uet` with trimming and no congestion control. From 200 µs on nothing more was delivered: the link carried 781 headers a microsecond, which is all of its 400 Gb/s,
+and each brought a retry that was trimmed again. The first answer was a warning for that pair of keys. That was a wrong guess about the cause. `nscc` can't go below one packet a flow, and at 100 Gb/s
+an incast of 1,500 flows had delivered 95 of its 12,000 packets after 20 ms, where one of 500 ends in 1.8 ms.
+
+| option | the incast of 1,500 | |
+| --- | --- | --- |
+| Refuse such scenarios. | | Whether one collapses can't be told without running it. |
+| Let a data packet go after 100,000 control packets, as the reference does. | One packet each half millisecond. | It is the default of `router.control_weight`, but would not end the run in any useful time. |
+| A weight of 10. | All arrives, in 4.7 ms. | Not the default, since the reference's switch does not do that. |
+| Give a message up after 1,000 trims of its oldest missing packet. | It ends at 11.4 ms, with 580 messages failed. | The default of `transport.max_trims`. The warning `congestion_collapse` names the weight. |
+
+None of the 134 figures of the comparison moved.
+
+## Cases that it was not written against
+
+The reference also has each case with one thing changed, such as no trimming, another load balancing or a larger queue. Those 137 variants were run only after the model was finished, with three seeds each, and
+their 247 mean completion times were held to the tolerance of the unchanged case. That is strict, since many of the reference's figures are from one seed. 236 were within it.
+
+One miss had a cause in the model. Without trimming, the late mice took 115 µs where the reference has 184. A full queue always dropped the newcomer, and in a deterministic run that spares whoever comes just as room is made: of two equal senders,
+one lost 485 packets and the other none. The coin that picks what to trim now picks what to drop too, and the mice take 188 µs. Ten misses are left:
+
+| variant | warpsim's mean | why |
+| --- | --- | --- |
+| REPS without trimming: 2 figures | +9%, −14% | The reference runs another algorithm there, `reps_legacy`. |
+| One path past a slow switch: 2, of one run | −14% | It depends on which flows hash there. Six seeds here spread over 17%, all below the reference's one. |
+| `rccc` without trimming: 3 | −6%, −10%, +17% | Not found. That pair of keys gets a warning. |
+| Poisson flows under `rccc` with one path: 2 | −7%, −13% | Not found. Six seeds here retransmit 46,000 to 56,000 packets, and the reference's one 82,000. |
+| The same with REPS: 1 | −7.5%, where 7% is allowed | One seed. |
+
+The RoCE victims' mean looked 15 to 17% low on five seeds. On sixty it is 4% high in one case and 4% low in the other.
+
+## Speed
+
+The profile is flat, and on large fabrics it is mostly misses of the cache. These kept every digest:
+
+| change | effect |
+| --- | --- |
+| The sequential engine keeps its near events on a timing wheel, and reuses its lists. A B-tree of nanoseconds and its allocations had been nearly a third of its instructions. | With the next row, `alltoall_os4` went from 7.6 to 5.3 billion instructions, and from 70 to 35 million mispredictions, as cachegrind counts them. |
+| ECMP asks the topology once, and a tree answers without building a set of ports. A frame is copied once at each hop. | `ai-131k` went from 179 to 173 core-seconds. |
+| A NIC prefetches the half that an event is for, with its flows' state. | `ai-131k` went to 169. Sequential `halves8192` went from 300,000 to 410,000 packets a second. |
+
+Those three runs of `ai-131k` were side by side, on five workers each. Two things gained nothing and were dropped: prefetching for each event in place of warming up a block's switches (141 core-seconds against 137),
+and prefetching in the sequential engine only while events are dense.
+
+The whole of `ai-131k` gives the same `result.json` with `--sequential`, in 733 s and 2.3 GiB, as on twelve workers.

@@ -67,4 +67,4 @@ The hop that most packets take books its link at once and needs no event. A limi
 - **A speed-up is the FIFO router's arbiter**, with a crossing that is shorter than the time on the link. Under `voq` every packet counts as a head. That costs a wake-up for each packet that
   waits, so it is used only if `speedup` is given. On a 64-port switch, a speed-up of 1.25 lifts the head-of-line limit in proportion, and one of 2 takes it above 0.95.
 
-Priority classes were not built for credit routers. They need channels and queues of their own in the NIC, and an output that does not book ahead.
+[Priority classes](priority-classes.md) need channels and queues of their own, and an output that does not book ahead.
