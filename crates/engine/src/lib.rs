@@ -2,7 +2,8 @@
 //! seeded test can drive the code that ships through any interleaving.
 //!
 //! - [`sequential`] is the reference, and [`check`] runs it while testing the model's handlers.
-//! - [`retrace`] runs it while someone watches every event.
+//! - [`retrace`] runs it to find the events that led to an impossible state.
+//! - [`watching`] replays a finished run on all cores, while a watcher in each part of the model sees every event.
 //! - [`what_if`] converts a checkpoint of one design for another.
 //! - [`partition`] deals the LPs out to hosts, workers and blocks.
 //! - [`worker`] shares a host's blocks out among its workers, round by round.
@@ -30,6 +31,7 @@ pub mod retrace;
 mod round;
 mod scaling;
 pub mod sequential;
+pub mod watching;
 pub mod what_if;
 mod wire;
 pub mod worker;

@@ -1,4 +1,4 @@
-//! Running a model again while someone watches every event. The run is the sequential one, so it is the very run
+//! Finding the events that led to an impossible state, by running the model again. The run is the sequential one, so it is the very run
 //! that was published, and nothing has to be recorded beforehand.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -12,7 +12,7 @@ use warpsim_model::{LpId, Model, Time};
 
 use crate::diagnostic::show;
 use crate::sequential::{Pause, Sequential};
-use crate::{Diagnostic, Totals, count_lps};
+use crate::{Diagnostic, count_lps};
 
 /// How many events happen between two reports of progress.
 const EVENTS_PER_UPDATE: u64 = 1 << 18;
@@ -23,30 +23,29 @@ const RECENT: usize = 6;
 /// Is told the virtual time, and how many events have happened.
 pub type OnProgress<'a> = &'a mut dyn FnMut(Time, u64);
 
-/// Runs a whole model. `watch` is given each event, with what its handler sent and observed, even if it failed.
+/// Runs a whole model. `watch` is given each event, with what its handler sent, even if it failed.
 /// It is first called with no event, and with all that the LPs sent as they started.
-pub fn watch_run<M: Model>(
+fn watch_run<M: Model>(
     model: &M,
     progress: OnProgress,
-    mut watch: impl FnMut(Option<&Envelope<M::Event>>, &[Envelope<M::Event>], &[M::Observation]),
-) -> Result<Totals, Box<Diagnostic>> {
+    mut watch: impl FnMut(Option<&Envelope<M::Event>>, &[Envelope<M::Event>]),
+) -> Result<(), Box<Diagnostic>> {
     let mut run = Sequential::new(model);
     let mut first_events = Vec::from_iter(run.pending().copied());
     first_events.sort_unstable_by_key(|envelope| envelope.key);
-    watch(None, &first_events, &[]);
+    watch(None, &first_events);
     drop(first_events);
     while let Pause::BudgetSpent(time) =
         run.run_with(Time::MAX, EVENTS_PER_UPDATE, |lp, envelope, call| {
-            call.effects.keeps_observations = true;
             let outcome = lp.handle(envelope, call);
-            watch(Some(envelope), &call.effects.sends, &call.effects.observations);
+            watch(Some(envelope), &call.effects.sends);
             outcome
         })?
     {
         run.take_rows();
         progress(time, run.totals().events());
     }
-    Ok(run.totals())
+    Ok(())
 }
 
 /// An event on the way to an impossible state.
@@ -103,7 +102,7 @@ pub fn events_before<M: Model>(model: &M, bug: &Diagnostic, progress: OnProgress
     let failed_lp = (0..count_lps(&model.layout())).map(LpId).find(|&lp| name(lp) == bug.lp);
     let (mut pending, mut recent, mut last) = (HashMap::<Key, _>::new(), VecDeque::new(), None);
     let hasher = RandomState::new();
-    let outcome = watch_run(model, progress, |event, sends, _| {
+    let outcome = watch_run(model, progress, |event, sends| {
         last = event.and_then(|event| pending.remove(&event.key)).and_then(Ancestor::pruned);
         recent.extend(event.filter(|event| Some(event.to) == failed_lp).copied());
         recent.drain(..recent.len().saturating_sub(RECENT));
@@ -115,7 +114,7 @@ pub fn events_before<M: Model>(model: &M, bug: &Diagnostic, progress: OnProgress
         }
     });
     match outcome {
-        Ok(_) => return bug.is_outside_events().then(Vec::new),
+        Ok(()) => return bug.is_outside_events().then(Vec::new),
         Err(found) if *found != *bug => return None,
         Err(_) => {}
     }

@@ -14,12 +14,12 @@ use warpsim_model::{Portable, prefetch_unsized};
 
 /// A kind's state: plain Rust, with any collections that keep their order. The engine saves it, restores it and
 /// moves it between machines. Its `Debug` form is what a designer reads in a diagnostic.
-pub trait State: Debug + Serialize + DeserializeOwned + Portable + 'static {}
+pub trait State: Debug + Serialize + DeserializeOwned + Portable + Send + 'static {}
 
-impl<T: Debug + Serialize + DeserializeOwned + Portable + 'static> State for T {}
+impl<T: Debug + Serialize + DeserializeOwned + Portable + Send + 'static> State for T {}
 
 /// The part of [`State`] that can be used without knowing the type.
-trait Erased: Any + Debug + Portable {
+trait Erased: Any + Debug + Portable + Send {
     fn encode(&self, bytes: &mut Encoded) -> postcard::Result<()>;
 }
 

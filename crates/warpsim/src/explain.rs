@@ -9,17 +9,19 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use warpsim_engine::Diagnostic;
-use warpsim_engine::retrace::{self, OnProgress, PastEvent};
+use warpsim_engine::retrace::{OnProgress, PastEvent};
 use warpsim_model::Time;
 #[cfg(feature = "network")]
-use warpsim_network::{Network, explain::Tracer};
-use warpsim_runtime::{Progress, Simulation};
+use warpsim_network::Network;
+use warpsim_runtime::{Job, Progress, Simulation};
 
 use crate::directory;
 use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
+#[cfg(feature = "network")]
+use crate::traced_replay;
 
 const EXPLANATION: &str = "explanation.json";
 const TRACE: &str = "explanation.trace.json";
@@ -36,6 +38,10 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 3)]
     slowest: usize,
 
+    /// Replay only from the latest checkpoint up to this virtual time, and leave out the messages before that
+    #[arg(long, value_name = "TIME")]
+    since: Option<Time>,
+
     /// Print explanation.json, in place of the text
     #[arg(long)]
     json: bool,
@@ -51,7 +57,7 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
     };
     let (explanation, text) = match (read(out, "diagnostic.json")?, read(out, "result.json")?) {
         (Some(bug), _) => explain_bug(&bug, &*simulation, progress)?,
-        (None, Some(result)) => explain_delay(&result, &*simulation, arguments, progress)?,
+        (None, Some(result)) => explain_delay(&result, (&job, &*simulation), arguments, progress)?,
         (None, None) => {
             let help = "let it finish, or give the folder of the host that has its result";
             return Err(Failure::BadInput(miette!(help = help, "the run in {} is not over", out.display())));
@@ -66,7 +72,7 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
 #[cfg(not(feature = "network"))]
 fn explain_delay(
     _: &Value,
-    _: &dyn Simulation,
+    _: (&Job, &dyn Simulation),
     _: &Arguments,
     _: OnProgress,
 ) -> Result<(Value, String), Failure> {
@@ -76,15 +82,16 @@ fn explain_delay(
 #[cfg(feature = "network")]
 fn explain_delay(
     result: &Value,
-    simulation: &dyn Simulation,
+    (job, simulation): (&Job, &dyn Simulation),
     arguments: &Arguments,
     progress: OnProgress,
 ) -> Result<(Value, String), Failure> {
     let network: &Network = (simulation as &dyn Any).downcast_ref().ok_or_else(not_a_network)?;
-    let mut tracer = Tracer::new(network, arguments.slowest);
-    let totals = retrace::watch_run(network, progress, |event, sends, seen| tracer.watch(event, sends, seen));
-    let totals = totals.ok().filter(|totals| result["digest"] == totals.digest.to_string());
-    let findings = tracer.finish(totals.ok_or_else(diverged)?.end);
+    let checkpoint =
+        arguments.since.map(|since| traced_replay::latest_checkpoint(&arguments.folder, job, since));
+    let findings =
+        traced_replay::find_causes(network, result, checkpoint.transpose()?, arguments.slowest, progress);
+    let findings = findings.ok_or_else(diverged)?;
     save(&arguments.folder, TRACE, &findings.trace());
     let preface = if result["network"]["deadlocked"] == true { DEADLOCKED } else { "" };
     Ok((json!(findings), format!("{preface}{findings}")))

@@ -27,6 +27,8 @@ mod sequential;
 mod slurm;
 mod sweep;
 mod tables;
+#[cfg(feature = "network")]
+mod traced_replay;
 mod verify;
 mod what_if;
 mod worker_time;

@@ -153,6 +153,13 @@ pub(crate) fn all_shards(file: &DataFile) -> Result<Vec<Shard>, warpsim_store::D
     file.shards(std::slice::from_ref(&(0..u32::MAX)))
 }
 
+/// The checkpoint at `time`, of which these are all the files.
+pub(crate) fn checkpoint_in(files: &[DataFile], time: Time) -> Result<Checkpoint, Failure> {
+    let shards =
+        files.iter().map(all_shards).collect::<Result<Vec<_>, _>>().while_("reading a checkpoint")?;
+    Ok(Checkpoint { time, shards: shards.into_iter().flatten().collect() })
+}
+
 fn pieces_of(commit: &Commit) -> impl Iterator<Item = FileId> {
     commit.rows.iter().copied().flat_map(PieceRange::ids).map(FileId::Piece)
 }
@@ -173,13 +180,7 @@ impl Branch {
 
     /// All of its shards.
     pub fn checkpoint(&self) -> Result<Checkpoint, Failure> {
-        let shards = self
-            .files
-            .iter()
-            .map(all_shards)
-            .collect::<Result<Vec<_>, _>>()
-            .while_("reading a checkpoint")?;
-        Ok(Checkpoint { time: self.commit.time(), shards: shards.into_iter().flatten().collect() })
+        checkpoint_in(&self.files, self.commit.time())
     }
 
     /// The rows of tables that were written before it.

@@ -19,7 +19,7 @@
 //! | committing and saving | `fossil` and `shard` |
 //! | splitting and merging blocks | `recut` |
 
-mod calendar;
+pub(crate) mod calendar;
 mod cancellation;
 mod delivery;
 mod fossil;

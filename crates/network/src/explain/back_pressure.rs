@@ -4,11 +4,18 @@
 //! pause, is only a victim, and passes the blame on to whatever the packets in the buffer at its far end waited for.
 //! Those left before, and had their roots found in the same way, so a tree of any depth takes one step a packet.
 
-use foldhash::HashMap;
-use warpsim_model::Time;
+use std::slice::from_ref;
 
-use super::crossing::{Crossing, LinkId, Wiring};
+use foldhash::HashMap;
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{LpId, Time, touch};
+
+use super::crossing::{Cargo, Crossing, LinkId, Wiring, departure};
 use crate::Network;
+use crate::event::Event;
+use crate::ids::PortId;
+use crate::link::LinkKind;
+use crate::placement::Node;
 use crate::scenario::Queueing;
 
 /// A link still counts as full if it idles for one part in so many of the time, and never for longer than so many
@@ -34,107 +41,156 @@ pub struct Root {
     pub reason: Reason,
 }
 
-pub struct LinkState {
-    pub wiring: Wiring,
+/// The LP and the port that a link ends at.
+type FarEnd = (LpId, PortId);
+
+/// A link, as its sender sees it.
+struct Output {
+    port: PortId,
+    kind: LinkKind,
+    leads_to_router: bool,
     /// It has been full from then until `free_at`, and may yet idle for `slack`.
     full_since: Time,
     free_at: Time,
     slack: Time,
     /// When a credit or a resume last let a packet go.
     released_at: Time,
-    /// Of the packets that have lately left the buffer at its far end, the one that was held up longest.
+}
+
+/// The buffer at the far end of a link.
+#[derive(Default)]
+struct Input {
+    /// Of the packets that have lately left it, the one that was held up longest.
     blocker: Option<Blocker>,
-    /// When the last of all those packets had left.
+    /// In a FIFO, when the last of all those packets had left.
     drained_at: Time,
 }
 
 #[derive(Clone, Copy)]
-struct Blocker {
+pub struct Blocker {
     root: Root,
     wait: Time,
     left: Time,
 }
 
+/// The links that some LPs send on, and the buffers of those and of the links that they receive from.
 #[derive(Default)]
-pub struct Links(HashMap<LinkId, LinkState>);
+pub struct Links {
+    /// A packet's event names only the far end.
+    outputs: HashMap<FarEnd, Output>,
+    far_ends: HashMap<LinkId, FarEnd>,
+    inputs: HashMap<LinkId, Input>,
+}
 
 impl Links {
-    pub fn at(&self, link: LinkId) -> &LinkState {
-        &self.0[&link]
+    pub fn wiring(&self, link: LinkId, network: &Network) -> Wiring {
+        Wiring::between(link.0, self.far_ends[&link], network)
     }
 
-    pub fn enter(&mut self, wiring: Wiring) -> &mut LinkState {
-        self.0.entry(wiring.id).or_insert(LinkState {
-            wiring,
-            full_since: Time::ZERO,
-            free_at: Time::ZERO,
-            slack: Time::ZERO,
-            released_at: Time::ZERO,
-            blocker: None,
-            drained_at: Time::ZERO,
+    pub fn warm_up(&self) {
+        self.outputs.values().for_each(|output| touch(from_ref(output)));
+        self.inputs.values().for_each(|input| touch(from_ref(input)));
+    }
+
+    /// Keeps no more of other LPs' links than their wiring.
+    pub fn join(&mut self, other: Self) {
+        self.far_ends.extend(other.far_ends);
+    }
+
+    /// Names the link from `sender` to a far end.
+    pub fn enter(&mut self, sender: LpId, far_end: FarEnd, network: &Network) -> LinkId {
+        (sender, self.output(sender, far_end, network).port)
+    }
+
+    #[inline]
+    fn output(&mut self, sender: LpId, far_end: FarEnd, network: &Network) -> &mut Output {
+        self.outputs.entry(far_end).or_insert_with(|| {
+            let Wiring { name, kind } = Wiring::between(sender, far_end, network);
+            self.far_ends.insert((sender, name.port), far_end);
+            let (leads_to_router, [full_since, free_at, slack, released_at]) =
+                (matches!(name.to, Node::Router(_)), [Time::ZERO; 4]);
+            Output { port: name.port, kind, leads_to_router, full_since, free_at, slack, released_at }
         })
     }
 
     /// Notes that a credit or a resume has let a link go on.
     pub fn release(&mut self, link: LinkId, now: Time) {
-        self.0.entry(link).and_modify(|link| link.released_at = now);
+        if let Some(link) = self.far_ends.get(&link).and_then(|far_end| self.outputs.get_mut(far_end)) {
+            link.released_at = now;
+        }
+    }
+
+    /// Notes what another tracer has found to hold up the buffer at the far end of a link.
+    pub fn block(&mut self, link: LinkId, blocker: Blocker) {
+        self.inputs.entry(link).or_default().blocker = Some(blocker);
     }
 
     /// Notes any packet's time on its link.
-    pub fn book(&mut self, &Crossing { link, start, end, .. }: &Crossing, network: &Network) {
+    #[inline]
+    pub fn book(&mut self, sent: &Envelope<Event>, cargo: &Cargo, network: &Network) -> Crossing {
+        let link = self.output(sent.key.sender(), (sent.to, cargo.input), network);
+        let [start, end] = departure(cargo.bytes, sent.key.time(), link.kind, network, link.leads_to_router);
         let most_slack =
             network.links[link.kind].time_for(network.transport.largest_packet()) * SLACK_PACKETS;
-        let link = self.enter(link);
         let gap = start.saturating_sub(link.free_at);
         if gap > link.slack {
             link.full_since = start;
         }
         link.slack = (link.slack.saturating_sub(gap) + Time((end - start).0 / SLACK_SHARE)).min(most_slack);
         link.free_at = end;
+        let Output { port, kind, full_since, released_at, .. } = *link;
+        Crossing { link: (sent.key.sender(), port), kind, start, end, full_since, released_at }
     }
 
     /// The root of a data packet's wait, which began when it was `ready`. It came by `input`, unless this is its
     /// source. There is none if it did not wait, or if only its own host or transport held it.
+    ///
+    /// If the packet has become the blocker of its input, that is returned too.
     pub fn root_of_wait(
         &mut self,
         crossing: &Crossing,
         ready: Time,
         input: Option<LinkId>,
         network: &Network,
-    ) -> Option<Root> {
-        let Some(input) = input else { return self.root_at_output(crossing, ready, network) };
+    ) -> (Option<Root>, Option<Blocker>) {
+        let Some(input) = input else { return (self.root_at_output(crossing, ready, network), None) };
         // In a FIFO, it waits for its own output only once those ahead of it have gone.
-        let is_fifo = network.ethernet.is_none() && network.router.queueing == Queueing::Fifo;
-        let at_head = if is_fifo { self.at(input).drained_at.clamp(ready, crossing.start) } else { ready };
-        let root = self.root_at_output(crossing, at_head, network);
-        let (input, left) = (self.0.get_mut(&input)?, crossing.start);
-        let wait = left - at_head;
-        input.drained_at = crossing.end;
-        // An old blocker fades as time passes.
-        if input.blocker.is_none_or(|old| left + wait >= old.left + old.wait) && root.is_some() {
-            input.blocker = root.map(|root| Blocker { root, wait, left });
+        let at_head = match network.ethernet.is_none() && network.router.queueing == Queueing::Fifo {
+            true => std::mem::replace(&mut self.inputs.entry(input).or_default().drained_at, crossing.end),
+            false => ready,
+        };
+        let (at_head, left) = (at_head.clamp(ready, crossing.start), crossing.start);
+        let (root, wait) = (self.root_at_output(crossing, at_head, network), left - at_head);
+        if root.is_none() && at_head == ready {
+            return (None, None);
         }
+        let input = self.inputs.entry(input).or_default();
+        // An old blocker fades as time passes.
+        let is_worst = input.blocker.is_none_or(|old| left + wait >= old.left + old.wait);
+        let blocker = root.filter(|_| is_worst).map(|root| Blocker { root, wait, left });
+        input.blocker = blocker.or(input.blocker);
         match input.blocker {
-            Some(ahead) if at_head > ready && ahead.left >= ready => Some(ahead.root),
-            _ => root,
+            Some(ahead) if at_head > ready && ahead.left >= ready => (Some(ahead.root), blocker),
+            _ => (root, blocker),
         }
     }
 
     fn root_at_output(&self, crossing: &Crossing, ready: Time, network: &Network) -> Option<Root> {
-        let (link, own) = (self.at(crossing.link.id), |reason| Root { link: crossing.link.id, reason });
+        let own = |reason| Root { link: crossing.link, reason };
         if crossing.start <= ready {
             return None;
-        } else if link.full_since <= ready {
+        } else if crossing.full_since <= ready {
             return Some(own(Reason::Congested));
-        } else if link.released_at <= ready {
+        } else if crossing.released_at <= ready {
             return None;
         }
         // With too small a buffer, a link idles for this long in each round trip even if nothing waits beyond it.
-        let design = &network.links[crossing.link.kind];
+        let design = &network.links[crossing.kind];
         let pool = network.router.buffers.unassured(design.tier);
         let lacking =
             if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(design.buffer + pool) };
-        match link.blocker.filter(|blocker| blocker.wait > design.time_for(lacking)) {
+        let blocker = self.inputs.get(&crossing.link).and_then(|input| input.blocker);
+        match blocker.filter(|blocker| blocker.wait > design.time_for(lacking)) {
             Some(blocker) if lacking == 0 || blocker.left + blocker.wait >= ready => Some(blocker.root),
             _ => (lacking > 0).then(|| own(Reason::ShortOfCredit)),
         }

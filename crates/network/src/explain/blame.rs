@@ -1,6 +1,7 @@
 //! What each root is charged with, and what each message has to charge.
 
 use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 use warpsim_model::Time;
 
 use super::back_pressure::Root;
@@ -27,18 +28,40 @@ pub struct Account {
 
 pub type Accounts = HashMap<Root, Account>;
 
+/// What a root may be blamed for, besides the waits at its own link.
+pub enum Charge {
+    /// A packet waited at this other link because of it.
+    Victim(LinkId),
+    /// It lost a packet of a traffic entry, with so many bytes.
+    Loss((EntryId, u32), Time),
+    /// Its share of a message's delay.
+    Message { delay: Time, arrived: bool },
+}
+
 /// A stretch of time in which a link was in trouble.
 #[derive(Clone, Default)]
 pub struct Episode {
     pub from: Time,
     pub to: Time,
     /// Those of each traffic entry that waited for the link, or were lost there.
-    pub bytes: Vec<(EntryId, u64)>,
+    pub bytes: SmallVec<[(EntryId, u64); 2]>,
     /// The sum of their waits, less what a usual queue would have added up to. The episode is over when none is left.
     excess: Time,
 }
 
 impl Account {
+    pub fn charge(&mut self, charge: Charge) {
+        match charge {
+            Charge::Victim(link) => _ = self.victims.insert(link),
+            Charge::Loss(packet, time) => self.note_loss(packet, time),
+            Charge::Message { delay, arrived } => {
+                self.delay = self.delay.saturating_add(delay);
+                self.messages += 1;
+                self.undelivered += u64::from(!arrived);
+            }
+        }
+    }
+
     /// Notes a packet that waited at this very link from when it was `ready` until `now`.
     pub fn note_wait(&mut self, packet: (EntryId, u32), [ready, now]: [Time; 2]) {
         self.longest_wait = self.longest_wait.max(now - ready);
@@ -46,7 +69,7 @@ impl Account {
     }
 
     /// A loss counts as the longest wait. A link at which no waits are counted, such as a dead one, has one episode.
-    pub fn note_loss(&mut self, packet: (EntryId, u32), time: Time) {
+    fn note_loss(&mut self, packet: (EntryId, u32), time: Time) {
         self.lost += 1;
         let usual_queue = if self.longest_wait == Time::ZERO { 0 } else { USUAL_QUEUE };
         self.extend(packet, [time; 2], self.longest_wait.max(Time(1)), usual_queue);
@@ -68,7 +91,7 @@ impl Account {
         (episode.to, episode.excess) = (episode.to.max(to), episode.excess.saturating_add(wait));
         add(&mut episode.bytes, entry, bytes.into());
         if episode.excess > self.worst.excess {
-            self.worst = episode.clone();
+            self.worst.clone_from(episode);
         }
     }
 }
@@ -77,7 +100,7 @@ impl Account {
 #[derive(Default)]
 pub struct Evidence {
     /// How long they have waited because of each root, in picoseconds.
-    waits: Vec<(Root, u64)>,
+    waits: SmallVec<[(Root, u64); 8]>,
     /// When each root first lost one.
     losses: Vec<(Root, Time)>,
     pub lost: u64,
@@ -100,23 +123,19 @@ impl Evidence {
     ///
     /// Congestion control turns a queue in the network into a wait at the source, so all of the delay is shared out, and
     /// not only the last packet's. But no root is charged more than packets were seen to wait for it.
-    pub fn charge(mut self, delay: Time, end: Time, arrived: bool, accounts: &mut Accounts) -> Option<Root> {
+    pub fn share_out(mut self, delay: Time, end: Time, mut charge: impl FnMut(Root, Time)) -> Option<Root> {
         for (root, time) in self.losses {
             add(&mut self.waits, root, end.saturating_sub(time).0.max(1));
         }
         let all = self.waits.iter().map(|&(_, wait)| u128::from(wait)).sum::<u128>().max(delay.0.into());
         for &(root, wait) in &self.waits {
-            let share = u128::from(delay.0) * u128::from(wait) / all;
-            let account = accounts.entry(root).or_default();
-            account.delay = account.delay.saturating_add(Time(share as u64));
-            account.messages += 1;
-            account.undelivered += u64::from(!arrived);
+            charge(root, Time((u128::from(delay.0) * u128::from(wait) / all) as u64));
         }
         self.waits.into_iter().max_by_key(|&(_, wait)| wait).map(|(root, _)| root)
     }
 }
 
-fn add<K: PartialEq>(sums: &mut Vec<(K, u64)>, key: K, amount: u64) {
+fn add<K: PartialEq, const N: usize>(sums: &mut SmallVec<[(K, u64); N]>, key: K, amount: u64) {
     match sums.iter_mut().find(|(known, _)| *known == key) {
         Some((_, sum)) => *sum = sum.saturating_add(amount),
         None => sums.push((key, amount)),

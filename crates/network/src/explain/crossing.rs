@@ -1,6 +1,5 @@
 //! Reading from a packet's arrival which link it crossed, and when. It undoes what the two kinds of port do.
 
-use warpsim_model::kernel::Envelope;
 use warpsim_model::{LpId, Time};
 
 use crate::Network;
@@ -18,7 +17,6 @@ pub type LinkId = (LpId, PortId);
 /// A link with all that is fixed about it.
 #[derive(Clone, Copy)]
 pub struct Wiring {
-    pub id: LinkId,
     pub name: LinkName,
     pub kind: LinkKind,
 }
@@ -42,7 +40,7 @@ impl Wiring {
                 (port, kind)
             }
         };
-        Self { id: (sender, port), name: LinkName { from, port, to }, kind }
+        Self { name: LinkName { from, port, to }, kind }
     }
 }
 
@@ -52,10 +50,11 @@ pub struct Cargo {
     pub data: Option<Transmission>,
     pub is_trimmed: bool,
     pub bytes: u32,
-    input: PortId,
+    pub input: PortId,
 }
 
 impl Cargo {
+    #[inline]
     pub fn of(event: &Event, network: &Network) -> Option<Self> {
         match *event {
             Event::Arrival(packet) => Some(Self {
@@ -85,28 +84,28 @@ impl Cargo {
 
 /// A packet's time on a link.
 pub struct Crossing {
-    pub cargo: Cargo,
-    pub link: Wiring,
+    pub link: LinkId,
+    pub kind: LinkKind,
     /// When its first bit and its last bit left.
     pub start: Time,
     pub end: Time,
+    /// Since when the link has been full, and when a credit or a resume last let a packet go on it.
+    pub full_since: Time,
+    pub released_at: Time,
 }
 
-impl Crossing {
-    /// A packet that a router sends to itself, to let its tail catch up, crosses no link.
-    pub fn of(Envelope { key, to, event }: &Envelope<Event>, network: &Network) -> Option<Self> {
-        let cargo = Cargo::of(event, network).filter(|_| key.sender() != *to)?;
-        let link = Wiring::between(key.sender(), (*to, cargo.input), network);
-        let (length, delay) = (network.links[link.kind].time_for(cargo.bytes), network.router.delay);
-        let after_head = match (link.name.to, &network.ethernet) {
-            (Node::Endpoint(_), _) => length,
-            (Node::Router(_), None) => delay,
-            (Node::Router(_), Some(fabric)) => {
-                let saved = fabric.switch.cuts_through_to.map(|fastest| fastest.time_for(cargo.bytes));
-                length + delay - saved.unwrap_or_default()
-            }
-        };
-        let start = key.time() - network.links[link.kind].latency - after_head;
-        Some(Self { cargo, link, start, end: start + length })
-    }
+/// When the first bit and the last bit left, of so many `bytes` whose event at the far end of a link is due at `arrival`.
+#[inline]
+pub fn departure(bytes: u32, arrival: Time, kind: LinkKind, network: &Network, to_router: bool) -> [Time; 2] {
+    let (length, delay) = (network.links[kind].time_for(bytes), network.router.delay);
+    let after_head = match &network.ethernet {
+        _ if !to_router => length,
+        None => delay,
+        Some(fabric) => {
+            let saved = fabric.switch.cuts_through_to.map(|fastest| fastest.time_for(bytes));
+            length + delay - saved.unwrap_or_default()
+        }
+    };
+    let start = arrival - network.links[kind].latency - after_head;
+    [start, start + length]
 }

@@ -7,7 +7,8 @@ use warpsim_model::Time;
 
 use super::back_pressure::{Reason, Root};
 use super::crossing::{LinkId, Wiring};
-use super::tracer::{Journey, Tracer};
+use super::flight::Journey;
+use super::tracer::Tracer;
 use crate::ids::EndpointId;
 use crate::link::Tier;
 use crate::placement::Node;
@@ -19,6 +20,8 @@ const NEGLIGIBLE: u64 = 100;
 /// The links to blame for a run's delays, and the way that its slowest messages took.
 #[derive(Serialize)]
 pub struct Findings {
+    /// Messages that began to leave before this time are left out.
+    pub(super) since_ps: u64,
     /// The worst first.
     pub(super) causes: Vec<Cause>,
     /// The messages that began to leave and never arrived whole.
@@ -107,8 +110,8 @@ pub struct Culprit {
 }
 
 impl Tracer<'_> {
-    /// Sums up a run whose last event was at `end`.
-    pub fn finish(mut self, end: Time) -> Findings {
+    /// Sums up a run whose last event was at `end`, and that it has watched all LPs of `since` some time.
+    pub fn finish(mut self, since: Time, end: Time) -> Findings {
         let undelivered = self.close(end);
         let delays = self.accounts.iter().map(|(&root, account)| (Reverse(account.delay.0), root));
         let mut ranking = Vec::from_iter(delays.filter(|&(Reverse(delay), _)| delay > 0));
@@ -118,6 +121,7 @@ impl Tracer<'_> {
             ranking.iter().take(MOST_CAUSES).filter(|(delay, _)| delay.0 >= ranking[0].0.0 / NEGLIGIBLE);
         let slowest = self.slowest.iter();
         Findings {
+            since_ps: since.0,
             causes: worst.map(|&(_, root)| self.cause(root, all)).collect(),
             undelivered,
             slowest: slowest.map(|(&(latency, (from, _)), it)| self.message(from, latency.0, it)).collect(),
@@ -125,7 +129,7 @@ impl Tracer<'_> {
     }
 
     fn link(&self, link: LinkId) -> Link {
-        let Wiring { name, kind, .. } = self.links.at(link).wiring;
+        let Wiring { name, kind } = self.links.wiring(link, self.network);
         let (router, endpoint, kind) = match name.from {
             Node::Router(router) => {
                 (Some(router.0), None, Tier::NAMES[self.network.links[kind].tier as usize])
@@ -142,7 +146,7 @@ impl Tracer<'_> {
     fn reason(&self, Root { link, reason }: Root) -> &'static str {
         match reason {
             Reason::Congested
-                if self.network.links.shares()[self.links.at(link).wiring.kind.index()] < 1.0 =>
+                if self.network.links.shares()[self.links.wiring(link, self.network).kind.index()] < 1.0 =>
             {
                 "slow"
             }

@@ -1,14 +1,16 @@
 //! `warpsim explain`: where messages waited, and which links are to blame. `docs/explain.md` gives the rules.
 //!
 //! A [`Tracer`] watches the events of a replay from outside, so no handler knows of it and no run pays for it.
+//! Each part of the network has one. A packet's record travels with it from tracer to tracer, and back to its source.
 
 mod back_pressure;
 mod blame;
 mod crossing;
 mod findings;
+mod flight;
 mod perfetto;
 mod text;
 mod tracer;
 
 pub use findings::Findings;
-pub use tracer::Tracer;
+pub use tracer::{Note, Tracer};

@@ -7,6 +7,9 @@ use super::findings::{Findings, Message};
 /// The format groups tracks as the threads of processes.
 const CAUSES: u32 = 1;
 const MESSAGES: u32 = 2;
+/// The first track of each group. Perfetto takes a thread that has its process's number for the main one.
+const FIRST_CAUSE: u32 = 11;
+const FIRST_MESSAGE: u32 = 101;
 
 impl Findings {
     /// The contents of `explanation.trace.json`.
@@ -15,7 +18,7 @@ impl Findings {
             title("process_name", [CAUSES, 0], "causes"),
             title("process_name", [MESSAGES, 0], "slowest messages"),
         ];
-        for (number, cause) in (1..).zip(&self.causes) {
+        for (number, cause) in (FIRST_CAUSE..).zip(&self.causes) {
             let track = [CAUSES, number];
             events.push(title("thread_name", track, &cause.link.name));
             events.push(slice(
@@ -25,9 +28,9 @@ impl Findings {
                 json!(cause),
             ));
         }
-        for (number, message) in (1..).zip(&self.slowest) {
+        for (number, message) in (FIRST_MESSAGE..).zip(&self.slowest) {
             let (track, Message { source, destination, name, .. }) = ([MESSAGES, number], message);
-            events.push(title("thread_name", track, &format!("endpoint {source} to {destination}")));
+            events.push(title("thread_name", track, &format!("endpoint {source} to {destination} ({name})")));
             let details = json!({ "bytes": message.bytes, "cause": message.cause });
             events.push(slice(track, name, [message.created_ps, message.latency_ps], details));
             for hop in message.hops.iter().filter(|hop| hop.wait_ps > 0) {

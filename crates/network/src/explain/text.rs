@@ -20,6 +20,9 @@ fn counted(count: u64, noun: &str) -> String {
 
 impl Display for Findings {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        if self.since_ps > 0 {
+            writeln!(f, "This is of the messages that began to leave from {} on.\n", Time(self.since_ps))?;
+        }
         if self.undelivered > 0 {
             writeln!(
                 f,

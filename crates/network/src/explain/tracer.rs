@@ -2,17 +2,21 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::slice::from_ref;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use warpsim_model::kernel::Envelope;
-use warpsim_model::{Bytes, LpId, Time};
+use warpsim_model::{Bytes, LpId, Time, touch};
 
-use super::back_pressure::{Links, Reason, Root};
-use super::blame::{Accounts, Evidence};
-use super::crossing::{Cargo, Crossing, LinkId, Wiring};
+use super::back_pressure::{Blocker, Links, Reason, Root};
+use super::blame::{Accounts, Charge, Evidence};
+use super::crossing::{Cargo, LinkId};
+use super::flight::{Fate, Flight, Hop, Journey, OpenMessage};
 use crate::Network;
 use crate::ethernet::frame::Signal;
-use crate::event::{Announcement, Event, Manifest};
+use crate::event::{Announcement, Event};
 use crate::ids::EndpointId;
 use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
@@ -20,75 +24,61 @@ use crate::report::{DropSite, Observation, Transmission};
 /// A message's source, and the sequence number of its first packet.
 type MessageId = (EndpointId, u32);
 
-/// Watches a whole run. It remembers only the links, what is on its way, and the slowest messages so far.
+/// Watches some consecutive LPs. It remembers only the links that they send on, the packets that are at them, the messages
+/// that they have begun to send, and the slowest of those so far.
 pub struct Tracer<'a> {
     pub(super) network: &'a Network,
+    lps: Range<u32>,
+    /// By LP.
+    nodes: Vec<Node>,
+    /// By LP, and then by the sequence number of the first packet.
+    open: Vec<BTreeMap<u32, OpenMessage>>,
     pub(super) links: Links,
     pub(super) accounts: Accounts,
-    flights: HashMap<Transmission, Flight>,
-    open: OpenMessages,
+    flights: HashMap<Transmission, Box<Flight>>,
+    /// The records of packets that have ended, to be used again.
+    #[expect(clippy::vec_box, reason = "it saves allocations")]
+    spare: Vec<Box<Flight>>,
     pub(super) slowest: BTreeMap<(Reverse<Time>, MessageId), Journey>,
     wanted: usize,
+    /// What it has yet to tell the tracers of other LPs.
+    pub outbox: Vec<(LpId, Note)>,
 }
 
-/// A data packet on its way.
-struct Flight {
-    hops: Vec<Hop>,
-    /// When it came through the delay of the router that it is at.
-    ready: Time,
-}
+/// What one tracer tells another.
+pub struct Note(News);
 
-pub struct Hop {
-    pub link: LinkId,
-    pub ready: Time,
-    pub start: Time,
-    pub root: Option<Root>,
-}
-
-/// A message that has arrived, with the hops of the packet that completed it.
-pub struct Journey {
-    pub destination: EndpointId,
-    pub manifest: Manifest,
-    pub hops: Vec<Hop>,
-    pub lost: u64,
-    pub root: Option<Root>,
-}
-
-struct OpenMessage {
-    manifest: Manifest,
-    packets: u64,
-    /// When its next packet could leave, if nothing else were in the way.
-    ready: Time,
-    evidence: Evidence,
-}
-
-#[derive(Default)]
-struct OpenMessages(BTreeMap<MessageId, OpenMessage>);
-
-impl OpenMessages {
-    /// A packet that was sent twice may outlive its message.
-    fn of(&mut self, packet: Transmission) -> Option<&mut OpenMessage> {
-        let (&(source, first), message) =
-            self.0.range_mut(..=(packet.source, packet.sequence)).next_back()?;
-        (source == packet.source && u64::from(packet.sequence - first) < message.packets).then_some(message)
-    }
+enum News {
+    /// A packet is on a link to one of its LPs.
+    Approaching(Transmission, Box<Flight>),
+    /// A packet from one of its endpoints is at the end of its way.
+    Ended(Box<Flight>),
+    /// What holds up the buffer at the far end of one of its links.
+    Blocked(LinkId, Blocker),
+    /// One of its links is to blame for something.
+    Blamed(Root, Charge),
 }
 
 impl<'a> Tracer<'a> {
     /// It will follow so many of the `slowest` messages.
-    pub fn new(network: &'a Network, slowest: usize) -> Self {
+    pub fn new(network: &'a Network, lps: Range<u32>, slowest: usize) -> Self {
         Self {
             network,
+            nodes: lps.clone().map(|lp| network.placement.node(LpId(lp))).collect(),
+            open: lps.clone().map(|_| BTreeMap::new()).collect(),
+            lps,
             links: Links::default(),
             accounts: Accounts::default(),
             flights: HashMap::default(),
-            open: OpenMessages::default(),
+            spare: Vec::new(),
             slowest: BTreeMap::new(),
             wanted: slowest,
+            outbox: Vec::new(),
         }
     }
 
-    /// Takes the next event, or none for the start of the run, with what was sent and observed.
+    /// Takes the next event, or none for the start of an LP, with what was sent and observed.
+    #[inline]
     pub fn watch(
         &mut self,
         event: Option<&Envelope<Event>>,
@@ -103,11 +93,14 @@ impl<'a> Tracer<'a> {
                 let (packets, evidence) =
                     (self.network.transport.packets(manifest.size), Evidence::default());
                 let message = OpenMessage { manifest, packets, ready: manifest.created, evidence };
-                self.open.0.insert((source, manifest.first), message);
+                self.open_at(source).insert(manifest.first, message);
             }
         }
-        let network = self.network;
-        sends.iter().filter_map(|sent| Crossing::of(sent, network)).for_each(|it| self.on_crossing(&it));
+        for sent in sends {
+            if let Some(cargo) = Cargo::of(&sent.event, self.network) {
+                self.on_send(sent, cargo);
+            }
+        }
         for observation in seen {
             if let (Some(event), &Observation::Lost { packet, time, site }) = (event, observation) {
                 self.on_drop(event.to, packet, time, site);
@@ -115,6 +108,53 @@ impl<'a> Tracer<'a> {
         }
     }
 
+    /// Takes other tracers' notes.
+    pub fn read(&mut self, notes: &mut Vec<Note>) {
+        for Note(news) in notes.iter() {
+            if let News::Ended(flight) = news {
+                touch(from_ref(&**flight));
+            }
+        }
+        notes.drain(..).for_each(|Note(news)| self.hear(news));
+    }
+
+    /// Brings what most packets touch into the cache.
+    pub fn warm_up(&self) {
+        self.links.warm_up();
+        self.open
+            .iter()
+            .flat_map(BTreeMap::values)
+            .take(self.flights.len())
+            .for_each(|it| touch(from_ref(it)));
+        self.flights.values().for_each(|flight| touch(from_ref(&**flight)));
+    }
+
+    fn hear(&mut self, news: News) {
+        match news {
+            News::Approaching(packet, flight) => _ = self.flights.insert(packet, flight),
+            News::Ended(flight) => {
+                self.on_end(&flight);
+                self.spare.push(flight);
+            }
+            News::Blocked(link, blocker) => self.links.block(link, blocker),
+            News::Blamed(root, charge) => self.accounts.entry(root).or_default().charge(charge),
+        }
+    }
+
+    #[inline]
+    fn tell(&mut self, lp: LpId, news: News) {
+        if self.lps.contains(&lp.0) { self.hear(news) } else { self.outbox.push((lp, Note(news))) }
+    }
+
+    fn node(&self, lp: LpId) -> Node {
+        self.nodes[(lp.0 - self.lps.start) as usize]
+    }
+
+    fn open_at(&mut self, source: EndpointId) -> &mut BTreeMap<u32, OpenMessage> {
+        &mut self.open[(self.network.placement.endpoint_lp(source).0 - self.lps.start) as usize]
+    }
+
+    #[inline]
     fn on_event(&mut self, event: &Envelope<Event>, sends: &[Envelope<Event>], seen: &[Observation]) {
         let (here, now) = (event.to, event.key.time());
         match event.event {
@@ -126,102 +166,167 @@ impl<'a> Tracer<'a> {
             }
             _ => {}
         }
-        let Some(packet) = Cargo::of(&event.event, self.network).and_then(|cargo| cargo.data) else { return };
-        match self.network.placement.node(here) {
-            Node::Router(_) => {
-                self.flights.entry(packet).and_modify(|flight| flight.ready = now);
-            }
-            Node::Endpoint(destination) => {
-                let flight = self.flights.remove(&packet);
-                if seen.iter().any(|observation| matches!(observation, Observation::Completed(_))) {
-                    self.complete(
-                        packet,
-                        flight.map_or_else(Vec::new, |flight| flight.hops),
-                        destination,
-                        now,
-                    );
-                }
-            }
+        if let Some(packet) = Cargo::of(&event.event, self.network).and_then(|cargo| cargo.data)
+            && let Node::Endpoint(destination) = self.node(here)
+            && let Some(flight) = self.flights.remove(&packet)
+        {
+            let completes = seen.iter().any(|observation| matches!(observation, Observation::Completed(_)));
+            self.end(flight, if completes { Fate::Completed(destination, now) } else { Fate::Uneventful });
         }
     }
 
-    fn on_crossing(&mut self, crossing: &Crossing) {
-        self.links.book(crossing, self.network);
-        let &Crossing { ref cargo, link: Wiring { id: link, name, .. }, start, end } = crossing;
-        let Some(packet) = cargo.data else { return };
-        if cargo.is_trimmed {
-            // Only the switch that trims it still has its flight.
-            if self.flights.remove(&packet).is_some() {
-                self.note_loss(packet, Root { link, reason: Reason::Congested }, start);
-            }
-            return;
+    /// Takes out the record of a packet that is `here`. At its source that begins it, unless the packet is a retry that has
+    /// outlived its message. The message's next packet is ready when this one has `left`.
+    fn take_flight(&mut self, here: LpId, packet: Transmission, left: Option<Time>) -> Option<Box<Flight>> {
+        if self.node(here) != Node::Endpoint(packet.source) {
+            return self.flights.remove(&packet);
         }
-        let Some(message) = self.open.of(packet) else { return drop(self.flights.remove(&packet)) };
-        let flight = self.flights.entry(packet).or_insert(Flight { hops: Vec::new(), ready: message.ready });
-        if name.from == Node::Endpoint(packet.source) {
-            message.ready = end;
+        let transport = &self.network.transport;
+        let (&first, message) = self.open_at(packet.source).range_mut(..=packet.sequence).next_back()?;
+        let message = Some(message).filter(|message| u64::from(packet.sequence - first) < message.packets)?;
+        let (ready, manifest) = (message.ready, message.manifest);
+        message.ready = left.unwrap_or(ready);
+        let load = (manifest.entry, transport.wire_bytes(manifest.size.0.min(transport.mtu.into()) as u32));
+        let new =
+            Flight { packet, message: first, load, ready, fate: Fate::Uneventful, hops: SmallVec::new() };
+        let Some(mut flight) = self.spare.pop() else { return Some(Box::new(new)) };
+        *flight = new;
+        Some(flight)
+    }
+
+    fn on_send(&mut self, sent: &Envelope<Event>, cargo: Cargo) {
+        let (here, arrival) = (sent.key.sender(), sent.key.time());
+        // A packet that a router sends to itself, to let its tail catch up, crosses no link.
+        if here == sent.to {
+            return cargo
+                .data
+                .and_then(|it| self.flights.get_mut(&it))
+                .map_or((), |flight| flight.ready = arrival);
+        }
+        let crossing = self.links.book(sent, &cargo, self.network);
+        // Of a trimmed packet, only the switch that trims it still has the record.
+        let Some(packet) = cargo.data else { return };
+        let Some(mut flight) = self.take_flight(here, packet, Some(crossing.end)) else { return };
+        let (link, start) = (crossing.link, crossing.start);
+        if cargo.is_trimmed {
+            return self.lose(flight, Root { link, reason: Reason::Congested }, start);
         }
         let (ready, input) = (flight.ready.min(start), flight.hops.last().map(|hop| hop.link));
-        let root = self.links.root_of_wait(crossing, ready, input, self.network);
+        let (root, blocker) = self.links.root_of_wait(&crossing, ready, input, self.network);
+        if let Some((input, blocker)) = input.zip(blocker).filter(|(input, _)| !self.lps.contains(&input.0.0))
+        {
+            self.tell(input.0, News::Blocked(input, blocker));
+        }
+        match root {
+            Some(root) if root.link == link => {
+                self.accounts
+                    .entry(root)
+                    .or_default()
+                    .note_wait((flight.load.0, cargo.bytes), [ready, start]);
+            }
+            Some(root) => self.tell(root.link.0, News::Blamed(root, Charge::Victim(link))),
+            None => {}
+        }
         flight.hops.push(Hop { link, ready, start, root });
-        let Some(root) = root else { return };
-        message.evidence.note_wait(root, start - ready);
-        let account = self.accounts.entry(root).or_default();
-        if root.link == link {
-            account.note_wait((message.manifest.entry, cargo.bytes), [ready, start]);
-        } else {
-            account.victims.insert(link);
+        flight.ready = arrival;
+        self.tell(sent.to, News::Approaching(packet, flight));
+    }
+
+    #[cold]
+    fn on_drop(&mut self, here: LpId, packet: Transmission, time: Time, site: DropSite) {
+        let Some(flight) = self.take_flight(here, packet, None) else { return };
+        let network = self.network;
+        let mut to = |lp, port| self.links.enter(here, (lp, port), network);
+        let (link, reason) = match (site, flight.hops.last()) {
+            (DropSite::Link(lp, port), _) if network.faults.is_down(lp, port, time) => {
+                (to(lp, port), Reason::Down)
+            }
+            (DropSite::Link(lp, port), _) => (to(lp, port), Reason::Corrupting),
+            (DropSite::Queue(lp, port), _) => (to(lp, port), Reason::Congested),
+            (DropSite::NoPath, Some(hop)) => (hop.link, Reason::NoPath),
+            (DropSite::NoPath, None) => return,
+        };
+        self.lose(flight, Root { link, reason }, time);
+    }
+
+    fn lose(&mut self, flight: Box<Flight>, root: Root, time: Time) {
+        self.tell(root.link.0, News::Blamed(root, Charge::Loss(flight.load, time)));
+        self.end(flight, Fate::Lost(root, time));
+    }
+
+    fn end(&mut self, mut flight: Box<Flight>, fate: Fate) {
+        flight.fate = fate;
+        self.tell(self.network.placement.endpoint_lp(flight.packet.source), News::Ended(flight));
+    }
+
+    /// Adds what a packet has met to its message's evidence.
+    fn on_end(&mut self, flight: &Flight) {
+        let Some(OpenMessage { evidence, .. }) = self.open_at(flight.packet.source).get_mut(&flight.message)
+        else {
+            return;
+        };
+        for hop in &flight.hops {
+            hop.root.inspect(|&root| evidence.note_wait(root, hop.start - hop.ready));
+        }
+        match flight.fate {
+            Fate::Uneventful => {}
+            Fate::Lost(root, time) => evidence.note_loss(root, time),
+            Fate::Completed(destination, now) => self.complete(flight, destination, now),
         }
     }
 
-    fn on_drop(&mut self, here: LpId, packet: Transmission, time: Time, site: DropSite) {
-        let (network, flight) = (self.network, self.flights.remove(&packet));
-        let mut to = |lp, port| self.links.enter(Wiring::between(here, (lp, port), network)).wiring.id;
-        let (link, reason) = match site {
-            DropSite::Link(lp, port) if network.faults.is_down(lp, port, time) => {
-                (to(lp, port), Reason::Down)
-            }
-            DropSite::Link(lp, port) => (to(lp, port), Reason::Corrupting),
-            DropSite::Queue(lp, port) => (to(lp, port), Reason::Congested),
-            DropSite::NoPath => match flight.as_ref().and_then(|flight| flight.hops.last()) {
-                Some(hop) => (hop.link, Reason::NoPath),
-                None => return,
-            },
-        };
-        self.note_loss(packet, Root { link, reason }, time);
-    }
-
-    fn note_loss(&mut self, packet: Transmission, root: Root, time: Time) {
-        let Some(OpenMessage { manifest, evidence, .. }) = self.open.of(packet) else { return };
-        let transport = &self.network.transport;
-        let bytes = transport.wire_bytes(manifest.size.0.min(transport.mtu.into()) as u32);
-        evidence.note_loss(root, time);
-        self.accounts.entry(root).or_default().note_loss((manifest.entry, bytes), time);
-    }
-
-    fn complete(&mut self, last: Transmission, hops: Vec<Hop>, destination: EndpointId, now: Time) {
-        let id = self.open.of(last).map(|message| (last.source, message.manifest.first));
-        let Some((id, message)) = id.and_then(|id| self.open.0.remove_entry(&id)) else { return };
+    fn complete(&mut self, last: &Flight, destination: EndpointId, now: Time) {
+        let Some(message) = self.open_at(last.packet.source).remove(&last.message) else { return };
         let (network, OpenMessage { manifest, packets, evidence, .. }) = (self.network, message);
         // In an idle network, its last packet would have waited only for its other packets.
         let before_last = Bytes((packets - 1) * u64::from(network.transport.largest_packet()));
         let due = manifest.created + network.injection_bandwidth.time_for(before_last);
-        let waits = hops.iter().skip(1).map(|hop| hop.start - hop.ready);
-        let delay = waits.fold(last.sent.saturating_sub(due), Time::saturating_add);
-        let (lost, root) = (evidence.lost, evidence.charge(delay, now, true, &mut self.accounts));
-        let journey = Journey { destination, manifest, hops, lost, root };
-        self.slowest.insert((Reverse(now - manifest.created), id), journey);
-        if self.slowest.len() > self.wanted {
+        let waits = last.hops.iter().skip(1).map(|hop| hop.start - hop.ready);
+        let delay = waits.fold(last.packet.sent.saturating_sub(due), Time::saturating_add);
+        let (lost, root) = (evidence.lost, self.charge(evidence, delay, now, true));
+        let rank = (Reverse(now - manifest.created), (last.packet.source, last.message));
+        if self.slowest.len() < self.wanted || self.slowest.last_key_value().is_some_and(|(&it, _)| rank < it)
+        {
+            self.slowest
+                .insert(rank, Journey { destination, manifest, hops: last.hops.to_vec(), lost, root });
+            self.keep_only_the_slowest();
+        }
+    }
+
+    fn charge(&mut self, evidence: Evidence, delay: Time, end: Time, arrived: bool) -> Option<Root> {
+        evidence.share_out(delay, end, |root, delay| {
+            self.tell(root.link.0, News::Blamed(root, Charge::Message { delay, arrived }));
+        })
+    }
+
+    fn keep_only_the_slowest(&mut self) {
+        while self.slowest.len() > self.wanted {
             self.slowest.pop_last();
         }
     }
 
+    /// Takes over from the tracer of the LPs that come next, once the run is over and all notes have been read.
+    pub fn join(mut self, next: Self) -> Self {
+        self.lps.end = next.lps.end;
+        self.nodes.extend(next.nodes);
+        self.open.extend(next.open);
+        self.links.join(next.links);
+        self.accounts.extend(next.accounts);
+        self.flights.extend(next.flights);
+        self.slowest.extend(next.slowest);
+        self.keep_only_the_slowest();
+        self
+    }
+
     /// Charges the messages that never arrived with all their time until the `end` of the run, and counts them.
     pub(super) fn close(&mut self, end: Time) -> usize {
-        let open = std::mem::take(&mut self.open.0);
+        let mut stuck = Vec::from_iter(self.flights.drain().map(|(_, flight)| flight));
+        stuck.sort_by_key(|flight| (flight.packet.source, flight.packet.sequence, flight.packet.sent));
+        stuck.iter().for_each(|flight| self.on_end(flight));
+        let open = Vec::from_iter(std::mem::take(&mut self.open).into_iter().flat_map(BTreeMap::into_values));
         let count = open.len();
-        for OpenMessage { manifest, evidence, .. } in open.into_values() {
-            evidence.charge(end.saturating_sub(manifest.created), end, false, &mut self.accounts);
+        for OpenMessage { manifest, evidence, .. } in open {
+            self.charge(evidence, end.saturating_sub(manifest.created), end, false);
         }
         count
     }

@@ -53,6 +53,27 @@ fn a_parallel_run_is_explained_as_a_sequential_one_is_and_keeps_its_result() {
 }
 
 #[test]
+fn a_replay_from_a_kept_checkpoint_explains_only_what_came_after_it() {
+    let run = example("failing-link", "--workers 2 --keep-checkpoints --checkpoint-at 5us,10us");
+    let (whole, part) = (explain(&run, ""), explain(&run, "--since 5us"));
+    assert_eq!((&whole["since_ps"], &part["since_ps"]), (&0.into(), &5_000_000.into()));
+    assert_eq!(whole["causes"][0]["link"], part["causes"][0]["link"]);
+    assert_eq!(whole["slowest"][0]["latency_ps"], part["slowest"][0]["latency_ps"]);
+    assert_eq!(try_to_explain(&run, "--since 0us").status.code(), Some(2));
+}
+
+#[test]
+fn an_explanation_is_the_same_on_any_number_of_cores() {
+    let run = example("failing-link", "--sequential");
+    let [one, several] = ["1", "5"].map(|threads| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_warpsim"));
+        command.args(["explain", "--json"]).arg(run.folder()).env("RAYON_NUM_THREADS", threads);
+        command.output().unwrap().stdout
+    });
+    assert!(one == several && !one.is_empty());
+}
+
+#[test]
 fn the_slowest_message_is_the_results_and_its_hops_add_up_to_its_latency() {
     // A packet takes 80ns to send, and a switch that `stores` it waits for all of it.
     let ethernet = "kind = 'ethernet', shared_buffer = '256KiB', pfc = true";

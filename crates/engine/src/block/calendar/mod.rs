@@ -25,7 +25,7 @@ const MOST_SEARCHED: usize = 1024;
 const MOST_CUTS: u32 = 4;
 
 /// A worker's memory for the calendar of the block in hand. It stays in the cache, where a block's own would not.
-pub(super) struct Room<E> {
+pub(crate) struct Room<E> {
     events: SparePages<E>,
     credits: SparePages<Credit>,
     sorting: Box<(Sorter, Vec<Envelope<E>>)>,
@@ -37,7 +37,7 @@ impl<E> Default for Room<E> {
     }
 }
 
-pub(super) struct Calendar<E: Copy> {
+pub(crate) struct Calendar<E: Copy> {
     /// Events before `next_bucket`, sorted, with the earliest last.
     current: Vec<Envelope<E>>,
     /// The first bucket of the ring.
@@ -59,7 +59,7 @@ pub(super) struct Calendar<E: Copy> {
 }
 
 /// What [`Calendar::take_quantum`] found.
-pub(super) enum Taken {
+pub(crate) enum Taken {
     /// All the events before this key, which are of one bucket.
     Quantum(Key),
     /// No event is due.

@@ -1,0 +1,57 @@
+//! The record of a data packet on its way, and of the message that it is part of.
+
+use smallvec::SmallVec;
+use warpsim_model::Time;
+
+use super::back_pressure::Root;
+use super::blame::Evidence;
+use super::crossing::LinkId;
+use crate::event::Manifest;
+use crate::ids::{EndpointId, EntryId};
+use crate::report::Transmission;
+
+pub struct Flight {
+    pub packet: Transmission,
+    /// The sequence number of its message's first packet.
+    pub message: u32,
+    /// Its traffic entry, and its size on the wire.
+    pub load: (EntryId, u32),
+    /// When it is through the delay of the router that it is at, or on its way to.
+    pub ready: Time,
+    pub fate: Fate,
+    pub hops: SmallVec<[Hop; 8]>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Fate {
+    /// It is on its way, or has arrived and completed no message.
+    Uneventful,
+    Completed(EndpointId, Time),
+    Lost(Root, Time),
+}
+
+#[derive(Clone, Copy)]
+pub struct Hop {
+    pub link: LinkId,
+    pub ready: Time,
+    pub start: Time,
+    pub root: Option<Root>,
+}
+
+/// A message that has begun to leave.
+pub struct OpenMessage {
+    pub manifest: Manifest,
+    pub packets: u64,
+    /// When its next packet could leave, if nothing else were in the way.
+    pub ready: Time,
+    pub evidence: Evidence,
+}
+
+/// A message that has arrived, with the hops of the packet that completed it.
+pub struct Journey {
+    pub destination: EndpointId,
+    pub manifest: Manifest,
+    pub hops: Vec<Hop>,
+    pub lost: u64,
+    pub root: Option<Root>,
+}

@@ -1,0 +1,78 @@
+//! The replay behind `warpsim explain`, in which the network's tracers are the engine's watchers.
+
+use std::path::Path;
+
+use miette::miette;
+use serde_json::Value;
+use warpsim_engine::retrace::OnProgress;
+use warpsim_engine::watching::{self, Original, Watcher};
+use warpsim_engine::worker::Checkpoint;
+use warpsim_model::kernel::Envelope;
+use warpsim_model::{LpId, Model, Time};
+use warpsim_network::Network;
+use warpsim_network::explain::{Findings, Note, Tracer};
+use warpsim_runtime::Job;
+
+use crate::failure::Failure;
+use crate::records::Stores;
+use crate::what_if;
+
+/// Replays the run that has this `result`, from a checkpoint or from zero. It finds nothing if the replay is another run.
+pub(crate) fn find_causes(
+    network: &Network,
+    result: &Value,
+    checkpoint: Option<Checkpoint>,
+    slowest: usize,
+    progress: OnProgress,
+) -> Option<Findings> {
+    let original = Original {
+        real_events: result["events"]["real"].as_u64()?,
+        end: Time(result["end_time_ps"].as_u64()?),
+        checkpoint: checkpoint.as_ref(),
+    };
+    let watcher_of = |lps| Watching(Tracer::new(network, lps, slowest));
+    let (tracers, totals) = watching::replay(network, original, watcher_of, progress)
+        .filter(|(_, totals)| result["digest"] == totals.digest.to_string())?;
+    let tracer = tracers.into_iter().map(|Watching(tracer)| tracer).reduce(Tracer::join)?;
+    Some(tracer.finish(checkpoint.map_or(Time::ZERO, |checkpoint| checkpoint.time), totals.end))
+}
+
+/// The last one up to a `time` in a run's folder.
+pub(crate) fn latest_checkpoint(out: &Path, job: &Job, time: Time) -> Result<Checkpoint, Failure> {
+    let stores = Stores::of_run(out, job, None)?;
+    let Some((commit, _)) = stores.whole_checkpoints().into_iter().rfind(|(commit, _)| commit.time() <= time)
+    else {
+        let help = "leave out --since, or run it again with --keep-checkpoints";
+        return Err(Failure::BadInput(miette!(
+            help = help,
+            "{} has no checkpoint up to {time}",
+            out.display()
+        )));
+    };
+    what_if::checkpoint_in(&Vec::from_iter(stores.files_of(commit.checkpoint)), commit.time())
+}
+
+struct Watching<'a>(Tracer<'a>);
+
+type Event = Envelope<<Network as Model>::Event>;
+
+impl Watcher<Network> for Watching<'_> {
+    type Note = Note;
+
+    #[inline]
+    fn watch(&mut self, event: Option<&Event>, sends: &[Event], seen: &[<Network as Model>::Observation]) {
+        self.0.watch(event, sends, seen);
+    }
+
+    fn read(&mut self, notes: &mut Vec<Note>) {
+        self.0.read(notes);
+    }
+
+    fn warm_up(&self) {
+        self.0.warm_up();
+    }
+
+    fn outbox(&mut self) -> &mut Vec<(LpId, Note)> {
+        &mut self.0.outbox
+    }
+}
