@@ -43,6 +43,23 @@ def test_each_scenario_has_a_folder_of_its_own_in_which_it_goes_on(design):
     assert "until_ps" not in one.result and one.result["digest"] != other.result["digest"]
 
 
+def test_a_what_if_starts_from_a_kept_checkpoint_or_warns_that_it_cannot(design):
+    design = warpsim.Scenario.load(ROOT / "examples/failing-link.toml")
+    first, changed = warpsim.run(design, keep_checkpoints=True), design.set({"faults.0.repair_at": "210us"})
+    what_if = warpsim.run(changed, start_from=first, flags=["--sequential"])
+    assert what_if.result == warpsim.run(changed, out="from-zero").result
+    assert what_if.account["events_processed"] < 0.7 * what_if.result["events"]["real"]
+    with pytest.warns(UserWarning, match="starts from zero, because `seed`"):
+        warpsim.run(design.set({"seed": 2}), start_from=first)
+
+
+def test_an_explanation_has_its_causes_and_slowest_messages_as_frames(design):
+    run = warpsim.run(warpsim.Scenario.load(ROOT / "examples/failing-link.toml"), workers=1)
+    explanation = warpsim.explain(run, slowest=5)
+    assert list(explanation["slowest"]["cause.reason"]) == ["down"] * 5
+    assert "down" in set(explanation["causes"].reason)
+
+
 def test_errors_name_the_key(design):
     for key, value in [("traffic.0.load", 7), ("router.bufer", "1KiB"), ("routing.kind", "psychic")]:
         for command in warpsim.check, warpsim.run:

@@ -1,6 +1,6 @@
 """warpsim from Python: a thin layer over the program. docs/python.md is the guide."""
 
-from .commands import Run, check, report, run, saturate, sweep
+from .commands import Run, check, explain, report, run, saturate, sweep
 from .errors import BadInput, Error, ImpossibleState
 from .scenario import Scenario
 
@@ -11,6 +11,7 @@ __all__ = [
     "Run",
     "Scenario",
     "check",
+    "explain",
     "report",
     "run",
     "saturate",

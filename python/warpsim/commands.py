@@ -67,10 +67,19 @@ def run(
     *,
     workers: int | None = None,
     until: str | None = None,
+    keep_checkpoints: bool = False,
+    start_from: StrPath | None = None,
     flags: Sequence[str] = (),
     progress: bool | None = None,
 ) -> Run:
-    """Runs a scenario, or resumes it. By default each scenario has a folder of its own, in NAME-runs."""
+    """Runs a scenario, or resumes it. By default each scenario has a folder of its own, in NAME-runs.
+
+    A what-if can `start_from` an earlier run that was told to `keep_checkpoints`, and has the result of a run from zero.
+    """
+    if keep_checkpoints:
+        flags = ["--keep-checkpoints", *flags]
+    if start_from is not None:
+        flags = [f"--from={Path(start_from)}", *flags]
     if out is None:
         digest = hashlib.sha256(scenario.path.read_bytes() + repr(scenario).encode()).hexdigest()
         out = Path(f"{scenario.path.stem}-runs", digest[:12])
@@ -138,6 +147,17 @@ def saturate(
     }
 
 
+def explain(run: StrPath, *, slowest: int | None = None, since: str | None = None) -> dict[str, Any]:
+    """Replays a finished run, and returns explanation.json. Its `causes` and `slowest`, or after an impossible state its
+    `events`, are frames."""
+    execute("explain", [*_options(slowest=slowest, since=since), "--", str(Path(run))])
+    explanation = _read(Path(run, "explanation.json"))
+    return {
+        key: pandas.json_normalize(value) if isinstance(value, list) else value
+        for key, value in explanation.items()
+    }
+
+
 def report(*studies: StrPath | pandas.DataFrame) -> Path:
     """Draws runs, sweeps or their folders on one page, and returns its path."""
     folders = [Path(one.attrs["folder"] if isinstance(one, pandas.DataFrame) else one) for one in studies]
@@ -146,8 +166,11 @@ def report(*studies: StrPath | pandas.DataFrame) -> Path:
 
 
 def _arguments(scenario: Scenario, **options: object) -> list[str]:
-    given = (f"--{name}={value}" for name, value in options.items() if value is not None)
-    return [*scenario.arguments(), "--json", *given]
+    return [*scenario.arguments(), "--json", *_options(**options)]
+
+
+def _options(**options: object) -> list[str]:
+    return [f"--{name}={value}" for name, value in options.items() if value is not None]
 
 
 def _read(file: Path) -> dict[str, Any]:
