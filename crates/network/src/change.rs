@@ -129,6 +129,7 @@ impl Change<Device> for Differences<'_> {
         // A router sends its hellos a little ahead of their time.
         if let Some(hello) = new.hello.filter(|_| faults.time < Time::MAX) {
             faults.time = faults.time.saturating_sub(hello.lead);
+            faults.reason += &format!(" (for hellos, {} earlier)", hello.lead);
         }
         let entries = self.entries.iter().enumerate().map(|(entry, &change)| match change {
             EntryChange::Whole => from(self.start_of(entry), &format!("`traffic.{entry}` differs")),

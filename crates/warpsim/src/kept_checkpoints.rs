@@ -23,13 +23,17 @@ const GROWTH: u64 = 4;
 
 /// The virtual times at which a run that is `busy` for this long takes checkpoints to keep, besides those that the wall
 /// clock calls for.
-pub(crate) fn spread_over(Time(busy): Time) -> Vec<Time> {
-    let Some(digits) = (busy / EVENLY_SPREAD).checked_ilog10() else { return Vec::new() };
-    // People read these times, so the step has two significant digits.
-    let unit = 10u64.pow(digits.saturating_sub(1));
-    let step = (busy / EVENLY_SPREAD + unit / 2) / unit * unit;
+pub(crate) fn spread_over(busy: Time) -> Vec<Time> {
+    let Some(step) = round_step(busy, EVENLY_SPREAD) else { return Vec::new() };
     let next = |&steps: &u64| steps.checked_add(if steps < EVENLY_SPREAD { 1 } else { steps / GROWTH });
     successors(Some(1), next).map_while(|steps| steps.checked_mul(step).map(Time)).collect()
+}
+
+/// The picoseconds in about one of so many `parts` of a time, if there are any. People read the times of checkpoints, so it
+/// has two significant digits.
+pub(crate) fn round_step(Time(time): Time, parts: u64) -> Option<u64> {
+    let unit = 10u64.pow((time / parts).checked_ilog10()?.saturating_sub(1));
+    Some((time / parts + unit / 2) / unit * unit)
 }
 
 /// Stores a sequential run's checkpoints, and the rows before each, as the only host of a parallel run would.

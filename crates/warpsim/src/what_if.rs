@@ -114,7 +114,7 @@ impl<'a> Parent<'a> {
             } else {
                 match self.convert(commit, ids, &*converter) {
                     Ok(files) => return Ok((Some((commit.clone(), files)), why_not)),
-                    Err(why) => format!("by {place}, at {time}, {why}"),
+                    Err(why) => format!("by {time} ({place}), {why}"),
                 }
             });
         }

@@ -137,7 +137,7 @@ impl Beginning {
         let (runs, times): (Vec<_>, Vec<_>) = family.par_iter().filter_map(with_trunk).unzip();
 
         let (Common::Until(last) | Common::UntilTheEnd(last)) = longest;
-        let step = last.0.div_ceil(STEPS);
+        let step = kept_checkpoints::round_step(last, STEPS)?;
         let mut cuts = BTreeSet::new();
         for time in times {
             match time {
