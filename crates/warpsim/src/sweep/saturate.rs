@@ -2,8 +2,10 @@
 //!
 //! The loads that were carried are left as a sweep, so that `warpsim report` draws their latencies.
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::thread;
 
 use clap::Args;
 use miette::miette;
@@ -27,6 +29,8 @@ const PRECISION: (f64, f64) = (0.01, 0.05);
 const LEAST_LOAD: f64 = 0.001;
 /// A bisection tries few light loads, so these shares of the highest that was carried fill in the curve.
 const LIGHT_LOADS: [f64; 3] = [0.25, 0.5, 0.75];
+/// So many loads are run side by side at most, which are those of three steps.
+const MOST_ABREAST: usize = 7;
 
 #[derive(Args)]
 pub(crate) struct Flags {
@@ -37,7 +41,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 
-    /// The most worker processes that a run may have [default: one for each core]
+    /// Worker processes of all runs together [default: one for each core]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroUsize>,
 
@@ -75,25 +79,68 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let mut search = Search { stream, scheduler, plan, tried: Vec::new(), json: *json };
 
     let (mut low, mut high) = (0.0, 1.0);
-    while high - low > PRECISION.0.min(PRECISION.1 * high) && high > 2.0 * LEAST_LOAD {
-        let middle = rounded((low + high) / 2.0);
+    while let Some(middle) = next_load(low, high) {
+        search.run_ahead(&loads_to_come(low, high))?;
         *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
     }
-    for load in LIGHT_LOADS.map(|share| rounded(share * low)).into_iter().filter(|&load| load >= LEAST_LOAD) {
+    let light = LIGHT_LOADS.map(|share| rounded(share * low)).into_iter().filter(|&load| load >= LEAST_LOAD);
+    let light = Vec::from_iter(light);
+    for (place, &load) in light.iter().enumerate() {
+        search.run_ahead(&light[place..])?;
         search.is_saturated(load)?;
     }
     search.conclude(low, high)
 }
 
+/// The load to try between two bounds, unless they are close enough.
+fn next_load(low: f64, high: f64) -> Option<f64> {
+    (high - low > PRECISION.0.min(PRECISION.1 * high) && high > 2.0 * LEAST_LOAD)
+        .then(|| rounded((low + high) / 2.0))
+}
+
+/// Every load that the next few steps may try, in the order of the steps.
+fn loads_to_come(low: f64, high: f64) -> Vec<f64> {
+    let (mut bounds, mut loads) = (VecDeque::from([(low, high)]), Vec::new());
+    while let Some((low, high)) = bounds.pop_front().filter(|_| loads.len() < MOST_ABREAST) {
+        if let Some(middle) = next_load(low, high) {
+            bounds.extend([(low, middle), (middle, high)]);
+            loads.push(middle);
+        }
+    }
+    loads
+}
+
 impl Search<'_> {
+    /// If the first of these `loads` is yet to be run, runs it beside as many of the others as fit in the cores that it
+    /// can't use. That only fills their folders: the search takes the same steps on any machine.
+    fn run_ahead(&self, loads: &[f64]) -> Result<(), Failure> {
+        let first = self.stream.at(loads[0])?;
+        let (each, all) = (self.resources_of(&first), self.scheduler.all);
+        let room = (all.cores / each.cores).min((all.memory.0 / each.memory.0) as usize);
+        if room < 2 || Probe::is_in(&self.plan.path(&first)) {
+            return Ok(());
+        }
+        let points = loads.iter().take(room).map(|&load| Ok((load, self.stream.at(load)?)));
+        let points = points.collect::<Result<Vec<_>, Failure>>()?;
+        thread::scope(|scope| {
+            for (load, point) in &points {
+                // A run that fails is tried again if the search comes to it, and is reported then.
+                scope.spawn(|| _ = self.stream.probe(*load, point, &self.plan.path(point), each));
+            }
+        });
+        Ok(())
+    }
+
+    fn resources_of(&self, point: &Point) -> Resources {
+        self.scheduler.fit(point.lps, point.footprint, 1, &[]).expect("a lone run always fits")
+    }
+
     fn is_saturated(&mut self, load: f64) -> Result<bool, Failure> {
         if let Some((probe, _)) = self.tried.iter().find(|(probe, _)| probe.load == load) {
             return Ok(probe.saturated);
         }
         let point = self.stream.at(load)?;
-        let resources =
-            self.scheduler.fit(point.lps, point.footprint, 1, &[]).expect("a lone run always fits");
-        let probe = self.stream.probe(load, &point, &self.plan.path(&point), resources)?;
+        let probe = self.stream.probe(load, &point, &self.plan.path(&point), self.resources_of(&point))?;
         print(&if self.json {
             json!({ "type": "probe", "probe": probe }).to_string()
         } else {

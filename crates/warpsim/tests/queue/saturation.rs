@@ -44,6 +44,18 @@ fn a_fifo_switch_saturates_at_its_head_of_line_limit_and_overloads_are_cut_short
 }
 
 #[test]
+fn spare_cores_run_loads_ahead_and_change_no_answer() {
+    let [alone, ahead] = [1, 7].map(|workers| {
+        let workdir = Workdir::new();
+        let flags = format!("--messages 100 --workers {workers}");
+        assert_eq!(workdir.start("saturate", &flags).finish().0, Some(0));
+        (workdir.read("out/saturation.json"), workdir.path("out/runs").read_dir().unwrap().count())
+    });
+    assert_eq!(alone.0, ahead.0);
+    assert!(alone.1 < ahead.1);
+}
+
+#[test]
 fn under_minimal_routing_a_dragonflys_group_shares_one_link() {
     let small = "--set topology.groups=9 --set topology.global_links_per_router=1";
     assert_limit("dragonfly", &format!("{small} --set routing.kind=minimal --messages 400"), 1.0 / 32.0);
