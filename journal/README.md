@@ -77,6 +77,7 @@ Some things that the entries take for granted:
 - [A window for each run](measuring.md): steady states, warnings that name the cause, and partial results.
 - [Finding a network's limit](saturation.md): the growth of a backlog decides, so overloaded runs can stop early.
 - [Finding the root of a delay](explain.md): a replay follows back-pressure to its source.
+- [What-ifs](what-if.md): a checkpoint of one scenario is converted into that of another.
 - [The report](report.md): a million links on one page that opens offline.
 - [Documents that can't go stale](documents.md): the tests type the guides' commands, and compare what they print.
 

@@ -121,8 +121,10 @@ def test_the_notebook_runs(design):
     assert names["limit"]["load"] == pytest.approx(0.59, abs=0.02)
 
 
-def test_the_guides_examples_run(design):
-    guide = (ROOT / "docs/python.md").read_text().replace("examples/dragonfly.toml", str(design.path))
+@pytest.mark.parametrize("page", ["python.md", "what-if.md"])
+def test_the_guides_examples_run(design, page):
+    shutil.copytree(ROOT / "examples", "examples", ignore=shutil.ignore_patterns("target"))
+    guide = (ROOT / "docs" / page).read_text().replace("examples/dragonfly.toml", str(design.path))
     blocks = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
     assert blocks
     exec("\n".join(blocks), {})

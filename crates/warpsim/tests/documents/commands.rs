@@ -25,6 +25,7 @@ const GUIDES: &[&str] = &[
     "docs/report.md",
     "docs/saturation.md",
     "docs/sweeps.md",
+    "docs/what-if.md",
 ];
 
 fn warpsim(arguments: &[&str]) -> Output {
