@@ -4,11 +4,12 @@
 //! reach back past it.
 
 use serde_json::{Value, json};
+use warpsim_model::Time;
 
 use crate::dice::Dice;
 use crate::execution::{assert_same_files, parallel_flags};
 use crate::generator::{Scenario, merge, remove_nulls};
-use crate::trial::Trial;
+use crate::trial::{Run, Trial};
 
 /// Changes a scenario's keys, so that they seem to act from about a time in picoseconds.
 type Change = fn(&mut Dice, &mut Value, u64, &Scenario);
@@ -31,8 +32,8 @@ pub const CHANGES: &[(&str, Change)] = &[
 /// Returns what was changed, and where the what-if started.
 pub fn compare(trial: &Trial) -> String {
     let dice = &mut Dice::new(trial.seed, "what-if");
-    let end = trial.run("sequential", "--sequential").busy_until().max(10);
-    let cuts = Vec::from_iter((0..dice.number(1..=6)).map(|_| dice.number(1..=end)));
+    let original = trial.run("sequential", "--sequential");
+    let (end, cuts) = (original.busy_until().max(10), checkpoint_times(dice, trial, &original));
     let changes = Vec::from_iter((0..dice.pick(&[1, 1, 1, 2])).map(|_| dice.pick(CHANGES)));
     // Either scenario may be the one that lacks the change, or both may have one of a kind.
     let unchanged = dice.pick(&["old", "old", "new", "neither"]);
@@ -82,6 +83,19 @@ pub fn compare(trial: &Trial) -> String {
     assert!(!tells_its_start || time_in("resumed") == time_in("branched"), "it started elsewhere");
     let change = if let [(name, _)] = changes[..] { name } else { "two things" };
     format!("{change} {}", if time_in("branched") > 0 { "from a checkpoint" } else { "from zero" })
+}
+
+/// Most are in the course of the traffic. Some are at the very time of a hello, and some after the run's end, which only
+/// a scenario with more traffic reaches.
+fn checkpoint_times(dice: &mut Dice, trial: &Trial, original: &Run) -> Vec<u64> {
+    let last_event = original.json("result.json").and_then(|result| result["end_time_ps"].as_u64());
+    let period = match trial.scenario.keys["hello"]["every"].as_str() {
+        Some(every) if dice.chance(0.6) => every.parse::<Time>().unwrap().0,
+        _ => 1,
+    };
+    let after = last_event.filter(|_| dice.chance(0.15)).unwrap_or(0);
+    let time = |dice: &mut Dice| after + dice.number(1..=original.busy_until().max(10));
+    (0..dice.number(1..=6)).map(|_| time(dice).next_multiple_of(period)).collect()
 }
 
 fn any_flags(dice: &mut Dice, store: &str) -> String {
