@@ -32,12 +32,30 @@ With that mended, all pass but seed 3219, whose own run is too long to have been
 **What it costs other runs.** No digest changed. Under Cachegrind, sequential runs took 0.35% more instructions on `corvane-1k` (10.653 to 10.690 billion) and 1.0% fewer on `examples/ethernet.toml`.
 Parallel runs were not counted.
 
-**A miss.** The aim was at most three times the run's own time on the main job. The replay is on one core, and follows every packet. On a loaded machine, in one run each:
+## On all cores
 
-| | the run | `explain` |
-| --- | --- | --- |
-| `corvane-1k`, 9 million events | 2.1 s, sequential | 4.1 s |
-| `corvane-19k`, 150 million events | 6.3 s on 8 workers (11.5 s of user time) | 160 s (145 s of user time), in 170 MB |
+The aim was at most three times the run's own time on the main job. The first replay was on one core, and took 160 s for `corvane-19k`, so the main job would have taken over half an hour.
 
-The main job has 14 times as many events again, so it would take over half an hour; it was not tried. To meet the aim, the tracer's state would have to live in the LPs, with a root riding on each
-credit and resume, so that the parallel engine could run it from a checkpoint.
+| option | why it was, or was not, chosen |
+| --- | --- |
+| Trace the stretches between checkpoints side by side | Every event still costs a microsecond, ten times what it does in the run, and a message that spans two stretches is lost to both. Not built. |
+| Keep the tracer's state in the LPs, and use the run's own engine | Every packet and credit would have to carry more, in a second model beside the first. Not built. |
+| Give each part of the network a tracer, in a small engine that never speculates | Chosen. A packet's record travels with it and then back to its source, and blame is sent to the link that earns it. |
+
+A tracer hears what blocks the far end of a link up to one lookahead late, but never later than the credit that makes it ask. The planted cases score just as they did above. The parts depend on the layout alone, so
+the explanation is the same on any number of cores.
+
+One run each, on 22 cores that other work was using too:
+
+| | the run | `explain` | ratio |
+| --- | --- | --- | --- |
+| `corvane-19k`, processor time | 16 s | 56 s | 3.4 |
+| the main job, processor time | 200 s | 877 s | 4.4 |
+| the main job, wall time | 24.8 s | 95.6 s | 3.9 |
+| the main job with `--keep-checkpoints` and its fault at 190 µs, and `--since 180us`, processor time | 203 s | 97 s | 0.5 |
+
+**So the aim is still missed.** Fetching a part's state at the start of its turn, and using records again, cut `corvane-19k` from 71 s to 55. Mending a stalled read that had a tenth of the samples only moved them elsewhere.
+What is left is spread evenly over cache misses, and about half of it is the replay itself, which has none of the main engine's lanes. A second aim was no more than the run's time with kept checkpoints. That holds only if the user
+names a late stretch with `--since`. Nothing in a result says when the trouble began, so the stretch is not chosen for them. The replay that leads to an impossible state is still on one core.
+
+**Perfetto.** The trace of the guide's example was opened in Perfetto's own interface (version 52) in Chromium. It had all 122 slices, and reported no errors of import.
