@@ -91,7 +91,9 @@ impl<'a> Beginnings<'a> {
             if let Some(&beginning) = waiting.front() {
                 let (point, folder) = (&self.plan.points[beginning.trunk], &beginning.folder);
                 let taken = Vec::from_iter(running.iter().map(|(run, _)| run.resources));
-                if let Some(resources) = scheduler.fit(point.lps, point.footprint, waiting.len(), &taken) {
+                if let Some(resources) =
+                    scheduler.fit(point.useful_workers, point.footprint, waiting.len(), &taken)
+                {
                     waiting.pop_front();
                     match status::claim(folder).while_(format_args!("writing in {}", folder.display()))? {
                         None => waiting.push_back(beginning),

@@ -129,8 +129,12 @@ impl Sweep<'_> {
         while let Some(&index) = self.waiting.front() {
             let (point, taken) =
                 (&self.plan.points[index], self.running.iter().map(|(run, _)| run.resources));
-            let resources =
-                self.scheduler.fit(point.lps, point.footprint, self.waiting.len(), &Vec::from_iter(taken));
+            let resources = self.scheduler.fit(
+                point.useful_workers,
+                point.footprint,
+                self.waiting.len(),
+                &Vec::from_iter(taken),
+            );
             let Some(resources) = resources else { break };
             self.waiting.pop_front();
             let folder = self.plan.path(point);

@@ -7,6 +7,7 @@ use warpsim_engine::count_lps;
 use warpsim_model::Bytes;
 use warpsim_runtime::Job;
 
+use super::scheduler::useful_workers;
 use crate::display;
 use crate::failure::Failure;
 use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
@@ -27,6 +28,7 @@ pub(super) struct Point {
     pub source: Source,
     pub job: Job,
     pub lps: usize,
+    pub useful_workers: usize,
     pub footprint: Bytes,
     pub ignored: Vec<IgnoredKey>,
     pub warnings: Vec<Finding>,
@@ -53,9 +55,12 @@ impl Point {
         let mut name = Vec::from_iter(words.filter(|word| !word.is_empty())).join("_");
         name.truncate(LONGEST_NAME);
         let name = format!("{}-{}", name.trim_start_matches('.'), short_hash(&scenario.job));
+        let layout = scenario.simulation.layout();
+        let lps = count_lps(&layout) as usize;
         Ok(Self {
             folder: [RUNS, &name].iter().collect(),
-            lps: count_lps(&scenario.simulation.layout()) as usize,
+            lps,
+            useful_workers: useful_workers(lps, layout.len()),
             footprint: scenario.footprint(),
             warnings: scenario.warnings(),
             effective: BuildHasherDefault::<DefaultHasher>::new().hash_one(scenario.effective_settings()),

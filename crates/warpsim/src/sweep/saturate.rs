@@ -132,7 +132,7 @@ impl Search<'_> {
     }
 
     fn resources_of(&self, point: &Point) -> Resources {
-        self.scheduler.fit(point.lps, point.footprint, 1, &[]).expect("a lone run always fits")
+        self.scheduler.fit(point.useful_workers, point.footprint, 1, &[]).expect("a lone run always fits")
     }
 
     fn is_saturated(&mut self, load: f64) -> Result<bool, Failure> {

@@ -30,7 +30,7 @@ impl Scheduler {
     /// The resources for a run, if enough are left beside those `running`. `waiting` counts it too.
     pub fn fit(
         &self,
-        lps: usize,
+        useful_workers: usize,
         footprint: Bytes,
         waiting: usize,
         running: &[Resources],
@@ -44,11 +44,16 @@ impl Scheduler {
             .div_ceil(self.tasks)
             .min((self.all.memory.0 / need(1).0) as usize)
             .max(1);
-        let fair = (self.all.cores / abreast).min(lps / LPS_FOR_A_WORKER).min(free_cores).max(1);
+        let fair = (self.all.cores / abreast).min(useful_workers).min(free_cores).max(1);
         let cores = self.workers_per_run.unwrap_or(fair);
         let fits = cores <= free_cores && need(cores).0 <= free_memory;
         (fits || running.is_empty()).then(|| Resources { cores, memory: need(cores) })
     }
+}
+
+/// How many workers a model of so many LPs can keep busy. Each needs one of its `segments` at least.
+pub(super) fn useful_workers(lps: usize, segments: usize) -> usize {
+    segments.min(lps / LPS_FOR_A_WORKER)
 }
 
 /// The machine's cores, or a job's if those are fewer.
@@ -85,8 +90,12 @@ mod tests {
         };
         let mut running = Vec::new();
         while running.len() < runs
-            && let Some(resources) =
-                scheduler.fit(lps, Bytes(gibibytes << 30), runs - running.len(), &running)
+            && let Some(resources) = scheduler.fit(
+                useful_workers(lps, lps),
+                Bytes(gibibytes << 30),
+                runs - running.len(),
+                &running,
+            )
         {
             running.push(resources);
         }
@@ -102,6 +111,7 @@ mod tests {
     #[test]
     fn a_small_run_gets_no_more_workers_than_it_can_use() {
         assert_eq!(first_wave(2, 1000, 0), [3; 2]);
+        assert_eq!(useful_workers(5001, 1), 1);
     }
 
     #[test]
