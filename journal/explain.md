@@ -56,6 +56,6 @@ One run each, on 22 cores that other work was using too:
 
 **So the aim is still missed.** Fetching a part's state at the start of its turn, and using records again, cut `corvane-19k` from 71 s to 55. Mending a stalled read that had a tenth of the samples only moved them elsewhere.
 What is left is spread evenly over cache misses, and about half of it is the replay itself, which has none of the main engine's lanes. A second aim was no more than the run's time with kept checkpoints. That holds only if the user
-names a late stretch with `--since`. Nothing in a result says when the trouble began, so the stretch is not chosen for them. The replay that leads to an impossible state is still on one core.
+names a late stretch with `--since`. A wrong guess at the stretch would hide the cause, so it is not chosen for them. The replay that leads to an impossible state is still on one core.
 
 **Perfetto.** The trace of the guide's example was opened in Perfetto's own interface (version 52) in Chromium. It had all 122 slices, and reported no errors of import.

@@ -30,6 +30,10 @@ so wall times say little. The build was optimised, without link-time optimisatio
 The goal was 0.02, within a minute for 5,000 endpoints. Every answer is within 0.005. The dragonfly should take well under a minute on 8 free cores, but that was not
 measured. A single switch is one LP, so more cores can't help it, and it misses the minute.
 
+**Measured again,** on 22 cores that other work was using too. The dragonfly took 13 s under minimal routing (0.0138), and 15 s under Valiant (0.488; with
+acknowledgements 0.458, where a long overloaded run accepts 0.450). The 5,000-port switch took 74 s. So cores that one run can't use now try the seven loads that the next three steps may
+need, and the bisection reads its answers from their folders. That took the switch to 37 s, for 1.6 times the processor time.
+
 **Half as many messages** (`--messages 200`) halves the cost: 52, 38 and 53 core-seconds for the last three rows, with 19 and 17 s of wall time for the dragonfly.
 But Valiant then comes out at 0.472, which is 0.019 too low. So the default is 400.
 

@@ -51,7 +51,7 @@ Diagnostics no longer print random numbers.
 | a checkpoint after the new run's end is used | 4 of 1,100 |
 | the quarters of the measuring window are ignored | 3 of 1,100 |
 
-The last three went unseen in 550 seeds, until checkpoints were also aimed at the times of hellos and past the end of a run. So the quarter of the seeds that run by default is a smoke test, and a change to `change.rs` deserves a few thousand.
+The last three went unseen in 550 seeds. They were found with twice as many, and with checkpoints that are also aimed at the times of hellos and past the end of a run. So the quarter of the seeds that run by default is a smoke test, and a change to `change.rs` deserves a few thousand.
 
 ## Sweeps
 
