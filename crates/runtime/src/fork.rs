@@ -2,7 +2,8 @@
 //!
 //! The host starts one copy of the program, the *template*. That builds the model and the shared heap, forks
 //! the workers, hands the host a socket to each, and exits. So all workers have the same addresses and share
-//! one copy of the model. The host adopts them, and they die with it.
+//! one copy of the model. The host adopts them, and they die with it. Where workers outnumber the seats, the template
+//! has a helper fork each seat's [crew](crate::crew), since 800 forks in a row take half a second.
 #![allow(unsafe_code)]
 
 use std::io::{self, IoSlice, IoSliceMut};
@@ -23,6 +24,7 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::control::{self, WorkerConfig};
+use crate::crew;
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits};
 
@@ -113,7 +115,8 @@ pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProc
         return Err(io::Error::other(format!("the process that forks them ended ({status}){why}")));
     }
     let too_many = || io::Error::other("it has too many files open. Raise `ulimit -n`, or use fewer workers");
-    workers.into_iter().map(|(worker, socket)| Ok((worker, socket.ok_or_else(too_many)?))).collect()
+    workers.sort_by_key(|&(number, ..)| number);
+    workers.into_iter().map(|(_, worker, socket)| Ok((worker, socket.ok_or_else(too_many)?))).collect()
 }
 
 /// Starts the template, with a socket as its standard input.
@@ -143,58 +146,100 @@ fn kill_if_stuck(template: Pid, is_done: &mpsc::Receiver<()>, was_blocked: &Atom
     }
 }
 
-/// The next worker that the template has forked, unless it has ended. The socket to the worker is missing if this
+/// The next worker that the template has forked, with its number, unless it has ended. The socket to the worker is missing if this
 /// process can open no more files.
-fn receive_worker(template: &UnixStream) -> io::Result<Option<(WorkerProcess, Option<UnixStream>)>> {
-    let (mut pid, mut room) = ([0; 4], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
+fn receive_worker(template: &UnixStream) -> io::Result<Option<(u32, WorkerProcess, Option<UnixStream>)>> {
+    let (mut pid, mut number, mut room) = ([0; 4], [0; 4], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
     let mut ancillary = RecvAncillaryBuffer::new(&mut room);
     rustix::io::retry_on_intr(|| {
-        net::recvmsg(template, &mut [IoSliceMut::new(&mut pid)], &mut ancillary, RecvFlags::CMSG_CLOEXEC)
+        net::recvmsg(
+            template,
+            &mut [IoSliceMut::new(&mut pid), IoSliceMut::new(&mut number)],
+            &mut ancillary,
+            RecvFlags::CMSG_CLOEXEC,
+        )
     })?;
     let socket = ancillary.drain().find_map(|message| match message {
         RecvAncillaryMessage::ScmRights(mut sockets) => sockets.next(),
         _ => None,
     });
     let worker = Pid::from_raw(i32::from_le_bytes(pid)).map(|pid| WorkerProcess { pid, status: None });
-    Ok(worker.map(|worker| (worker, socket.map(UnixStream::from))))
+    Ok(worker.map(|worker| (u32::from_le_bytes(number), worker, socket.map(UnixStream::from))))
 }
 
-/// For the template: forks this many workers. In each of them it returns its number and its socket to the host,
-/// and in the template nothing.
-pub(crate) fn fork_workers(host: UnixStream, workers: usize) -> io::Result<Option<(usize, UnixStream)>> {
+/// For the template: forks the workers of this many seats. In each of them it returns its number and its socket to the
+/// host, and in the template nothing.
+pub(crate) fn fork_workers(
+    host: UnixStream,
+    seats: usize,
+    workers: usize,
+) -> io::Result<Option<(usize, UnixStream)>> {
     if !threads::is_alone() {
         signal_hook::low_level::exit(THREADS_STATUS.into());
     }
-    for me in 0..workers {
-        let (ours, theirs) = UnixStream::pair()?;
-        // SAFETY: the process has no other thread, as was checked above.
-        match unsafe { libc::fork() } {
-            -1 => return Err(io::Error::last_os_error()),
-            0 => {
-                // The host must see the end of the template's socket if the template dies.
-                rustix::stdio::dup2_stdin(&ours)?;
-                return Ok(Some((me, ours)));
-            }
-            pid => send_worker(&host, pid, &theirs)?,
+    if workers == seats {
+        return fork_each(&host, 0..workers);
+    }
+    let template = std::process::id();
+    for seat in 0..seats {
+        if fork()?.is_none() {
+            die_with(template)?;
+            return match fork_each(&host, crew::members(seat, seats, workers))? {
+                None => signal_hook::low_level::exit(0),
+                worker => Ok(worker),
+            };
+        }
+    }
+    for _ in 0..seats {
+        // A helper that is stopped would hold the start up for ever. It dies with the template.
+        let helper = rustix::io::retry_on_intr(|| process::wait(WaitOptions::UNTRACED))?;
+        if helper.is_none_or(|(_, status)| status.exit_status() != Some(0)) {
+            return Err(io::Error::other("a process that forks workers has failed"));
         }
     }
     Ok(None)
 }
 
-fn send_worker(host: &UnixStream, pid: i32, socket: &UnixStream) -> io::Result<()> {
+fn fork_each(
+    host: &UnixStream,
+    numbers: impl Iterator<Item = usize>,
+) -> io::Result<Option<(usize, UnixStream)>> {
+    for number in numbers {
+        let (ours, theirs) = UnixStream::pair()?;
+        let Some(pid) = fork()? else {
+            // The host must see the end of the template's socket if the template dies.
+            rustix::stdio::dup2_stdin(&ours)?;
+            return Ok(Some((number, ours)));
+        };
+        send_worker(host, number, pid, &theirs)?;
+    }
+    Ok(None)
+}
+
+/// Returns the child's id in the parent, and nothing in the child.
+fn fork() -> io::Result<Option<Pid>> {
+    // SAFETY: the process has no other thread, as `fork_workers` has checked.
+    match unsafe { libc::fork() } {
+        -1 => Err(io::Error::last_os_error()),
+        pid => Ok(Pid::from_raw(pid)),
+    }
+}
+
+fn send_worker(host: &UnixStream, number: usize, pid: Pid, socket: &UnixStream) -> io::Result<()> {
     let (sockets, mut room) = ([socket.as_fd()], [MaybeUninit::uninit(); ROOM_FOR_ONE_SOCKET]);
-    let (mut ancillary, pid) = (SendAncillaryBuffer::new(&mut room), pid.to_le_bytes());
+    let mut ancillary = SendAncillaryBuffer::new(&mut room);
+    let message = [pid.as_raw_nonzero().get().to_le_bytes(), (number as u32).to_le_bytes()];
     ancillary.push(SendAncillaryMessage::ScmRights(&sockets));
     rustix::io::retry_on_intr(|| {
-        net::sendmsg(host, &[IoSlice::new(&pid)], &mut ancillary, SendFlags::empty())
+        net::sendmsg(host, &[IoSlice::new(message.as_flattened())], &mut ancillary, SendFlags::empty())
     })?;
     Ok(())
 }
 
-/// Ties this process's life to that of its parent, which must be the process `host`.
-pub(crate) fn die_with(host: u32) -> io::Result<()> {
+/// Ties this process's life to that of its parent, which must be the process `parent`.
+pub(crate) fn die_with(parent: u32) -> io::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    match std::os::unix::process::parent_id() == host {
+    match std::os::unix::process::parent_id() == parent {
         true => Ok(()),
         false => Err(io::Error::other("its host is gone")),
     }

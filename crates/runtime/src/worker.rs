@@ -72,7 +72,9 @@ impl Template {
         let seats_made =
             heap.leak(seats, || Vec::from_iter((0..seats).map(|_| SpinMutex::<_>::new(None))))?;
         let (inherited, forked) = (Usage::private_bytes(), Instant::now());
-        let Some((number, host)) = fork::fork_workers(self.host, config.workers)? else { return Ok(()) };
+        let Some((number, host)) = fork::fork_workers(self.host, seats, config.workers)? else {
+            return Ok(());
+        };
 
         let me = number % seats;
         // The host sends this once it has adopted the worker.
