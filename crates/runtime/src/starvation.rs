@@ -10,7 +10,8 @@ use crate::shared::Region;
 
 /// The period is not a round number, so that samples do not fall in step with the period of a CPU quota.
 const SAMPLE_EVERY: Duration = Duration::from_micros(9700);
-/// If a sample comes later than this, the whole host was stopped, and all workers count as having wanted to run.
+/// If a sample comes later than this, the whole host may have been stopped, and one worker at least counts as having
+/// wanted to run. To count all would blame a host whose workers mostly wait for one core that was late.
 const LATE: Duration = Duration::from_millis(20);
 /// Samples are added up over windows of this length.
 const WINDOW: Duration = Duration::from_millis(200);
@@ -82,8 +83,8 @@ pub(crate) fn monitor(region: &Region, pids: &[u32], is_over: impl Fn() -> bool,
         std::thread::sleep(SAMPLE_EVERY);
         let before = std::mem::replace(&mut last, Instant::now());
         let span = last - before;
-        let awake =
-            (0..pids.len()).filter(|&worker| span > LATE || !region.futex(worker).is_asleep()).count();
+        let awake = (0..region.workers()).filter(|&seat| !region.futex(seat).is_asleep()).count();
+        let awake = awake.max((span > LATE).into());
         window.span += span;
         window.held += span * awake.min(1) as u32;
         window.wanted += span * awake as u32;
