@@ -110,7 +110,7 @@ impl WorkerPool {
         let grid = plan.grid();
         let region = Region::create(seats, grid.channels(plan.rank))?;
         let machine_cores = thread::available_parallelism().map_or(usize::MAX, usize::from);
-        let cores = CorePolicy::new(&plan, workers_on_machine, machine_cores);
+        let cores = CorePolicy::new(&plan, options.tuning.compresses, workers_on_machine, machine_cores);
         let (start, host_pid) = (checkpoint.as_ref().map_or(Time::ZERO, |cut| cut.time), std::process::id());
         let config = WorkerConfig {
             job,

@@ -22,6 +22,8 @@ use crate::shared::{Region, Sleep};
 /// stalled; in a cluster, that they are waiting for the network, which needs the cores.
 const SPIN_ALONE: Duration = Duration::from_millis(5);
 const SPIN_IN_A_CLUSTER: Duration = Duration::from_micros(100);
+/// A slow network's waits outlast any spin, which would only take a fifth more of the processors that VMs compete for.
+const SPIN_ON_A_SLOW_NETWORK: Duration = STEAL_AFTER;
 /// While a few workers are crowded, the rest soon sleep, to leave them cores to move to.
 const SPIN_WHILE_CROWDED: Duration = Duration::from_micros(200);
 /// After this long, a spinning worker offers its core to other threads between looks.
@@ -50,8 +52,12 @@ pub(crate) struct CorePolicy {
 
 impl CorePolicy {
     /// For a machine with this many `cores`, which run this many workers of this host and others.
-    pub fn new(plan: &HostPlan, workers_on_machine: usize, cores: usize) -> Self {
-        let spin = if plan.has_peers() { SPIN_IN_A_CLUSTER } else { SPIN_ALONE };
+    pub fn new(plan: &HostPlan, is_network_slow: bool, workers_on_machine: usize, cores: usize) -> Self {
+        let spin = match plan.has_peers() {
+            false => SPIN_ALONE,
+            true if is_network_slow => SPIN_ON_A_SLOW_NETWORK,
+            true => SPIN_IN_A_CLUSTER,
+        };
         let is_alone = !plan.has_peers();
         match workers_on_machine > cores {
             true => Self {
