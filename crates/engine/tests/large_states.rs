@@ -1,7 +1,7 @@
-//! Saving states must not slow a run down by much, however large they grow.
+//! The cost of saving states must stay in proportion to the events that are run, however large states grow.
 
+use std::cell::Cell;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize, Serializer};
@@ -17,11 +17,14 @@ const ARRIVALS: usize = 10_000;
 const SAVING: u64 = 10;
 const ROUND: u64 = 10_000;
 
-static NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+thread_local! {
+    static NANOSECONDS: Cell<u64> = const { Cell::new(0) };
+    static ITEMS_SAVED: Cell<u64> = const { Cell::new(0) };
+}
 
 fn clock() -> Instant {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    *START + Duration::from_nanos(NANOSECONDS.load(Relaxed))
+    *START + Duration::from_nanos(NANOSECONDS.get())
 }
 
 /// Two queues that only ever grow.
@@ -32,7 +35,8 @@ struct Queue(Vec<u64>);
 
 impl Serialize for Queue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        NANOSECONDS.fetch_add(SAVING * self.0.len() as u64, Relaxed);
+        NANOSECONDS.set(NANOSECONDS.get() + SAVING * self.0.len() as u64);
+        ITEMS_SAVED.set(ITEMS_SAVED.get() + self.0.len() as u64);
         self.0.serialize(serializer)
     }
 }
@@ -72,21 +76,37 @@ impl Model for Overload {
 
 /// How long a run takes by the made-up clock, if workers wait for nine tenths of it, as they do for each other's saving.
 fn time_of(optimism: Optimism) -> Duration {
+    with_worker(optimism, |worker| {
+        worker.set_clock(clock);
+        let start = clock();
+        loop {
+            let before = clock();
+            match worker.step(&mut NoPeers, false).unwrap() {
+                Step::Outcome(_) => return clock() - start,
+                Step::Closed(_) => NANOSECONDS.set(NANOSECONDS.get() + ROUND),
+                _ => {}
+            }
+            worker.note_wait((clock() - before).mul_f64(0.9));
+        }
+    })
+}
+
+fn with_worker<T>(optimism: Optimism, run: impl FnOnce(&mut Worker<Overload>) -> T) -> T {
     let plan = Partition::new(&Overload.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
     let options = Options { optimism, ..Options::default() };
     let pool = Pool::new(&Overload.layout(), &plan, Grid::new(1), &options, Time::ZERO);
-    let mut worker = Worker::new(&Overload, &pool, 0, None);
-    worker.set_clock(clock);
-    let start = clock();
-    loop {
-        let before = clock();
-        match worker.step(&mut NoPeers, false).unwrap() {
-            Step::Outcome(_) => return clock() - start,
-            Step::Closed(_) => _ = NANOSECONDS.fetch_add(ROUND, Relaxed),
-            _ => {}
+    run(&mut Worker::new(&Overload, &pool, 0, None))
+}
+
+#[test]
+fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare() {
+    let saved_per_event = with_worker(Optimism::Auto, |worker| {
+        while !matches!(worker.step(&mut NoPeers, false).unwrap(), Step::Outcome(_)) {
+            worker.note_wait(Duration::from_millis(1));
         }
-        worker.note_wait((clock() - before).mul_f64(0.9));
-    }
+        ITEMS_SAVED.get() / worker.activity().processed
+    });
+    assert!(saved_per_event < 10, "{saved_per_event} items were saved for each event");
 }
 
 #[test]

@@ -56,7 +56,7 @@ use warpsim_model::{Impossible, LpId, Model, Output, Time};
 use crate::execution::Process;
 use crate::panics::hook;
 use crate::round::activity::Activity;
-use crate::round::options::Options;
+use crate::round::options::{Optimism, Options};
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::setup::Setup;
 use crate::{Diagnostic, Ledger};
@@ -98,6 +98,8 @@ pub(crate) struct Block<M: Model> {
     pub quota: Quota,
     /// Whether it is to speculate no more, so that it can be [cut afresh](recut).
     pub is_settling: bool,
+    /// The work that it must do before it speculates again, because it has saved a very large state.
+    saving_debt: usize,
     history: History<M>,
     /// The LPs that have been rolled back since fossils were last collected.
     stale: Vec<LpId>,
@@ -133,6 +135,8 @@ pub(crate) struct Quota {
     spare: usize,
     /// In one turn.
     work: usize,
+    /// Whether it holds back after saving a very large state.
+    limits_saving: bool,
 }
 
 impl Quota {
@@ -144,6 +148,7 @@ impl Quota {
             kept: (options.memory.0 / 4).min(KEPT_BYTES) as usize / blocks,
             spare: options.memory.0 as usize / 8 / blocks,
             work: options.tuning.speculation.div_ceil(blocks),
+            limits_saving: options.optimism == Optimism::Auto,
         }
     }
 }
@@ -166,6 +171,7 @@ impl<M: Model> Block<M> {
             event_time: 0.0,
             quota,
             is_settling: false,
+            saving_debt: 0,
             history: History::new(),
             stale: Vec::new(),
             unconfirmed: LazyCancellation::new(),
@@ -201,6 +207,7 @@ impl<M: Model> Block<M> {
     #[inline]
     pub fn report(&mut self, work: usize, output: &mut RoundOutput<M>) {
         self.last_cost = work as u64;
+        self.saving_debt = self.saving_debt.saturating_sub(work);
         self.work += work as u64;
         self.load += work as u64;
         output.report.floor = output.report.floor.min(self.floor);

@@ -14,6 +14,12 @@ const STORM_RATION: usize = 32;
 /// A block weighs its history after so much work, in events. Saving a large state counts as many.
 const WEIGHING: usize = 8;
 
+/// Saving a state may take this much work, in events, which is 64 KiB and more than a router has unless its queues are
+/// long. For each event of any excess, the block does [`REPAYMENT`] events of other work before it speculates again. So
+/// saving takes a bounded share of the time however long a queue grows.
+const FREE_SAVING: usize = 256;
+const REPAYMENT: usize = 32;
+
 impl<M: Model> Turn<'_, M> {
     /// Runs events on speculation, as far as the window and the block's quota allow.
     pub fn speculate(&mut self) {
@@ -31,7 +37,7 @@ impl<M: Model> Turn<'_, M> {
     #[inline(never)]
     fn speculate_until(&mut self, end: usize) {
         let mut next_weighing = 0;
-        while self.worker.work < end {
+        while self.worker.work < end && self.block.saving_debt == 0 {
             if self.worker.work >= next_weighing {
                 if self.block.is_short_of_memory() {
                     self.worker.activity.memory_stalls +=
@@ -74,6 +80,9 @@ impl<M: Model> Turn<'_, M> {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let (before, work) = block.history.save(&block.lps[index], &mut self.worker.saving_time);
         self.worker.work += work;
+        if work > FREE_SAVING && block.quota.limits_saving {
+            block.saving_debt += REPAYMENT * (work - FREE_SAVING);
+        }
         self.worker.activity.speculated += 1;
 
         if let Err(reason) = self.execute(&envelope, Certainty::Speculative) {
