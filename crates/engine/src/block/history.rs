@@ -133,9 +133,12 @@ impl<M: Model> History<M> {
             lp.process.take_snapshot(&mut page.saved);
             page.saved.len() - start
         });
-        let snapshot = Some(start.try_into().expect("a page's snapshots fit in 4 GiB"));
+        let (place, is_large) = page.file_snapshot(start);
         let shares = (bytes / BYTES_PER_SHARE) as u32;
-        (Before { snapshot, snapshot_page: page.number, shares }, bytes / BYTES_PER_EVENT)
+        (
+            Before { snapshot: Some(place), is_large, snapshot_page: page.number, shares },
+            bytes / BYTES_PER_EVENT,
+        )
     }
 
     /// Adds a step to an LP's history, with a copy of its sends, and takes its observations.
@@ -207,14 +210,19 @@ impl<M: Model> History<M> {
         let step = Some(&mut page.steps[line]).filter(|step| step.envelope.key >= key)?;
         let status = std::mem::replace(&mut step.status, Status::Undone);
         assert!(status.is_open(), "the committed event at {:?} was rolled back", step.envelope.key);
-        lp.mark = if status == Status::Deferred { step.previous } else { mark };
+        let envelope = step.envelope;
+        let later =
+            std::mem::replace(&mut lp.mark, if status == Status::Deferred { step.previous } else { mark });
         page.open -= 1;
         self.open_steps -= 1;
-        Some((step.envelope, status, page.sends_of(line)))
+        if later != mark {
+            self.free_own_snapshot(later);
+        }
+        Some((envelope, status, self.pages[mark.slot()].sends_of(line)))
     }
 
     /// Makes a stale LP's state that after its last step. Returns the work that took, in events.
-    pub fn coast_forward(&self, lp: &mut Lp<M>, scratch: &mut Call<M>) -> usize {
+    pub fn coast_forward(&mut self, lp: &mut Lp<M>, scratch: &mut Call<M>) -> usize {
         let Some(undone) = self.step(lp.mark).filter(|step| step.status == Status::Undone) else { return 0 };
         let (mut mark, mut step, mut replay) = (lp.mark, undone, Vec::new());
         while step.before.snapshot.is_none() {
@@ -222,16 +230,39 @@ impl<M: Model> History<M> {
             step = self.step(mark).expect("state is saved before the first step that can be undone");
             replay.push(&step.envelope);
         }
-        let saved = &self.pages[mark.slot()].saved[step.before.snapshot.unwrap_or_default() as usize..];
-        lp.process = Process::restore(saved);
+        lp.process = Process::restore(self.pages[mark.slot()].snapshot(step.before));
         for envelope in replay.iter().rev() {
             if let Err(reason) = lp.process.handle(envelope, scratch) {
                 panic!("a handler of {} is not deterministic: {reason}", scratch.model.name(envelope.to));
             }
             scratch.effects.clear();
         }
-        lp.mark = undone.previous;
-        step.before.shares as usize * BYTES_PER_SHARE / BYTES_PER_EVENT + replay.len()
+        let work = step.before.shares as usize * BYTES_PER_SHARE / BYTES_PER_EVENT + replay.len();
+        self.free_own_snapshot(std::mem::replace(&mut lp.mark, undone.previous));
+        work
+    }
+
+    /// Frees the large snapshot that an LP's last steps share, when none of its steps can be undone any more.
+    #[inline]
+    pub fn free_shared_snapshot(&mut self, lp: &Lp<M>) {
+        let mut mark = lp.mark;
+        while let Some(step) =
+            self.step(mark).filter(|step| step.before.is_large && step.before.snapshot.is_none())
+        {
+            mark = step.previous;
+        }
+        self.free_own_snapshot(mark);
+    }
+
+    /// Frees the snapshot of a step, if it has a large one.
+    #[inline]
+    fn free_own_snapshot(&mut self, mark: Mark) {
+        if let Some(Before { snapshot: Some(place), is_large: true, .. }) =
+            self.step(mark).map(|step| step.before)
+        {
+            let bytes = self.pages[mark.slot()].free_snapshot(place);
+            self.footprint -= if self.current == Some(mark.slot() as u32) { 0 } else { bytes };
+        }
     }
 
     /// [Commits](Page::commit) the steps before `bound`.

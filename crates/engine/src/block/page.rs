@@ -11,11 +11,18 @@ pub(super) const LINES: u32 = 32;
 /// Each of its lists keeps so much room, however little it last held.
 const SPARE_BYTES: usize = 8 << 10;
 
+/// A snapshot of this many bytes or more is *large*.
+const LARGE_SNAPSHOT: usize = 2 << 10;
+
 pub(super) struct Page<M: Model> {
     pub steps: Vec<Step<M::Event>>,
     pub sends: Vec<Envelope<M::Event>>,
     pub observations: Vec<M::Observation>,
     pub saved: Vec<u8>,
+    /// Large snapshots are kept apart, so that each can be freed as soon as it is of no use. One step far ahead keeps
+    /// all later pages, and with them the snapshots of every rollback meanwhile.
+    apart: Vec<Box<[u8]>>,
+    apart_bytes: usize,
     /// How many steps are open, and a key that none of those is before.
     pub open: u32,
     pub earliest: Key,
@@ -78,8 +85,9 @@ pub(super) enum Status {
 /// How to get back to the state before a step.
 #[derive(Clone, Copy)]
 pub(super) struct Before {
-    /// Where the state is in the page's `saved`. If it is not, an earlier step has it.
+    /// Where the state is in the page's `saved`, or among its large snapshots. If it is in neither, an earlier step has it.
     pub snapshot: Option<u32>,
+    pub is_large: bool,
     /// The number of the page that has the snapshot.
     pub snapshot_page: u64,
     /// How many more steps may share that snapshot.
@@ -100,7 +108,7 @@ impl Mark {
 
 impl Before {
     /// For a step that changed nothing, or is never to be undone.
-    pub const NOTHING: Self = Self { snapshot: None, snapshot_page: u64::MAX, shares: 0 };
+    pub const NOTHING: Self = Self { snapshot: None, is_large: false, snapshot_page: u64::MAX, shares: 0 };
 }
 
 impl Status {
@@ -117,6 +125,8 @@ impl<M: Model> Page<M> {
             sends: Vec::new(),
             observations: Vec::new(),
             saved: Vec::new(),
+            apart: Vec::new(),
+            apart_bytes: 0,
             open: 0,
             earliest: Key::MAX,
             may_prolong_run: false,
@@ -183,12 +193,41 @@ impl<M: Model> Page<M> {
         self.earliest = earliest;
     }
 
+    /// Files the snapshot that has just been added to `saved` from `start` on. Returns its place, and whether it is large.
+    #[inline(always)]
+    pub fn file_snapshot(&mut self, start: usize) -> (u32, bool) {
+        let bytes = self.saved.len() - start;
+        if bytes < LARGE_SNAPSHOT {
+            return (start as u32, false);
+        }
+        let earlier = self.saved[..start].to_vec();
+        let mut snapshot = std::mem::replace(&mut self.saved, earlier);
+        snapshot.drain(..start);
+        self.apart.push(snapshot.into());
+        self.apart_bytes += bytes;
+        (self.apart.len() as u32 - 1, true)
+    }
+
+    /// The bytes that begin with the snapshot of one of its steps.
+    pub fn snapshot(&self, before: Before) -> &[u8] {
+        let place = before.snapshot.expect("the step has a snapshot") as usize;
+        if before.is_large { &self.apart[place] } else { &self.saved[place..] }
+    }
+
+    /// Frees a large snapshot, and returns its size.
+    pub fn free_snapshot(&mut self, place: u32) -> usize {
+        let bytes = std::mem::take(&mut self.apart[place as usize]).len();
+        self.apart_bytes -= bytes;
+        bytes
+    }
+
     /// The bytes of its lists that are filled.
     pub fn filled(&self) -> usize {
         size_of_val(&self.steps[..])
             + size_of_val(&self.sends[..])
             + size_of_val(&self.observations[..])
             + self.saved.len()
+            + self.apart_bytes
     }
 
     /// The memory that it holds, filled or not, and that its sends hold in the mail and in someone's queue.
@@ -202,6 +241,7 @@ impl<M: Model> Page<M> {
             + 2 * size_of_val(&self.sends[..])
             + room(&self.observations)
             + room(&self.saved)
+            + self.apart_bytes
     }
 
     /// Gives back all the room of a page that has been [wiped](Self::wipe).
@@ -219,6 +259,8 @@ impl<M: Model> Page<M> {
         empty(&mut self.sends);
         empty(&mut self.observations);
         empty(&mut self.saved);
+        self.apart.clear();
+        self.apart_bytes = 0;
         self.may_prolong_run = false;
         (self.earliest, self.needs, self.edition) = (Key::MAX, u64::MAX, self.edition + 1);
     }

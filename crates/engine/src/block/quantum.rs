@@ -75,7 +75,10 @@ impl<M: Model> Turn<'_, M> {
         let is_ready = |(lp, key): (usize, Key)| !lps[lp].was_undone && history.is_ready(&lps[lp], key);
         // The calendar may have been tuned since the quantum's length was looked at.
         if Time(1 << calendar.shift()) <= self.worker.lookaheads[2] && due.clone().all(is_ready) {
-            due.for_each(|(lp, _)| lps[lp].mark = Mark::NOWHERE);
+            for (lp, _) in due {
+                history.free_shared_snapshot(&lps[lp]);
+                lps[lp].mark = Mark::NOWHERE;
+            }
             return true;
         }
         events.extend(credits.drain(..).map(|credit| as_event(&credit)));

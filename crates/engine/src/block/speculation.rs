@@ -111,6 +111,7 @@ impl<M: Model> Turn<'_, M> {
         if may_run {
             let (index, block) = (self.block.index(envelope.to), &mut *self.block);
             let lp = &mut block.lps[index];
+            block.history.free_shared_snapshot(lp);
             lp.mark = if lp.was_undone { Mark::BEGINNING } else { Mark::NOWHERE };
         }
         may_run

@@ -94,7 +94,7 @@ impl Design {
             wanderlust: random.pick(&[0.05, 0.5, 1.0]),
             tokens: random.pick(&[0.0, 0.1, 0.3, 0.5, 1.0, 1.0, 3.0]),
             hops: hops as u8,
-            ballast: random.pick(&[0, 0, 4, 16, 64]),
+            ballast: random.pick(&[0, 0, 4, 16, 64, 512]),
             padding: if random.chance(0.02) { u16::MAX } else { random.pick(&[0, 0, 0, 400]) },
             clients: random.pick(&[0.0, 0.2, 0.7]),
             requests: random.size(8) as u32,
