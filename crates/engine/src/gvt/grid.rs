@@ -10,7 +10,7 @@ use crate::owners::Owners;
 
 /// Up to `MOST_DIRECT` hosts, each talks to all the others. Up to `MOST_IN_A_SQUARE` they form a square, and beyond
 /// that a cube.
-const MOST_DIRECT: usize = 48;
+const MOST_DIRECT: usize = 64;
 const MOST_IN_A_SQUARE: usize = 256;
 /// The most channels between two hosts.
 const MOST_CHANNELS: usize = 8;
