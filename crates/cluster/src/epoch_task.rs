@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, PieceRange};
-use warpsim_engine::gvt::Grid;
 use warpsim_engine::worker::{Checkpoint, Optimism};
 use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
@@ -96,7 +95,8 @@ impl Work {
     /// Links up, loads the checkpoint and starts the workers. Only a failure ends it.
     async fn run(&mut self, rank: usize, checkpoint_wanted: &Notify) -> Result<Infallible, Failure> {
         let (inbox, inbox_to_be) = watch::channel(None);
-        let (senders, mut pool_config) = (self.link_up(rank, &inbox_to_be), self.pool_config(rank));
+        let mut pool_config = self.pool_config(rank);
+        let senders = self.link_up(pool_config.plan.grid().peers(rank), &inbox_to_be);
         let (lps, owners) = (pool_config.plan.lps(), pool_config.plan.owners.clone());
         if let Some(origin) = &self.plan.origin {
             pool_config.checkpoint = Some(replication::load(&self.context, origin, &lps).await?);
@@ -121,7 +121,7 @@ impl Work {
     /// Opens the links while the checkpoint loads, and returns their senders by rank.
     fn link_up(
         &mut self,
-        rank: usize,
+        peers: Vec<usize>,
         inbox: &watch::Receiver<Option<FrameInbox>>,
     ) -> HashMap<usize, FrameSender> {
         let hosts = Vec::from_iter(self.plan.working().map(|member| member.host));
@@ -142,7 +142,7 @@ impl Work {
             });
             (peer, sender)
         };
-        Grid::new(hosts.len()).peers(rank).into_iter().map(link).collect()
+        peers.into_iter().map(link).collect()
     }
 
     fn pool_config(&self, rank: usize) -> PoolConfig {
@@ -156,6 +156,9 @@ impl Work {
             options.optimism = Optimism::None;
         }
         let mut host_plan = plan.partition(&config.layout).plan(rank, options.tuning.block_weight);
+        if host_plan.has_peers() {
+            host_plan.events_in_a_round = self.context.simulation.scaling().events_in_a_round;
+        }
         if plan.conservative_until == Some(plan.start().saturating_add(Time(1))) {
             // A handler that hangs now ends the run. With no lookahead the events of this picosecond run in
             // order, so it is not called if the run ends or halts at an earlier one.

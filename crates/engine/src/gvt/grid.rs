@@ -12,6 +12,8 @@ use crate::owners::Owners;
 /// that a cube.
 const MOST_DIRECT: usize = 64;
 const MOST_IN_A_SQUARE: usize = 256;
+/// With this many events in a round for each pair of hosts, relaying their bytes costs more than it saves in frames.
+const WORTH_A_FRAME: f64 = 1000.0;
 /// The most channels between two hosts.
 const MOST_CHANNELS: usize = 8;
 
@@ -36,6 +38,15 @@ impl Grid {
             hosts,
             1 + usize::from(hosts > MOST_DIRECT) + usize::from(hosts > MOST_IN_A_SQUARE),
         )
+    }
+
+    /// The grid for this many hosts, if a round has about this many `events`.
+    pub fn for_load(hosts: usize, events: f64) -> Self {
+        if events >= WORTH_A_FRAME * (hosts * hosts) as f64 {
+            Self::with_dimensions(hosts, 1)
+        } else {
+            Self::new(hosts)
+        }
     }
 
     /// The most even grid with this many dimensions.
@@ -171,6 +182,11 @@ mod tests {
                 assert!(ends.into_iter().eq(0..hosts), "{grid:?}");
             }
         }
+    }
+
+    #[test]
+    fn nothing_is_relayed_where_each_pair_of_hosts_has_a_large_frame_to_exchange() {
+        assert_eq!([4e6, 40e6].map(|events| Grid::for_load(100, events).steps()), [2, 1]);
     }
 
     #[test]

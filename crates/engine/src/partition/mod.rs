@@ -79,6 +79,8 @@ pub struct HostPlan {
     pub blocks: Vec<Vec<Range<u32>>>,
     /// The weight that suits a block.
     pub block_weight: u64,
+    /// About how many events a round between hosts has, or zero if that is unknown. All hosts must agree on it.
+    pub events_in_a_round: f64,
     /// The least delay between two of those blocks.
     pub block_lookahead: Time,
     /// The least delay between two hosts. On a lone host it is the most that `block_lookahead` may become as blocks change.
@@ -180,6 +182,7 @@ impl Partition {
             fewest_workers,
             blocks: blocks.collect(),
             block_weight,
+            events_in_a_round: 0.0,
             block_lookahead: near,
             host_lookahead: far,
         }
@@ -194,7 +197,10 @@ impl HostPlan {
 
     /// Who talks to whom, and by how many channels.
     pub fn grid(&self) -> Grid {
-        let (grid, is_dealt) = (Grid::new(self.host_count()), self.owners.iter().count() > self.host_count());
+        let (grid, is_dealt) = (
+            Grid::for_load(self.host_count(), self.events_in_a_round),
+            self.owners.iter().count() > self.host_count(),
+        );
         if is_dealt { grid.for_workers(self.fewest_workers) } else { grid }
     }
 
