@@ -80,6 +80,7 @@ impl Settings {
             locations: machines.iter().map(locate).collect(),
             incarnation: warpsim_transport::random(),
             workers: self.seats_of(*me, &machines) as u32,
+            stolen: warpsim_runtime::stolen_percent(),
             most_working: machines.len(),
             // With messages held up for a test, the rounds say nothing about the machines.
             may_resize: self.workers.is_none() && self.delay.is_zero() && self.pause_point.is_none(),

@@ -32,6 +32,8 @@ pub struct Config {
     pub incarnation: u64,
     /// How many workers this host runs at once.
     pub workers: u32,
+    /// How much time other VMs have taken from this host's machine, as a percentage of the time that it has run.
+    pub stolen: u32,
     /// How many hosts may have work at first. Any more are *spares*, which keep copies and stand in for those that fail.
     pub most_working: usize,
     /// Whether that number is to change if the rounds show that another would be quicker.

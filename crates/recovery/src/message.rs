@@ -101,6 +101,7 @@ pub(crate) enum Activity {
 pub(crate) struct Report {
     pub inventory: Inventory,
     pub workers: u32,
+    pub stolen: u32,
     /// What it knows from its last epoch, if it has had one since it started.
     pub history: Option<History>,
 }

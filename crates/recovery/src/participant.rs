@@ -198,7 +198,10 @@ impl Participant {
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {
-                    *activity = Activity::Listed(of, Arc::new(Report { inventory, workers, history }));
+                    *activity = Activity::Listed(
+                        of,
+                        Arc::new(Report { inventory, workers, stolen: config.stolen, history }),
+                    );
                 }
             }
             (input, &mut Activity::Working(epoch, ref mut work)) => match input {

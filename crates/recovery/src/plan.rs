@@ -12,6 +12,9 @@ use warpsim_model::{Segment, Time};
 use crate::config::COPIES;
 use crate::{Config, EtcdMode, HostId, Location};
 
+/// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
+const STOLEN_GRAIN: u32 = 4;
+
 /// What some hosts do together, until the next failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
@@ -50,6 +53,8 @@ pub struct Member {
     pub location: Location,
     /// How many workers it runs at once. With none, it is there only to keep copies.
     pub workers: u32,
+    /// Its [`Config::stolen`].
+    pub stolen: u32,
     /// The other hosts that get a copy of its files. There are none with a shared store.
     pub replicas: Vec<HostId>,
 }
@@ -117,13 +122,15 @@ impl Plan {
         idle.map(|member| member.host).filter(|host| !self.evicted.contains(host))
     }
 
-    /// Leaves work only to the leader and the first of the others. If a spare `gives_cores`, its workers go to a
+    /// Leaves work only to the leader and to the others that lose least time to other VMs. If a spare `gives_cores`, its workers go to a
     /// host that works on the same machine.
     pub(crate) fn set_spares_aside(&mut self, gives_cores: bool) {
         let most_working = self.sharing.most_working.unwrap_or(usize::MAX);
-        let others =
-            self.members.iter_mut().filter(|member| member.workers > 0 && member.host != self.leader);
-        let spares = others.skip(most_working.saturating_sub(1));
+        let mut others = Vec::from_iter(
+            self.members.iter_mut().filter(|member| member.workers > 0 && member.host != self.leader),
+        );
+        others.sort_by_key(|member| member.stolen / STOLEN_GRAIN);
+        let spares = others.into_iter().skip(most_working.saturating_sub(1));
         let freed =
             Vec::from_iter(spares.map(|spare| (spare.location.machine, std::mem::take(&mut spare.workers))));
         for (machine, workers) in freed.into_iter().filter(|_| gives_cores) {

@@ -128,6 +128,7 @@ impl ViewChange {
                 incarnation: followers[&host].incarnation,
                 location: config.locations[host.index()],
                 workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
+                stolen: report.stolen,
                 replicas: Vec::new(),
             });
         let last = history(reports);

@@ -1,4 +1,4 @@
-//! Reading what `/proc` says of a process.
+//! Reading what `/proc` says of a process, or of the machine.
 
 use std::fmt::Display;
 use std::path::Path;
@@ -30,6 +30,14 @@ pub(crate) fn ran_and_waited(pids: &[u32]) -> Option<(Duration, Duration)> {
             waited + Duration::from_nanos(times.run_delay),
         ))
     })
+}
+
+/// The time that other VMs have taken from this machine since it booted, as a percentage of the time that it has run.
+pub fn stolen_percent() -> u32 {
+    let text = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks = Vec::from_iter(text.split_whitespace().skip(1).map_while(|ticks| ticks.parse::<u64>().ok()));
+    let [user, nice, system, _idle, _iowait, irq, softirq, stolen, ..] = ticks[..] else { return 0 };
+    (100 * stolen / (user + nice + system + irq + softirq).max(1)) as u32
 }
 
 /// The number after `name`, in a file that has a name and a number on each line.

@@ -19,6 +19,8 @@ pub struct Machine {
     pub paused_until: Duration,
     /// Its workers get a quarter of the time that they want.
     pub is_starved: bool,
+    /// The percentage of its time that other VMs have taken so far.
+    pub stolen: u32,
     /// How long its disk takes over each task, beyond the usual.
     pub disk_delay: Duration,
     pub sickness: Option<Sickness>,

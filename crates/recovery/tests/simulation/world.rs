@@ -140,6 +140,7 @@ impl World {
             locations: self.promises.locations.clone(),
             incarnation: self.random.bits(),
             workers: 1,
+            stolen: self.machines[me.index()].stolen,
             most_working: self.setup.most_working,
             may_resize: false,
             layout: self.layout.clone(),
