@@ -168,7 +168,10 @@ impl Work {
         let on_machine = plan.working().filter(|member| member.location.machine == machine);
         PoolConfig {
             job: settings.job.clone(),
-            workers: settings.workers_of(*me, config.locations.len()).unwrap_or(0).max(host_plan.workers()),
+            workers: settings
+                .workers_of(*me, config.locations.len(), &Vec::from_iter(plan.spares()))
+                .unwrap_or(0)
+                .max(host_plan.workers()),
             plan: host_plan,
             options,
             delay: settings.delay,

@@ -104,9 +104,10 @@ impl Settings {
         hosts.min(useful.max(if config.may_resize { 1 } else { USED_UNMEASURED }) * hosts / machines)
     }
 
-    /// This host's share of the workers that were asked for, if any were. It is one at least.
-    pub(crate) fn workers_of(&self, me: HostId, hosts: usize) -> Option<usize> {
-        self.workers.map(|workers| share(workers, hosts, me.index()))
+    /// This host's share of the workers that were asked for, if any were. It is one at least, and `spares` have none.
+    pub(crate) fn workers_of(&self, me: HostId, hosts: usize, spares: &[HostId]) -> Option<usize> {
+        let place = me.index() - spares.iter().filter(|&&spare| spare < me).count();
+        self.workers.map(|workers| share(workers, hosts - spares.len(), place))
     }
 
     /// How many of this host's workers run at once: no more than its share of its machine's cores. The work is divided
@@ -117,7 +118,7 @@ impl Settings {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             share(cores, neighbours(machines), neighbours(&machines[..me.index()]))
         });
-        self.workers_of(me, machines.len())
+        self.workers_of(me, machines.len(), &[])
             .map_or(cores, |workers| workers.min(cores.max(FEWEST_SEATS)))
             .max(1)
     }

@@ -187,9 +187,12 @@ impl Leader {
                 }
             }
         }
+        let uncontended = cx.config.host_count() - plan.contended_count();
         plan.sharing = self
             .sharing
-            .get_or_insert_with(|| Sharing::among(cx.config.most_working, cx.me.round_trip).into())
+            .get_or_insert_with(|| {
+                Sharing::among(cx.config.most_working.min(uncontended), cx.me.round_trip).into()
+            })
             .clone();
         plan.set_spares_aside(cx.config.may_resize);
         if !cx.config.shared_store {
@@ -198,9 +201,15 @@ impl Leader {
         plan.conservative_until = self.policy.conservative_until(plan.start());
         let (members, all) = (plan.members.len(), cx.config.host_count());
         if cx.me.plan.is_none() && plan.spares().next().is_some() {
+            let (why, advice) = match uncontended < cx.config.most_working {
+                true => ("the others lose a tenth of their processor time or more to other VMs", ""),
+                false => (
+                    "more would make this scenario slower on this network",
+                    ". Give --workers to use all of them",
+                ),
+            };
             cx.out.notice(format!(
-                "{} of the {members} hosts get work, since more would make this scenario slower on this network; the rest keep \
-                 copies and stand in for any that fail. Give --workers to use all of them",
+                "{} of the {members} hosts get work, since {why}; the rest keep copies and stand in for any that fail{advice}",
                 plan.working().count()
             ));
         }

@@ -14,6 +14,8 @@ use crate::{Config, EtcdMode, HostId, Location};
 
 /// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
 const STOLEN_GRAIN: u32 = 4;
+/// A host is *contended* if it loses this percentage of its time to other VMs, and this many times what the median host does.
+const CONTENDED: (u32, u32) = (10, 4);
 
 /// What some hosts do together, until the next failure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,6 +122,18 @@ impl Plan {
     pub fn spares(&self) -> impl Iterator<Item = HostId> {
         let idle = self.members.iter().filter(|member| member.workers == 0);
         idle.map(|member| member.host).filter(|host| !self.evicted.contains(host))
+    }
+
+    /// How many hosts are better left without work, because every round would wait for them. They are a fifth at most.
+    pub(crate) fn contended_count(&self) -> usize {
+        let mut stolen = Vec::from_iter(self.working().map(|member| member.stolen));
+        stolen.sort_unstable();
+        let least = stolen
+            .get(stolen.len() / 2)
+            .map_or(0, |median| median.saturating_mul(CONTENDED.1))
+            .max(CONTENDED.0);
+        let contended = self.working().filter(|member| member.stolen >= least && member.host != self.leader);
+        contended.count().min(stolen.len() / 5)
     }
 
     /// Leaves work only to the leader and to the others that lose least time to other VMs. If a spare `gives_cores`, its workers go to a

@@ -221,3 +221,33 @@ fn a_runaway_handler_ends_the_run_only_if_it_needs_no_speculation() {
         assert_eq!(world.has_said("it ran away"), is_real);
     }
 }
+
+/// Ten hosts, of which each has lost this percentage of its time to other VMs.
+fn among_contended_hosts(most_working: usize, stolen: [u32; 10]) -> World {
+    let mut world = World::new(1, Setup { most_working, ..Setup::of(10) });
+    world.machines.iter_mut().zip(stolen).for_each(|(machine, stolen)| machine.stolen = stolen);
+    world.boot_all();
+    world.run_for(20 * SECOND);
+    world
+}
+
+#[test]
+fn the_hosts_that_lose_most_time_to_other_vms_are_the_spares() {
+    let world = among_contended_hosts(4, [0, 9, 1, 5, 30, 0, 2, 1, 0, 0]);
+    assert_eq!(world.working(), [0, 2, 5, 6]);
+}
+
+#[test]
+fn a_few_hosts_that_lose_far_more_time_than_the_rest_only_stand_in_for_others() {
+    let mut world = among_contended_hosts(usize::MAX, [0, 9, 1, 25, 1, 0, 12, 1, 0, 2]);
+    assert_eq!((world.promises.plans.len(), world.working()), (1, vec![0, 1, 2, 4, 5, 7, 8, 9]));
+    assert!(world.has_said("8 of the 10 hosts get work, since the others lose"));
+    world.destroy(HostId(2));
+    assert!(world.commits_within(4 * SECOND) && world.commits_within(4 * SECOND));
+    assert_eq!(world.working(), [0, 1, 4, 5, 6, 7, 8, 9]);
+}
+
+#[test]
+fn all_hosts_work_where_all_lose_time_to_other_vms() {
+    assert_eq!(among_contended_hosts(usize::MAX, [8, 9, 12, 25, 11, 10, 12, 30, 7, 20]).working().len(), 10);
+}
