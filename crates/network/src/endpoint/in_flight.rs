@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, impossible, prefetch};
+use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_one};
 
 use super::outgoing::Piece;
 use super::transport::Transport;
@@ -13,7 +13,7 @@ use crate::capacity::ReleaseSpare;
 use crate::keys::HORIZON;
 
 /// A list of so many attempts is searched from its start. A longer one gets a few guesses, and is then bisected.
-const SHORT: usize = 16;
+const SHORT: usize = 32;
 const GUESSES: usize = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -79,7 +79,7 @@ impl InFlight {
     fn place_of(&self, transmission: Time) -> Option<usize> {
         let sent_at = |attempt: &Attempt| attempt.transmission;
         if self.recent.len() <= SHORT {
-            return self.recent.iter().position(|attempt| sent_at(attempt) == transmission);
+            return (0..self.recent.len()).find(|&place| sent_at(&self.recent[place]) == transmission);
         }
         // Each probe of a long list misses the cache. A busy sender's attempts are about evenly spaced, so a guess
         // from their times is seldom far off.
@@ -136,11 +136,13 @@ impl InFlight {
         }
     }
 
-    #[inline]
+    /// Prefetches where the next acknowledgement is likely to be found, and where the next attempt will go.
+    #[inline(always)]
     pub fn prefetch(&self) {
-        let (older, newer) = self.recent.as_slices();
-        prefetch(older);
-        prefetch(newer);
+        if let (Some(oldest), Some(newest)) = (self.recent.front(), self.recent.back()) {
+            prefetch_one(oldest);
+prefetch_one(newest);
+        }
     }
 
     /// The pieces that are neither acknowledged nor given up.

@@ -1,15 +1,17 @@
 //! The messages that an endpoint has part of. Each packet counts exactly once: one that belongs to no
 //! open message, or that its message already has, is a copy.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
 use super::transport::Transport;
+use crate::capacity::ReleaseSpare;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
 use crate::packet::Packet;
+use crate::portable_map::PortableMap;
 
 /// So many open messages are kept in the endpoint's own cache lines. Few endpoints have more.
 const SLOTS: usize = 3;
@@ -23,11 +25,50 @@ pub struct Inbox {
 /// What an endpoint needs only under incast, reordering or loss.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct More {
-    /// The open messages that found no slot, by source and the sequence number of the first packet.
-    open: BTreeMap<(EndpointId, u32), Incoming>,
+    /// The open messages that found no slot, by source, and then in the order of their sequence numbers. No list is empty.
+    open: PortableMap<EndpointId, VecDeque<Incoming>>,
     /// The packets that a later one of their message has overtaken or that have been dropped, by source and
     /// sequence number, and how often each has been dropped.
-    gaps: BTreeMap<(EndpointId, u32), u32>,
+    gaps: PortableMap<(EndpointId, u32), u32>,
+}
+
+impl More {
+    #[inline(never)]
+    fn open(&mut self, message: Incoming) {
+        let messages = self.open.entry(message.source, || VecDeque::with_capacity(1));
+        let is_earlier = |other: &Incoming| other.manifest.first < message.manifest.first;
+        if messages.back().is_none_or(is_earlier) {
+            messages.push_back(message);
+        } else {
+            messages.insert(messages.partition_point(is_earlier), message);
+        }
+    }
+
+    /// The source's open messages, and the place among them of the one that a packet belongs to.
+    #[inline(never)]
+    fn find(&mut self, source: EndpointId, sequence: u32) -> Option<(&mut VecDeque<Incoming>, usize)> {
+        let messages = self.open.get_mut(source)?;
+        let place = match messages.front()?.has(source, sequence) {
+            true => 0,
+            false => messages.partition_point(|message| message.manifest.first <= sequence).checked_sub(1)?,
+        };
+        messages[place].has(source, sequence).then_some((messages, place))
+    }
+
+    #[inline(never)]
+    fn close(&mut self, source: EndpointId, sequence: u32) -> Option<Incoming> {
+        let (messages, place) = self.find(source, sequence)?;
+        let message = messages.remove(place);
+        messages.release_spare();
+        if messages.is_empty() {
+            self.open.remove(source);
+        }
+        message
+    }
+
+    fn note_gaps(&mut self, source: EndpointId, sequences: impl Iterator<Item = u32>) {
+        sequences.for_each(|gap| _ = self.gaps.entry((source, gap), || 0));
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -59,7 +100,8 @@ pub struct Closed {
 /// What a new packet did for its message.
 pub struct Progress {
     pub created: Time,
-    pub closed: Option<Closed>,
+    /// Whether no more packets will come, so that it is to be [closed](Inbox::close).
+    pub is_over: bool,
 }
 
 impl Inbox {
@@ -69,7 +111,7 @@ impl Inbox {
         let message = Incoming { source, manifest, packets, reached: first, missing: packets, failed: false };
         match self.slots.iter_mut().find(|slot| slot.is_none()) {
             Some(free) => *free = Some(message),
-            None => _ = self.more.get_or_insert_default().open.insert((source, first), message),
+            None => self.more.get_or_insert_default().open(message),
         }
     }
 
@@ -82,20 +124,19 @@ impl Inbox {
             return self.accept_out_of_order(source, sequence);
         }
         (message.reached, message.missing) = (sequence + 1, message.missing - 1);
-        let (created, is_over) = (message.manifest.created, message.missing == 0);
-        Some(Progress { created, closed: if is_over { self.close(source, sequence) } else { None } })
+        Some(Progress { created: message.manifest.created, is_over: message.missing == 0 })
     }
 
     #[inline(never)]
     fn accept_out_of_order(&mut self, source: EndpointId, sequence: u32) -> Option<Progress> {
         let message = self.message_of(source, sequence)?;
         let (created, reached) = (message.manifest.created, message.reached);
-        let gaps = &mut self.more.get_or_insert_default().gaps;
+        let more = self.more.get_or_insert_default();
         if sequence < reached {
-            gaps.remove(&(source, sequence))?;
+            more.gaps.remove((source, sequence))?;
         }
-        gaps.extend((reached..sequence).map(|gap| ((source, gap), 0)));
-        Some(Progress { created, closed: self.settle(source, sequence, false) })
+        more.note_gaps(source, reached..sequence);
+        Some(Progress { created, is_over: self.settle(source, sequence, false)? })
     }
 
     /// Notes that one transmission of a packet has been dropped. Once all have been, its message has failed.
@@ -103,23 +144,23 @@ impl Inbox {
         let message = self.message_of(source, sequence)?;
         let reached = message.reached;
         message.reached = reached.max(sequence + 1);
-        let gaps = &mut self.more.get_or_insert_default().gaps;
-        gaps.extend((reached..=sequence).map(|gap| ((source, gap), 0)));
-        let drops = gaps.get_mut(&(source, sequence))?;
+        let more = self.more.get_or_insert_default();
+        more.note_gaps(source, reached..=sequence);
+        let drops = more.gaps.get_mut((source, sequence))?;
         *drops += 1;
         if *drops <= transport.max_retries {
             return None;
         }
-        gaps.remove(&(source, sequence));
-        self.settle(source, sequence, true)
+        more.gaps.remove((source, sequence));
+        self.settle(source, sequence, true)?.then(|| self.close(source, sequence))?
     }
 
-    /// Notes that a packet has come, or is lost for good.
-    fn settle(&mut self, source: EndpointId, sequence: u32, is_lost: bool) -> Option<Closed> {
+    /// Notes that a packet has come, or is lost for good. Returns whether it was its message's last.
+    fn settle(&mut self, source: EndpointId, sequence: u32, is_lost: bool) -> Option<bool> {
         let message = self.message_of(source, sequence)?;
         message.reached = message.reached.max(sequence + 1);
         (message.missing, message.failed) = (message.missing - 1, message.failed | is_lost);
-        if message.missing == 0 { self.close(source, sequence) } else { None }
+        Some(message.missing == 0)
     }
 
     /// The slot of the message that a packet belongs to, or else a number beyond them.
@@ -135,28 +176,23 @@ impl Inbox {
     fn message_of(&mut self, source: EndpointId, sequence: u32) -> Option<&mut Incoming> {
         match self.slot_of(source, sequence) {
             slot @ ..SLOTS => self.slots[slot].as_mut(),
-            _ => {
-                let (_, before) = self.more.as_mut()?.open.range_mut(..=(source, sequence)).next_back()?;
-                Some(before).filter(|message| message.has(source, sequence))
-            }
+            _ => self.more.as_mut()?.find(source, sequence).map(|(messages, place)| &mut messages[place]),
         }
     }
 
+    /// Takes out the message that a packet belongs to.
     #[inline]
-    fn close(&mut self, source: EndpointId, sequence: u32) -> Option<Closed> {
+    pub fn close(&mut self, source: EndpointId, sequence: u32) -> Option<Closed> {
         let message = match self.slot_of(source, sequence) {
             slot @ ..SLOTS => self.slots[slot].take(),
-            _ => {
-                let first = self.message_of(source, sequence)?.manifest.first;
-                self.more.as_mut()?.open.remove(&(source, first))
-            }
+            _ => self.more.as_mut()?.close(source, sequence),
         };
         message.map(|Incoming { manifest, failed, .. }| Closed { manifest, failed })
     }
 
     /// Each unfinished message's source and manifest.
     pub fn unfinished(&self) -> impl Iterator<Item = (EndpointId, Manifest)> {
-        let more = self.more.iter().flat_map(|more| more.open.values());
+        let more = self.more.iter().flat_map(|more| more.open.iter()).flat_map(|(_, messages)| messages);
         self.slots.iter().flatten().chain(more).map(|message| (message.source, message.manifest))
     }
 }

@@ -17,8 +17,6 @@ mod unanswered;
 mod uplinks;
 mod windows;
 
-use std::hint::select_unpredictable;
-
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Keyed, Portable, Time, ensure, prefetch};
 
@@ -53,14 +51,14 @@ impl<N: AnyNic> Endpoint<N> {
     #[inline(never)]
     pub fn handle(&mut self, event: &Event, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         match *event {
-            Event::Arrival(ack) if ack.is_ack() => {
-                if let Some(sequence) = self.nic.on_ack(&ack, network, cx)?
+            Event::Arrival(ref ack) if ack.is_ack() => {
+                if let Some(sequence) = self.nic.on_ack(ack, network, cx)?
                     && network.traffic_awaits_acks
                 {
                     self.host.on_acknowledged(sequence..sequence + 1, &mut self.nic, network, cx)?;
                 }
             }
-            Event::Arrival(packet) => self.on_data(&packet, network, cx)?,
+            Event::Arrival(ref packet) => self.on_data(packet, network, cx)?,
             Event::Credit { port, channel, bytes } => {
                 self.nic.on_credit(port, channel, bytes, network, cx)?
             }
@@ -100,7 +98,12 @@ impl<N: AnyNic> Endpoint<N> {
             leg: packet.leg,
             measured: network.recording.window.contains(progress.created),
         }));
-        progress.closed.map_or(Ok(()), |closed| self.on_message(packet.source, closed, network, cx))
+        if progress.is_over
+            && let Some(closed) = self.inbox.close(packet.source, packet.sequence)
+        {
+            self.on_message(packet.source, closed, network, cx)?;
+        }
+        Ok(())
     }
 
     fn on_message(
@@ -118,12 +121,13 @@ impl<N: AnyNic> Endpoint<N> {
         self.host.on_message((source, manifest), &mut self.nic, network, cx)
     }
 
-    /// Prefetches the lists that its next few events will probably use. To choose among them would cost a branch
-    /// that is often guessed wrong.
+    /// Prefetches the lists that its next few events will probably use.
     #[inline(always)]
     pub fn anticipate(&self, event: &Event) {
         self.nic.prefetch();
-        prefetch(select_unpredictable(matches!(event, Event::Traffic { .. }), &*self.host.roles, &[]));
+        if matches!(event, Event::Traffic { .. }) {
+            prefetch(&self.host.roles);
+        }
     }
 
     /// The messages that it knows to be incomplete. Each is known to just one endpoint.

@@ -2,7 +2,7 @@
 //!
 //! Messages leave in the order of their creation, except that those whose window is full step aside.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
@@ -16,12 +16,13 @@ use crate::Network;
 use crate::capacity::ReleaseSpare;
 use crate::event::Manifest;
 use crate::ids::EndpointId;
+use crate::portable_map::PortableMap;
 
 /// The messages that have stepped aside.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct BlockedFlows {
     /// By destination. No list is empty.
-    messages: BTreeMap<EndpointId, Backlog>,
+    messages: PortableMap<EndpointId, Backlog>,
     /// The destinations whose first message has room again. They go first, being older.
     resumed: VecDeque<EndpointId>,
 }
@@ -32,7 +33,7 @@ impl BlockedFlows {
     }
 
     fn next_piece(&self, destination: EndpointId, transport: &Transport) -> Option<Piece> {
-        Some(self.messages.get(&destination)?.front()?.next_piece(transport))
+        Some(self.messages.get(destination)?.front()?.next_piece(transport))
     }
 }
 
@@ -63,11 +64,11 @@ impl Outbox {
             let message = self.queue.front()?;
             let destination = message.destination;
             let would_overtake =
-                self.blocked.as_ref().is_some_and(|blocked| blocked.messages.contains_key(&destination));
+                self.blocked.as_ref().is_some_and(|blocked| blocked.messages.get(destination).is_some());
             if !would_overtake && self.windows.have_room(message.next_piece(transport), transport) {
                 return Some(message.next_piece(transport));
             }
-            let blocked = self.blocked.get_or_insert_default().messages.entry(destination).or_default();
+            let blocked = self.blocked.get_or_insert_default().messages.entry(destination, Backlog::default);
             blocked.push(self.queue.pop(network)?, Flow { source, destination: Some(destination) }, network);
         }
     }
@@ -95,10 +96,10 @@ impl Outbox {
         };
         blocked.resumed.pop_front();
         blocked.resumed.release_spare();
-        let messages = blocked.messages.get_mut(&destination)?;
+        let messages = blocked.messages.get_mut(destination)?;
         let manifest = advance(messages);
         if messages.is_empty() {
-            blocked.messages.remove(&destination);
+            blocked.messages.remove(destination);
         } else if blocked.can_resume(destination, &self.windows, transport) {
             blocked.resumed.push_back(destination);
         }
@@ -130,7 +131,8 @@ impl Outbox {
 
     /// The messages of which nothing has been sent.
     pub fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {
-        let set_aside = self.blocked.iter().flat_map(|blocked| blocked.messages.values());
+        let set_aside =
+            self.blocked.iter().flat_map(|blocked| blocked.messages.iter().map(|(_, queue)| queue));
         let queues = std::iter::once(&self.queue).chain(set_aside);
         queues.flat_map(|queue| queue.messages(network)).filter(|message| message.packets_sent == 0)
     }

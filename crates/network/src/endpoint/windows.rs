@@ -6,14 +6,14 @@ use warpsim_model::Portable;
 use super::outgoing::Piece;
 use super::transport::Transport;
 use crate::ids::EndpointId;
-use crate::small_map::SmallMap;
+use crate::portable_map::PortableMap;
 
 /// No window can be full while all of them together hold less than one, and at most endpoints they
 /// always do. So the payload is itemised by destination only from when they don't, until all is settled.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Windows {
     total: u64,
-    itemised: Option<Box<SmallMap<EndpointId, u64>>>,
+    itemised: Option<Box<PortableMap<EndpointId, u64>>>,
 }
 
 impl Windows {
@@ -32,7 +32,7 @@ impl Windows {
         transport: &Transport,
         unsettled: impl FnOnce() -> I,
     ) {
-        let add = |windows: &mut SmallMap<_, _>, piece: Piece| {
+        let add = |windows: &mut PortableMap<_, _>, piece: Piece| {
             *windows.entry(piece.destination, || 0) += u64::from(piece.payload);
         };
         self.total += u64::from(piece.payload);

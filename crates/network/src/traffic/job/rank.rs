@@ -7,7 +7,7 @@ use super::account::Account;
 use super::program::{Program, Task};
 use crate::host_costs::HostCosts;
 use crate::ids::EndpointId;
-use crate::small_map::SmallMap;
+use crate::portable_map::PortableMap;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::members::Members;
 
@@ -17,9 +17,9 @@ pub struct Rank<Progress> {
     has_begun: bool,
     progress: Progress,
     /// By their numbers, which are also the tags of their timers.
-    tasks: SmallMap<u32, Running>,
+    tasks: PortableMap<u32, Running>,
     /// By tag: those that have messages, or that a task waits at.
-    mailboxes: SmallMap<u32, Mailbox>,
+    mailboxes: PortableMap<u32, Mailbox>,
     computing_until: Time,
     pub account: Account,
 }
@@ -45,8 +45,8 @@ impl<Progress> Rank<Progress> {
             number,
             has_begun: false,
             progress,
-            tasks: SmallMap::default(),
-            mailboxes: SmallMap::default(),
+            tasks: PortableMap::default(),
+            mailboxes: PortableMap::default(),
             computing_until: Time::ZERO,
             account: Account::default(),
         }
@@ -62,7 +62,7 @@ impl<Progress> Rank<Progress> {
 
     /// No program has a cycle, so one with nothing under way has ended.
     pub fn has_finished(&self) -> bool {
-        self.has_begun && self.tasks.iter().next().is_none()
+        self.has_begun && self.tasks.is_empty()
     }
 }
 
