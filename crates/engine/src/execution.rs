@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::kernel::{self, Call, Counters, Envelope, Key, snapshot};
 use warpsim_model::{Context, Impossible, LpId, Model, Segment};
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::current_event::CurrentEvent;
 use crate::diagnostic::Diagnostic;
@@ -38,15 +39,19 @@ impl<M: Model> Process<M> {
     /// Appends a snapshot of the LP to `bytes`.
     #[inline(always)]
     pub fn take_snapshot(&self, bytes: &mut Vec<u8>) {
-        hook("a state's `Serialize`", || snapshot::take(self, bytes).expect("states must be serialisable"));
+        bytes.extend_from_slice(self.counters.as_bytes());
+        hook("a state's `Serialize`", || {
+            snapshot::take(&self.state, bytes).expect("states must be serialisable")
+        });
     }
 
     /// The LP of which `bytes` begin with a snapshot.
     #[inline]
     pub fn restore(bytes: &[u8]) -> Self {
-        hook("a state's `Deserialize`", || {
-            snapshot::restore(bytes).expect("a state must survive a trip through serde")
-        })
+        let (counters, bytes) =
+            Counters::read_from_prefix(bytes).expect("a snapshot begins with the counters");
+        let restore = || snapshot::restore(bytes).expect("a state must survive a trip through serde");
+        Self { counters, state: hook("a state's `Deserialize`", restore) }
     }
 
     /// Runs an event, and holds what it sends to the lookahead.

@@ -2,7 +2,7 @@
 
 use std::borrow::Borrow;
 
-use warpsim_model::kernel::Envelope;
+use warpsim_model::kernel::{self, Envelope};
 use warpsim_model::{LpId, Model, prefetch_one};
 
 use crate::execution::Process;
@@ -27,6 +27,12 @@ pub(crate) fn fetch_ahead<'e, M: Model>(
 #[inline(always)]
 pub(crate) fn fetch_lp<L>(lp: LpId, lps: &[L], first: u32) {
     lps.get(lp.0.wrapping_sub(first) as usize).inspect(|&lp| prefetch_one(lp));
+}
+
+/// Fetches only as much of an LP as a credit needs.
+#[inline(always)]
+pub(crate) fn fetch_head<L>(lp: LpId, lps: &[L], first: u32) {
+    lps.get(lp.0.wrapping_sub(first) as usize).inspect(|&lp| kernel::prefetch_head(lp));
 }
 
 /// Has the model fetch what the event's LP points to.

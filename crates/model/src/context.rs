@@ -92,7 +92,7 @@ impl<M: Model> Context<'_, M> {
     /// time from an earlier one.
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
-        self.send_over(self.link_to(to), delay, event);
+        self.send_over(self.link_to(to), delay, || event);
     }
 
     /// Works out once what [`Self::send`] does each time, for an LP that is sent many events.
@@ -102,32 +102,32 @@ impl<M: Model> Context<'_, M> {
         Link((self.counters.neighbours.closeness(to) as u32) << Link::CLOSENESS_SHIFT | to.0)
     }
 
-    /// As [`Self::send`], to the LP that a link leads to.
+    /// As [`Self::send`], to the LP that a link leads to. The `event` is made last, so that it is written straight to its place.
     #[inline(always)]
-    pub fn send_over(&mut self, link: Link, delay: Time, event: M::Event) {
+    pub fn send_over(&mut self, link: Link, delay: Time, event: impl FnOnce() -> M::Event) {
         self.post(link.lp(), delay, event, link.closeness());
     }
 
     /// Makes `event` happen at this LP, `delay` from now.
     #[inline(always)]
     pub fn schedule(&mut self, delay: Time, event: M::Event) {
-        self.post(self.me, delay, event, crate::kernel::Quantum::<M::Event>::ITSELF);
+        self.post(self.me, delay, || event, crate::kernel::Quantum::<M::Event>::ITSELF);
     }
 
     /// As [`Self::send_over`], for [a credit](crate::Event::from_credit), which the engine can then count in bulk.
     #[inline(always)]
     pub fn send_credit(&mut self, link: Link, delay: Time, credit: Credit) {
         let (key, list) = self.address(link.lp(), delay, link.closeness());
-        if self.effects.quantum.credits.write(list, Envelope { key, to: link.lp(), event: credit }) {
+        if self.effects.quantum.credits.write(list, key, link.lp(), || credit) {
             std::hint::cold_path();
             self.follow_up::<true>(list);
         }
     }
 
     #[inline(always)]
-    fn post(&mut self, to: LpId, delay: Time, event: M::Event, closeness: usize) {
+    fn post(&mut self, to: LpId, delay: Time, event: impl FnOnce() -> M::Event, closeness: usize) {
         let (key, list) = self.address(to, delay, closeness);
-        if self.effects.quantum.events.write(list, Envelope { key, to, event }) {
+        if self.effects.quantum.events.write(list, key, to, event) {
             std::hint::cold_path();
             self.follow_up::<false>(list);
         }

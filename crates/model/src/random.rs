@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{Portable, Time};
 
@@ -15,7 +16,8 @@ pub const fn mix(mut x: u64) -> u64 {
 }
 
 /// A counter-based generator (SplitMix64): its whole state is one word.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
+#[repr(C)]
 pub struct Random {
     counter: u64,
 }

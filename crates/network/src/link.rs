@@ -72,6 +72,7 @@ impl Tier {
 
 /// One direction of a link.
 #[derive(Clone, Copy, Debug)]
+#[repr(align(64))]
 pub struct Link {
     pub tier: Tier,
     pub latency: Time,

@@ -11,7 +11,7 @@ use warpsim_model::{Credits, Impossible, Link, LpId, Portable, Time, impossible}
 
 use crate::event::Event;
 use crate::ids::{Channel, PortId};
-use crate::link::{LinkKind, Tier};
+use crate::link::{self, LinkKind, Tier};
 use crate::loss::drop_packet;
 use crate::meter::{Booked, Meter};
 use crate::packet::Packet;
@@ -95,12 +95,12 @@ pub struct Buffered {
     pub hop: Hop,
 }
 
-/// A packet's time on a link, and that link's latency.
+/// A packet's time on a link, and that link.
 #[derive(Clone, Copy)]
-pub struct Slot {
+pub struct Slot<'n> {
     start: Time,
     pub end: Time,
-    latency: Time,
+    pub link: &'n link::Link,
 }
 
 /// How far ahead the link to some LP's port is booked.
@@ -153,9 +153,9 @@ impl Port {
 
     /// The next free stretch of the link, for a packet of so many `bytes`.
     #[inline(always)]
-    pub fn next_slot(&self, bytes: u32, now: Time, network: &Network) -> Slot {
+    pub fn next_slot<'n>(&self, bytes: u32, now: Time, network: &'n Network) -> Slot<'n> {
         let (link, start) = (&network.links[self.link], self.free_at.max(now));
-        Slot { start, end: start + link.time_for(bytes), latency: link.latency }
+        Slot { start, end: start + link.time_for(bytes), link }
     }
 
     /// Whether there is nothing to a packet's slot but to [book](Self::book) it and [send](Self::send) the packet.
@@ -181,8 +181,14 @@ impl Port {
     #[inline(always)]
     pub fn send(&self, packet: &Packet, slot: Slot, hop: Hop, network: &Network, cx: &mut Context) {
         let due = select_unpredictable(self.far == Far::Router, slot.start + network.router.delay, slot.end);
-        let onward = packet.on_link(self.peer_port, hop.hops, hop.class, hop.channel);
-        cx.send_over(self.peer, due - cx.now() + slot.latency, Event::Arrival(onward));
+        cx.send_over(self.peer, due - cx.now() + slot.link.latency, || {
+            Event::Arrival(self.onward(packet, hop))
+        });
+    }
+
+    #[inline(always)]
+    fn onward(&self, packet: &Packet, hop: Hop) -> Packet {
+        packet.on_link(self.peer_port, hop.hops, hop.class, hop.channel)
     }
 
     /// Sends a packet whose credit is spent as soon as the link is free, and says when its last bit will have left.
@@ -202,7 +208,7 @@ impl Port {
             self.update_counters(counters, [cx.now(), was_free_at], hop.bytes, network);
         }
         if self.fragile && self.loses(slot.start, network, cx) {
-            self.lose(packet, hop, slot.start, network, cx);
+            self.lose(self.onward(packet, hop), hop.output, slot.start, network, cx);
         } else {
             self.send(packet, slot, hop, network, cx);
         }
@@ -229,10 +235,11 @@ impl Port {
 
     /// Counts the packet that was just booked as lost. Its credit comes back as if it had been forwarded at once.
     #[cold]
-    fn lose(&self, packet: &Packet, hop: Hop, start: Time, network: &Network, cx: &mut Context) {
-        drop_packet(*packet, start, DropSite::Link(self.peer.lp(), self.peer_port), network, cx);
+    fn lose(&self, packet: Packet, me: PortId, start: Time, network: &Network, cx: &mut Context) {
+        drop_packet(packet, start, DropSite::Link(self.peer.lp(), self.peer_port), network, cx);
         if self.far == Far::Router {
-            let credit = Event::Credit { port: hop.output, channel: hop.channel, bytes: hop.bytes };
+            let bytes = network.transport.wire_bytes(packet.payload());
+            let credit = Event::Credit { port: me, channel: packet.channel, bytes };
             cx.schedule(
                 self.free_at - cx.now() + network.links[self.link].latency * 2 + network.router.credit_delay,
                 credit,
@@ -270,16 +277,16 @@ impl Port {
 
     /// Whether the far buffer of one of the channels that it counts itself has room for so many `bytes`.
     #[inline(always)]
-    pub fn has_credit(&self, channel: Channel, bytes: u32, network: &Network, cx: &Context) -> bool {
-        self.credits.owed(channel.0, cx) + bytes <= network.links[self.link].buffer
+    pub fn has_credit(&self, channel: Channel, bytes: u32, link: &link::Link, cx: &Context) -> bool {
+        self.credits.owed(channel.0, cx) + bytes <= link.buffer
     }
 
     /// How congested it is: the bytes queued here or in the next router, leaving out those that
     /// would be on the way even if nothing held them up.
     #[inline(always)]
     pub fn load(&self, network: &Network, cx: &Context) -> u64 {
-        u64::from(self.credits.total(cx).saturating_sub(network.links[self.link].pipe))
-            + u64::from(self.waiting)
+        let pipe = network.links[self.link].pipe;
+        u64::from(self.credits.total(cx).saturating_sub(pipe)) + u64::from(self.waiting)
     }
 
     /// For diagnostics.

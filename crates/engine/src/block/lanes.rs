@@ -47,6 +47,10 @@ impl Lanes {
         Self { positions, lanes }
     }
 
+    pub fn is_any_warm(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.is_warm)
+    }
+
     /// Begins a turn: warms up the LPs of each lane that was busy in the last.
     pub fn warm_up<'lp, M: Model>(&mut self, model: &M, state: impl Fn(usize) -> &'lp M::Lp) {
         for lane in &mut self.lanes {

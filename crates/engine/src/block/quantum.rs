@@ -14,7 +14,7 @@ use std::collections::BinaryHeap;
 use std::panic::{self, AssertUnwindSafe};
 
 use warpsim_model::kernel::{self, Call, EarlyCredits, Envelope, Key, LpSpan, as_event};
-use warpsim_model::{Credit, Event, Impossible, LpId, Model, Time};
+use warpsim_model::{Credit, Event, Impossible, LpId, Model, Time, touch};
 
 use super::calendar::Taken;
 use super::calendar::sorting::{Ticket, digit_bits, time_digits};
@@ -23,7 +23,7 @@ use super::page::Mark;
 use super::quantum_room::{Late, QuantumRoom};
 use super::{Block, Lp, Turn, Workspace};
 use crate::current_event::CurrentEvent;
-use crate::fetch::{AHEAD, anticipate, fetch_lp};
+use crate::fetch::{AHEAD, anticipate, fetch_head, fetch_lp};
 use crate::lookahead::Lookaheads;
 use crate::panics::{attempt, catch, hook};
 use crate::{Diagnostic, Totals};
@@ -93,6 +93,9 @@ impl<M: Model> Turn<'_, M> {
         let EarlyCredits { credits, previous, first_mark, .. } = &mut effects.quantum.early;
         previous.resize(credits.len(), 0);
         let lps = (&mut self.block.lps[..], self.block.ids.start);
+        if self.setup.outgrows_cache && !self.block.lanes.is_any_warm() {
+            touch_ports(self.model, (&mut *lps.0, lps.1), credits);
+        }
         let totals = count_early(self.model, lps, (credits, previous), *first_mark, &mut quantum_room.events);
         ledger.totals.merge(totals);
         self.note_safe(totals.real as usize);
@@ -112,10 +115,10 @@ impl<M: Model> Turn<'_, M> {
             (&mut block.lanes, Time(1 << shift) <= lookaheads[2]);
         let groups = Groups { positions: if is_independent { positions } else { &[] }, first_lp, bits };
         let tickets = match is_independent {
-            true => sorter.sort(events, |event, bits| {
+            true => sorter.sort(events, move |event, bits| {
                 Groups { bits, ..groups }.of(event.to) << bits | time_digits(event, shift, bits)
             }),
-            false => sorter.sort(events, |event, bits| time_digits(event, shift, 2 * bits)),
+            false => sorter.sort(events, move |event, bits| time_digits(event, shift, 2 * bits)),
         };
 
         let cold = match (self.setup.outgrows_cache, is_independent) {
@@ -162,6 +165,19 @@ impl<M: Model> Turn<'_, M> {
     }
 }
 
+/// Brings the ports that `credits` are for into the cache. A loop this short has many reads under way at once.
+#[inline(never)]
+fn touch_ports<M: Model>(model: &M, (lps, first_lp): (&mut [Lp<M>], u32), credits: &[Envelope<Credit>]) {
+    attempt(|| {
+        for (nth, envelope) in credits.iter().enumerate() {
+            credits.get(nth + 4 * AHEAD).inspect(|later| fetch_head(later.to, lps, first_lp));
+            let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize].process.state;
+            model.credits(lp, envelope.event.port()).inspect(|port| touch(std::slice::from_ref(*port)));
+        }
+        Some(())
+    });
+}
+
 /// Counts `credits` early, with marks from `first_mark` on, and notes the marks that their ports had. Those that
 /// must happen in their turn are added to the `events`.
 #[inline(never)]
@@ -174,9 +190,9 @@ fn count_early<M: Model>(
 ) -> Totals {
     let mut totals = Totals::default();
     for (mark, (envelope, previous)) in (first_mark..).zip(credits.iter().zip(previous)) {
-        if let Some(later) = credits.get((mark - first_mark) as usize + 4 * AHEAD) {
-            lps.get(later.to.0.wrapping_sub(first_lp) as usize).inspect(|&lp| kernel::prefetch_head(lp));
-        }
+        credits
+            .get((mark - first_mark) as usize + 4 * AHEAD)
+            .inspect(|later| fetch_head(later.to, lps, first_lp));
         let lp = &mut lps[envelope.to.0.wrapping_sub(first_lp) as usize].process.state;
         let count = || kernel::count_early(model.credits(lp, envelope.event.port())?, envelope.event, mark);
         // If the model panics here, it will again in the credit's turn, as it would in any engine.

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 
 use super::copy_fresh;
-use crate::{Envelope, Key, touch};
+use crate::{Envelope, Key, LpId, touch};
 
 /// How many buckets the ring holds. Bucket `b` shares its place with bucket `b + RING`.
 pub const RING: u64 = 1024;
@@ -56,6 +56,15 @@ struct Ring<E> {
 struct Cursor<E> {
     next: *mut Envelope<E>,
     end: *mut Envelope<E>,
+}
+
+impl<E> Cursor<E> {
+    /// Moves past the event that has been `written` to it, and returns whether it has run out.
+    #[inline(always)]
+    fn advance(&mut self, written: *mut Envelope<E>) -> bool {
+        self.next = written.wrapping_add(1);
+        self.next == self.end
+    }
 }
 
 #[repr(C)]
@@ -113,7 +122,7 @@ impl<E: Copy> Buckets<E> {
     #[inline(always)]
     pub fn push(&mut self, bucket: u64, envelope: &Envelope<E>) {
         let list = (bucket % RING) as usize;
-        if self.write(list, *envelope) {
+        if self.copy(list, envelope) {
             self.make_room(list);
         }
     }
@@ -121,16 +130,26 @@ impl<E: Copy> Buckets<E> {
     /// Adds an event to a list. If it returns true, [`Self::make_room`] must be called before anything else, or for the
     /// trap [`Self::take_trapped`].
     #[inline(always)]
-    pub(crate) fn write(&mut self, list: usize, envelope: Envelope<E>) -> bool {
+    pub(crate) fn write(&mut self, list: usize, key: Key, to: LpId, event: impl FnOnce() -> E) -> bool {
         let cursor = self.cursor_mut(list);
+        let slot = cursor.next;
         // SAFETY: a cursor always points to room for an event.
         unsafe {
-            let (slot, next) = (cursor.next, cursor.next.add(1));
-            let is_full = next == cursor.end;
-            cursor.next = next;
-            slot.write(envelope);
-            is_full
+            (&raw mut (*slot).key).write(key);
+            (&raw mut (*slot).to).write(to);
+            (&raw mut (*slot).event).write(event());
         }
+        cursor.advance(slot)
+    }
+
+    /// The same for an event that has its envelope already.
+    #[inline(always)]
+    fn copy(&mut self, list: usize, envelope: &Envelope<E>) -> bool {
+        let cursor = self.cursor_mut(list);
+        let slot = cursor.next;
+        // SAFETY: likewise.
+        unsafe { slot.write(*envelope) };
+        cursor.advance(slot)
     }
 
     /// Takes the event that has just been written to the [`TRAP`].
@@ -157,7 +176,7 @@ impl<E: Copy> Buckets<E> {
             Cursor { next, end: next.add(PAGE) }
         };
         if let Some(first) = landed {
-            self.write(list, first);
+            self.copy(list, &first);
             self.set_occupied(list, true);
         }
     }
@@ -337,7 +356,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::{LpId, Random};
+    use crate::Random;
 
     #[test]
     fn each_bucket_holds_what_was_added_and_not_removed_across_the_ends_of_pages() {

@@ -1,6 +1,7 @@
 //! What a handler changes besides its LP's state.
 
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Neighbours, Quantum};
 use crate::{Envelope, Key, LpId, Model, Portable, Random, Time};
@@ -34,13 +35,16 @@ impl<M: Model> Effects<M> {
 }
 
 /// The part of an LP's state that its [`Context`](crate::Context) keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable,
+)]
+#[repr(C)]
 pub struct Counters {
     pub(crate) random: Random,
     /// The count of the LP's sends.
     pub(crate) issued: u64,
     pub(crate) neighbours: Neighbours,
-    planned: u32,
+    planned: u64,
 }
 
 impl Counters {
@@ -59,7 +63,7 @@ impl Counters {
     pub(crate) fn issue_planned_key(&mut self, cause: Key, delay: Time, sender: LpId) -> Key {
         assert!(self.planned < 1 << 24, "an LP may plan 16 million events at most: schedule the rest");
         self.planned += 1;
-        cause.planned_successor(delay, sender, (self.planned - 1).into())
+        cause.planned_successor(delay, sender, self.planned - 1)
     }
 
     /// Makes these the counters of an LP that started with `new` ones in place of the `old`. It returns false if that

@@ -3,11 +3,26 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{LpId, Portable};
 
 /// Consecutive LPs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    Portable,
+    IntoBytes,
+    FromBytes,
+    Immutable,
+)]
+#[repr(C)]
 pub struct LpSpan {
     first: u32,
     length: u32,
@@ -28,7 +43,21 @@ impl From<Range<u32>> for LpSpan {
 }
 
 /// The LPs around one sender, for which less than the layout's longest lookahead is promised.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Portable)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    Portable,
+    IntoBytes,
+    FromBytes,
+    Immutable,
+)]
+#[repr(C)]
 pub struct Neighbours {
     /// No seam with any lookahead lies between the sender and these.
     pub immediate: LpSpan,

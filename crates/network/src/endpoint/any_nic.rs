@@ -95,9 +95,9 @@ impl AnyNic for Nic {
 
     #[inline(always)]
     fn acknowledge(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
-        self.send_ack(packet.acknowledgement(), network, cx);
+        self.send_ack(packet, network, cx);
         if std::mem::take(&mut self.duplicates_next_ack) {
-            self.send_ack(packet.acknowledgement(), network, cx);
+            self.send_ack(packet, network, cx);
         }
     }
 

@@ -104,12 +104,18 @@ impl Nic {
     }
 
     #[inline(always)]
-    pub fn send_ack(&mut self, ack: Packet, network: &Network, cx: &mut Context) {
+    pub fn send_ack(&mut self, packet: &Packet, network: &Network, cx: &mut Context) {
         if self.acks.is_none() && self.has_credit(0, network, cx) {
-            self.transmit(ack, network, cx);
+            self.transmit(packet.acknowledgement(), network, cx);
         } else {
-            self.acks.get_or_insert_default().push_back(ack);
+            self.queue_ack(packet);
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn queue_ack(&mut self, packet: &Packet) {
+        self.acks.get_or_insert_default().push_back(packet.acknowledgement());
     }
 
     #[inline]
@@ -228,7 +234,8 @@ impl Nic {
     /// Whether the router has room for a packet. If not, the next credit is awaited.
     #[inline(always)]
     fn has_credit(&mut self, payload: u32, network: &Network, cx: &mut Context) -> bool {
-        let fits = self.port.has_credit(CHANNEL, network.transport.wire_bytes(payload), network, cx);
+        let (bytes, link) = (network.transport.wire_bytes(payload), &network.links[self.port.link]);
+        let fits = self.port.has_credit(CHANNEL, bytes, link, cx);
         if !fits {
             self.port.credits.await_credit(cx);
         }

@@ -148,7 +148,7 @@ impl Port {
             }
         }
         let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops));
-        cx.send_over(self.peer, due - cx.now(), Event::Frame(onward));
+        cx.send_over(self.peer, due - cx.now(), || Event::Frame(onward));
     }
 
     /// Takes the next free stretch of the link, and returns its start.
@@ -175,7 +175,7 @@ impl Port {
         let delay = if self.far == Far::Router { delay + network.router.delay } else { delay };
         let port = self.peer_port;
         let signal = if pauses { Signal::Pause { port, class } } else { Signal::Resume { port, class } };
-        cx.send_over(self.peer, delay, Event::Signal(signal));
+        cx.send_over(self.peer, delay, || Event::Signal(signal));
     }
 
     pub fn pause(

@@ -141,7 +141,7 @@ impl HelloState {
             is_any_silent |= self.round > heard + hello.dead_after;
             if !port.is_down(time, network) {
                 let delay = hello.lead + network.links[link].latency;
-                cx.send_over(peer, delay, Event::Greeting(Greeting { port: peer_port, sequence }));
+                cx.send_over(peer, delay, || Event::Greeting(Greeting { port: peer_port, sequence }));
             }
         }
         if is_any_silent {

@@ -58,6 +58,23 @@ enum Queues {
     Crossbar(Crossbar),
 }
 
+/// What routing has chosen for a packet.
+#[derive(Clone, Copy)]
+struct Exit {
+    output: PortId,
+    class: u8,
+    channel: Channel,
+}
+
+impl Exit {
+    #[inline(always)]
+    fn hop(self, packet: &Packet, network: &Network) -> Hop {
+        let Self { output, class, channel } = self;
+        let (bytes, hops) = (network.transport.wire_bytes(packet.payload()), packet.hops.saturating_add(1));
+        Hop { bytes, output, hops, class, channel }
+    }
+}
+
 impl Router {
     pub fn start(id: RouterId, network: &Network, cx: &mut Context) -> Self {
         let Network { topology, placement, .. } = network;
@@ -144,7 +161,7 @@ impl Router {
     #[inline(always)]
     fn on_arrival(&mut self, packet: &Packet, network: &Network, cx: &mut Context) -> Result<(), Impossible> {
         // Its credit will need that port.
-        prefetch_one(&self.ports[packet.input]);
+        prefetch_one(&self.ports[packet.input].far);
         let (goal, place) = network.placement.home_in(self.plane, packet.destination);
         let (output, class, channel) = if goal == self.id {
             (PortId(self.first_endpoint_port + place as u16), packet.class, Channel(0))
@@ -158,7 +175,7 @@ impl Router {
             };
             (output, class, network.routing.channels.of(packet, class))
         };
-        self.admit([packet, packet], (output, class, channel), network, cx)
+        self.admit([packet, packet], Exit { output, class, channel }, network, cx)
     }
 
     /// Takes a packet for which the routing rule has a choice to make.
@@ -186,7 +203,7 @@ impl Router {
             packet = copy;
         }
         let channel = network.routing.channels.of(arrived, way.class);
-        self.admit([arrived, packet], (way.output, way.class, channel), network, cx)
+        self.admit([arrived, packet], Exit { output: way.output, class: way.class, channel }, network, cx)
     }
 
     /// Takes a packet, as it arrived and as routing has left it, with its way out.
@@ -194,17 +211,15 @@ impl Router {
     fn admit(
         &mut self,
         [arrived, packet]: [&Packet; 2],
-        (output, class, channel): (PortId, u8, Channel),
+        exit: Exit,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let (bytes, hops) = (network.transport.wire_bytes(packet.payload()), packet.hops.saturating_add(1));
-        let hop = Hop { bytes, output, hops, class, channel };
-        if self.cuts_through && self.ports.try_forward(packet, hop, network, cx) {
+        if self.cuts_through && self.ports.try_forward(packet, exit.hop(packet, network), network, cx) {
             return Ok(());
         }
         std::hint::cold_path();
-        self.buffer([arrived, packet], hop, network, cx)
+        self.buffer([arrived, packet], exit, network, cx)
     }
 
     /// Takes a packet that may have to wait.
@@ -212,10 +227,11 @@ impl Router {
     fn buffer(
         &mut self,
         [arrived, packet]: [&Packet; 2],
-        mut hop: Hop,
+        exit: Exit,
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
+        let mut hop = exit.hop(packet, network);
         if !self.cuts_through {
             if self.has_mixed_links {
                 let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);

@@ -54,9 +54,10 @@ impl Ports {
     #[inline(always)]
     pub fn has_credit(&mut self, hop: Hop, network: &Network, cx: &Context) -> bool {
         let Hop { output, channel, bytes, .. } = hop;
+        let link = &network.links[self[output].link];
         let fits = match channel.index() < Credits::CHANNELS {
-            true => self[output].has_credit(channel, bytes, network, cx),
-            false => *self.more_owed.at(output, channel) + bytes <= network.links[self[output].link].buffer,
+            true => self[output].has_credit(channel, bytes, link, cx),
+            false => *self.more_owed.at(output, channel) + bytes <= link.buffer,
         };
         fits || (network.router.buffers.shared > 0 && self.fits_in_pool(hop, network, cx))
     }
@@ -196,7 +197,7 @@ impl Ports {
         let slot = port.next_slot(hop.bytes, cx.now(), network);
         if hop.channel.index() >= Credits::CHANNELS
             || !port.is_uneventful(slot, cx.now(), network)
-            || !port.has_credit(hop.channel, hop.bytes, network, cx)
+            || !port.has_credit(hop.channel, hop.bytes, slot.link, cx)
         {
             return false;
         }
@@ -230,7 +231,7 @@ impl Ports {
     fn return_unusual_credit(&mut self, packet: &Packet, bytes: u32, delay: Time, cx: &mut Context) {
         let Port { peer, peer_port, .. } = self[packet.input];
         for _ in 0..1 + u8::from(std::mem::take(&mut self.duplicates_next_credit)) {
-            cx.send_over(peer, delay, Event::Credit { port: peer_port, channel: packet.channel, bytes });
+            cx.send_over(peer, delay, || Event::Credit { port: peer_port, channel: packet.channel, bytes });
         }
     }
 
