@@ -68,7 +68,10 @@ impl Template {
         drop(layout);
         let timeline = Timeline::open(plan.rank)?;
         // All that a seat refers to is made before the fork, and so has the same address in each of its workers.
-        let enter_arena = |arena| heap.enter(arena);
+        let enter_arena = |arena, zone| match zone {
+            Some(zone) => heap.enter_zone(arena, zone),
+            None => heap.enter(arena),
+        };
         let seats_made =
             heap.leak(seats, || Vec::from_iter((0..seats).map(|_| SpinMutex::<_>::new(None))))?;
         let (inherited, forked) = (Usage::private_bytes(), Instant::now());

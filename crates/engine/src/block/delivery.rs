@@ -76,21 +76,33 @@ impl<M: Model> Turn<'_, M> {
     /// Puts what an event has sent outside a quantum on its way.
     #[inline(always)]
     pub(super) fn dispatch(&mut self) {
-        let (block, routes) = (LpSpan::from(self.block.ids.clone()), &self.plan.routes);
-        for sent in &self.worker.effects.sends {
+        let (block, Workspace { effects, outgoing, .. }) =
+            (LpSpan::from(self.block.ids.clone()), &mut *self.worker);
+        for sent in &effects.sends {
             if block.holds(sent.to) {
                 self.block.calendar.push(sent);
             } else {
-                let task = routes.task_of(sent.to);
-                self.output.mail[task].push_event(&copy_fresh(sent));
-                note_mail(self.output, sent.key, routes.is_link(task));
+                outgoing.push(copy_fresh(sent));
             }
         }
-        self.worker.effects.sends.clear();
+        effects.sends.clear();
+    }
+
+    /// Puts those sends in the mail. A write to a mailbox must take its line from the core that last read it, so one
+    /// after each event would stall the next. Made together, they overlap.
+    #[inline]
+    pub(super) fn post_outgoing(&mut self) {
+        let routes = &self.plan.routes;
+        for sent in self.worker.outgoing.drain(..).as_slice() {
+            let task = routes.task_of(sent.to);
+            self.output.mail[task].push_event(sent);
+            note_mail(self.output, sent.key, routes.is_link(task));
+        }
     }
 
     /// Cancels an event that was sent to another block.
     pub(super) fn send_anti_message(&mut self, to: LpId, key: Key) {
+        self.post_outgoing();
         let task = self.plan.routes.task_of(to);
         self.output.mail[task].push_anti_message(AntiMessage { to, key });
         note_mail(self.output, key, self.plan.routes.is_link(task));

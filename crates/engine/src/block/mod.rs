@@ -245,6 +245,8 @@ pub(crate) struct Workspace<M: Model> {
     /// The least delay to an LP, by its closeness.
     lookaheads: [Time; 3],
     effects: Effects<M>,
+    /// What the turn has sent to other blocks outside its quanta, and has yet to put in the mail.
+    outgoing: Vec<Envelope<M::Event>>,
     calendar_room: Room<M::Event>,
     quantum_room: QuantumRoom<M::Event>,
     /// Takes the observations of speculative events, only to find out whether tallying them fails.
@@ -264,6 +266,7 @@ impl<M: Model> Workspace<M> {
             work: 0,
             lookaheads: setup.lookaheads.by_closeness.map(|delay| delay.max(model.least_delay())),
             effects,
+            outgoing: Vec::new(),
             calendar_room: Room::default(),
             quantum_room: QuantumRoom::default(),
             discarded: Output::default(),
@@ -331,6 +334,7 @@ impl<M: Model> Turn<'_, M> {
 
     /// Takes that room back, and notes what the block has left to do.
     pub fn end(&mut self) {
+        self.post_outgoing();
         self.block.calendar.swap_room(&mut self.worker.calendar_room);
         self.block.floor = self.block.calendar.earliest();
     }

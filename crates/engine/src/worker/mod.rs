@@ -43,6 +43,9 @@ use crate::gvt::{Decision, Pace, Report};
 use crate::panics::silence_model_panics;
 use crate::{Codec, Diagnostic, Ledger, Malformed, Profile};
 
+/// Has what is allocated from now on come from a worker's arena, and from one of its zones if that is given.
+pub type EnterArena<'p> = &'p dyn Fn(usize, Option<usize>);
+
 /// One of a host's workers. It does nothing by itself: call [`Self::step`] until it gives its last [`Outcome`].
 pub struct Worker<'p, M: Model> {
     model: &'p M,
@@ -50,7 +53,7 @@ pub struct Worker<'p, M: Model> {
     participant: Participant<'p, Coordinator, Task<M>, RoundOutput<M>>,
     me: usize,
     /// See [`Self::set_arenas`].
-    enter_arena: &'p dyn Fn(usize),
+    enter_arena: EnterArena<'p>,
     phase: Phase,
     workspace: Workspace<M>,
     codec: Box<Codec>,
@@ -149,7 +152,7 @@ impl<'p, M: Model> Worker<'p, M> {
             pool,
             participant: pool.scheduler.join(me),
             me,
-            enter_arena: &|_| {},
+            enter_arena: &|_, _| {},
             phase: Phase::Claiming,
             workspace: Workspace::new(model, &pool.setup, me),
             codec: Box::new(Codec::new(pool.setup.tuning.compresses)),
@@ -232,9 +235,9 @@ impl<'p, M: Model> Worker<'p, M> {
         }
         let mut turn = Turn { model, setup: &pool.setup, plan, block, worker, output };
         if work == Work::Messaging {
-            if owner != self.me && turn.is_optimistic() {
-                (self.enter_arena)(owner);
-            }
+            // Histories and checkpoints come and go, so they are kept out of the zones.
+            let lasts = !turn.is_optimistic() && (is_routine || plan.decision.is_none());
+            (self.enter_arena)(owner, (lasts && pool.setup.outgrows_cache).then_some(turn.block.task));
             self.turn_timed_from =
                 turn.worker.saving_time.clock.filter(|_| turn.block.is_busy()).map(|clock| clock());
             turn.begin();
@@ -282,9 +285,7 @@ impl<'p, M: Model> Worker<'p, M> {
                 if let Some((began, clock)) = self.turn_timed_from.zip(turn.worker.saving_time.clock) {
                     turn.block.note_time(clock() - began);
                 }
-                if owner != self.me {
-                    (self.enter_arena)(self.me);
-                }
+                (self.enter_arena)(self.me, None);
             }
             match next {
                 Some(next) if turn.worker.work < self.pause_at => work = next,
@@ -400,9 +401,9 @@ impl<'p, M: Model> Worker<'p, M> {
         self.workspace.saving_time.clock = Some(clock);
     }
 
-    /// Tells the worker how to allocate from another worker's arena, by that one's number. It does so while it
-    /// speculates in a stolen block, so that each arena holds the history of its own blocks alone, within their quota.
-    pub fn set_arenas(&mut self, enter: &'p dyn Fn(usize)) {
+    /// Tells the worker how to choose where it allocates. A block's turn uses the arena of the worker that has it in its
+    /// queue, so each arena holds the history of its own blocks alone, within their quota. Each block has a zone there.
+    pub fn set_arenas(&mut self, enter: EnterArena<'p>) {
         self.enter_arena = enter;
     }
 

@@ -1,8 +1,8 @@
 //! The buckets of a block's calendar: a ring of unsorted lists, each a chain of pages.
 //!
-//! Empty pages belong to the worker, which [lends](Buckets::swap_spare_pages) them to each block for its turn. A
-//! page that has just been emptied is the next to be filled, so writes hit the cache, and memory follows the number
-//! of events and not the number of buckets or blocks.
+//! A page that has just been emptied is the next to be filled, so most writes hit the cache. Each calendar keeps its own
+//! empty pages. If blocks shared them, a block's pages would soon be scattered over the whole heap, and each would
+//! miss the TLB.
 //!
 //! Every list has a cursor that always points to room for one more event, so adding one takes no test until it has
 //! been written. That keeps calls out of the middle of a handler, which then stays in its registers. The cursor of a
@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 
 use super::copy_fresh;
-use crate::{Envelope, Key, LpId, touch};
+use crate::{Envelope, Key, LpId, prefetch_one, touch};
 
 /// How many buckets the ring holds. Bucket `b` shares its place with bucket `b + RING`.
 pub const RING: u64 = 1024;
@@ -26,14 +26,15 @@ pub(super) const TRAP: usize = UNFILED + 1;
 const PAGE: usize = 16;
 const WORDS: usize = RING as usize / 64;
 const _: () = assert!(WORDS == u16::BITS as usize);
-/// A worker keeps no more empty pages than this from turn to turn.
-const MOST_SPARE: usize = 4096;
+/// No more empty pages than this are kept.
+const MOST_SPARE: usize = 1024;
 
 /// The ring, and the empty pages that it may fill.
 pub struct Buckets<E: Copy> {
     /// It is owned like a `Box`. The cursors point into it.
     ring: NonNull<Ring<E>>,
-    spare: SparePages<E>,
+    /// The last is the most likely to be in the cache.
+    spare: Vec<Box<MaybeUninit<Page<E>>>>,
 }
 
 // SAFETY: it owns its ring and its pages, and shares them with nothing.
@@ -74,18 +75,6 @@ struct Page<E> {
     events: [MaybeUninit<Envelope<E>>; PAGE],
 }
 
-/// Pages that hold no events. The last is the most likely to be in the cache.
-pub struct SparePages<E>(Vec<Box<MaybeUninit<Page<E>>>>);
-
-// SAFETY: the pages hold nothing.
-unsafe impl<E> Send for SparePages<E> {}
-
-impl<E> Default for SparePages<E> {
-    fn default() -> Self {
-        Self(Vec::new())
-    }
-}
-
 impl<E: Copy> Default for Buckets<E> {
     fn default() -> Self {
         let cursors =
@@ -96,7 +85,7 @@ impl<E: Copy> Default for Buckets<E> {
             occupied: [0; WORDS],
             landing: MaybeUninit::uninit(),
         });
-        let mut buckets = Self { ring: Box::leak(ring).into(), spare: SparePages::default() };
+        let mut buckets = Self { ring: Box::leak(ring).into(), spare: Vec::new() };
         (0..=TRAP).for_each(|list| buckets.reset(list));
         buckets
     }
@@ -111,13 +100,6 @@ impl<E: Copy> Drop for Buckets<E> {
 }
 
 impl<E: Copy> Buckets<E> {
-    /// Takes a worker's empty pages at the start of a turn, or gives them back at its end.
-    #[inline]
-    pub fn swap_spare_pages(&mut self, pages: &mut SparePages<E>) {
-        self.spare.0.truncate(MOST_SPARE);
-        std::mem::swap(&mut self.spare, pages);
-    }
-
     /// Adds an event to a bucket.
     #[inline(always)]
     pub fn push(&mut self, bucket: u64, envelope: &Envelope<E>) {
@@ -168,7 +150,9 @@ impl<E: Copy> Buckets<E> {
         let previous = self.last_page(list);
         // SAFETY: a list with no page has run out by a write to the landing place.
         let landed = previous.is_none().then(|| unsafe { self.landing().read() });
-        let page = Box::into_raw(self.spare.0.pop().unwrap_or_else(Box::new_uninit)).cast::<Page<E>>();
+        let page = Box::into_raw(self.spare.pop().unwrap_or_else(Box::new_uninit)).cast::<Page<E>>();
+        // A list that has filled a page will probably fill this one and want another.
+        previous.and(self.spare.last()).inspect(|next| prefetch_one(&***next));
         // SAFETY: the page is allocated, and belongs to the list from now on.
         *self.cursor_mut(list) = unsafe {
             (&raw mut (*page).previous).write(previous);
@@ -314,9 +298,10 @@ impl<E: Copy> Buckets<E> {
             // SAFETY: the list no longer has these pages, each of which came from a `Box`.
             unsafe {
                 read(&*events);
-                self.spare.0.push(Box::from_raw(page.as_ptr().cast()));
+                self.spare.push(Box::from_raw(page.as_ptr().cast()));
             }
         }
+        self.spare.truncate(MOST_SPARE);
     }
 
     /// Removes the event at `key` from a bucket, and says whether there was one.
@@ -346,7 +331,7 @@ impl<E: Copy> Buckets<E> {
             let end = full.cast::<Envelope<E>>().wrapping_add(PAGE);
             *self.cursor_mut(list) = Cursor { next: end, end };
             // SAFETY: the list no longer has the page, which came from a `Box`.
-            self.spare.0.push(unsafe { Box::from_raw(last.as_ptr().cast()) });
+            self.spare.push(unsafe { Box::from_raw(last.as_ptr().cast()) });
         }
     }
 }

@@ -7,7 +7,7 @@ mod effects;
 mod quantum;
 mod span;
 
-pub use buckets::{Buckets, RING, SparePages};
+pub use buckets::{Buckets, RING};
 pub use effects::{Counters, Effects};
 pub use quantum::{EarlyCredits, Quantum, as_event};
 pub use span::{LpSpan, Neighbours};

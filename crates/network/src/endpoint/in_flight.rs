@@ -141,7 +141,7 @@ impl InFlight {
     pub fn prefetch(&self) {
         if let (Some(oldest), Some(newest)) = (self.recent.front(), self.recent.back()) {
             prefetch_one(oldest);
-prefetch_one(newest);
+            prefetch_one(newest);
         }
     }
 

@@ -1,8 +1,11 @@
 //! One worker's part of the [shared heap](super::heap): a `dlmalloc` heap behind a lock.
+//!
+//! An arena has *zones*, which are small arenas that take their memory from it. Each keeps the small allocations of one
+//! block of LPs together. A turn then touches a few hundred pages and not thousands, and misses the TLB far less often.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ptr::null_mut;
+use std::ptr::{NonNull, null_mut};
 use std::time::Duration;
 
 use crossbeam_utils::{Backoff, CachePadded};
@@ -10,31 +13,56 @@ use dlmalloc::Dlmalloc;
 use rustix::process::{Resource, getrlimit};
 use spin::mutex::{SpinMutex, SpinMutexGuard};
 
-use super::granules::{GRANULE, Granules};
+use super::granules::{GRANULE, Granules, STRETCH};
 
 /// How long to sleep between tries, once a lock has been held for longer than any allocation takes.
 const RETRY: Duration = Duration::from_micros(200);
 
+/// A zone leaves allocations of this size to its parent, where any block can use the room again.
+const LARGE: usize = 16 << 10;
+/// A zone grows by so many stretches at most, and by one while it is small.
+const MOST_STRETCHES: usize = 4;
+/// What `dlmalloc` puts before an allocation. A zone leaves room for that, so that the next stretch can be allocated.
+const HEADER: usize = 2 * size_of::<usize>();
+
 /// The standard library's lock works only within a process, so this one spins. It is contended only when one
 /// worker frees what another allocated, just as that one allocates.
-pub(super) struct Arena(CachePadded<SpinMutex<Dlmalloc<GranuleSource>>>);
+pub(super) struct Arena {
+    heap: CachePadded<SpinMutex<Dlmalloc<Source>>>,
+    /// The arena that it is a zone of.
+    parent: Option<&'static Arena>,
+}
 
 impl Arena {
     pub fn new(granules: Granules, number: usize) -> Self {
         // The kernel leaves shared memory out of its limit on a process's data, so each arena keeps to that itself.
         let limit = getrlimit(Resource::Data).current.map_or(usize::MAX, |bytes| bytes as usize / GRANULE);
-        let supply = GranuleSource { granules, arena: number, taken: Cell::new(0), limit };
-        Self(SpinMutex::new(Dlmalloc::new_with_allocator(supply)).into())
+        Self::with(Source { granules, number, taken: Cell::new(0), limit, parent: None })
+    }
+
+    /// The zone that has this `number` among all of the heap's.
+    pub fn zone(&'static self, granules: Granules, number: usize) -> Self {
+        Self::with(Source { granules, number, taken: Cell::new(0), limit: usize::MAX, parent: Some(self) })
+    }
+
+    fn with(source: Source) -> Self {
+        Self { parent: source.parent, heap: SpinMutex::new(Dlmalloc::new_with_allocator(source)).into() }
+    }
+
+    /// Where an allocation of this size belongs.
+    #[inline]
+    pub fn for_size(&self, size: usize) -> &Self {
+        self.parent.filter(|_| size >= LARGE).unwrap_or(self)
     }
 
     #[inline]
-    pub fn lock(&self) -> SpinMutexGuard<'_, Dlmalloc<GranuleSource>> {
-        self.0.try_lock().unwrap_or_else(|| self.wait_for_lock())
+    pub fn lock(&self) -> SpinMutexGuard<'_, Dlmalloc<Source>> {
+        self.heap.try_lock().unwrap_or_else(|| self.wait_for_lock())
     }
 
     /// The holder may have been stopped. A handler that spun all that while would be taken for an endless loop.
     #[cold]
-    fn wait_for_lock(&self) -> SpinMutexGuard<'_, Dlmalloc<GranuleSource>> {
+    fn wait_for_lock(&self) -> SpinMutexGuard<'_, Dlmalloc<Source>> {
         let backoff = Backoff::new();
         loop {
             if backoff.is_completed() {
@@ -42,36 +70,53 @@ impl Arena {
             } else {
                 backoff.snooze()
             }
-            if let Some(guard) = self.0.try_lock() {
+            if let Some(guard) = self.heap.try_lock() {
                 return guard;
             }
         }
     }
 }
 
-/// Where an arena gets its memory.
-pub(super) struct GranuleSource {
+/// Where an arena gets its memory: in granules, or for a zone in stretches of its parent's.
+pub(super) struct Source {
     granules: Granules,
-    arena: usize,
-    /// How many granules it has, and may have.
+    number: usize,
+    /// How many of those it has, and may have.
     taken: Cell<usize>,
     limit: usize,
+    parent: Option<&'static Arena>,
 }
 
-// SAFETY: `Granules::take` hands out each granule once, zeroed, and nothing is ever given back.
-unsafe impl dlmalloc::Allocator for GranuleSource {
-    fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
+impl Source {
+    fn take_granules(&self, size: usize) -> Option<(*mut u8, usize)> {
         let (count, taken) = (size.div_ceil(GRANULE), self.taken.get());
         // An arena that stays small stays on small pages, and so does a large list, which may never be filled.
         let wants_huge_page = taken > 0 && count == 1;
         let is_allowed = count <= self.limit - taken;
-        match is_allowed.then(|| self.granules.take(count, self.arena, wants_huge_page)).flatten() {
-            Some(start) => {
-                self.taken.set(taken + count);
-                (start, count * GRANULE, 0)
-            }
-            None => (null_mut(), 0, 0),
-        }
+        let start = is_allowed.then(|| self.granules.take(count, self.number, wants_huge_page))??;
+        self.taken.set(taken + count);
+        Some((start, count * GRANULE))
+    }
+
+    fn take_stretches(&self, parent: &Arena, size: usize) -> Option<(*mut u8, usize)> {
+        let count = (size + HEADER).div_ceil(STRETCH).max(MOST_STRETCHES.min(self.taken.get() / 16));
+        let bytes = count * STRETCH - HEADER;
+        // SAFETY: the size is not zero, and the alignment is a power of two.
+        let start = NonNull::new(unsafe { parent.lock().malloc(bytes, STRETCH) })?.as_ptr();
+        self.granules.give_to_zone(start, count, self.number);
+        self.taken.set(self.taken.get() + count);
+        Some((start, bytes))
+    }
+}
+
+// SAFETY: each granule or stretch is handed out once, and nothing is ever given back. Granules come zeroed.
+unsafe impl dlmalloc::Allocator for Source {
+    fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
+        let taken = match self.parent {
+            Some(parent) => self.take_stretches(parent, size),
+            None => self.take_granules(size),
+        };
+        taken.map_or((null_mut(), 0, 0), |(start, bytes)| (start, bytes, 0))
     }
 
     fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {
@@ -91,7 +136,7 @@ unsafe impl dlmalloc::Allocator for GranuleSource {
     }
 
     fn allocates_zeros(&self) -> bool {
-        true
+        self.parent.is_none()
     }
 
     fn page_size(&self) -> usize {

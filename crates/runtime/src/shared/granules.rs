@@ -11,6 +11,8 @@ use crate::procfs::field;
 
 /// The size of a piece, which is that of a huge page.
 pub(super) const GRANULE: usize = 2 << 20;
+/// Within a granule, a [zone](super::arena) owns whole stretches of this size.
+pub(super) const STRETCH: usize = 128 << 10;
 /// The address space that is left for a worker's stack, where there is a limit on it.
 const SPARE_ADDRESS_SPACE: usize = 32 << 20;
 /// `MADV_COLLAPSE` asks Linux 6.1 and later for a huge page at once.
@@ -23,6 +25,8 @@ pub(super) struct Granules {
     used: &'static AtomicUsize,
     /// The arena that each granule belongs to.
     owners: &'static [AtomicU32],
+    /// For each stretch: one more than the number of the zone that it belongs to, or else zero.
+    zones: &'static [AtomicU32],
 }
 
 // SAFETY: `base` points to memory that every thread and every worker may use.
@@ -45,7 +49,12 @@ impl Granules {
             }
         };
         let used = &shared_slice(1, |_| AtomicUsize::new(0))?[0];
-        Ok(Self { base, used, owners: shared_slice(count, |_| AtomicU32::new(0))? })
+        Ok(Self {
+            base,
+            used,
+            owners: shared_zeros(count)?,
+            zones: shared_zeros(count * (GRANULE / STRETCH))?,
+        })
     }
 
     /// Gives an arena `count` granules in a row, if enough are left.
@@ -70,6 +79,19 @@ impl Granules {
     pub fn owner_of(&self, pointer: *mut u8) -> Option<usize> {
         let owner = self.owners.get(pointer.addr().wrapping_sub(self.base.addr()) / GRANULE)?;
         Some(owner.load(Relaxed) as usize)
+    }
+
+    /// Notes that `count` stretches in a row are a zone's from now on.
+    pub fn give_to_zone(&self, start: *mut u8, count: usize, zone: usize) {
+        let first = (start.addr() - self.base.addr()) / STRETCH;
+        self.zones[first..first + count].iter().for_each(|owner| owner.store(zone as u32 + 1, Relaxed));
+    }
+
+    /// The zone that an allocation came from, if any.
+    #[inline]
+    pub fn zone_of(&self, pointer: *mut u8) -> Option<usize> {
+        let owner = self.zones.get(pointer.addr().wrapping_sub(self.base.addr()) / STRETCH)?;
+        (owner.load(Relaxed) as usize).checked_sub(1)
     }
 
     /// The bytes of an arena's granules that are in memory, whichever worker touched them.
@@ -131,5 +153,13 @@ pub(super) fn shared_slice<T>(length: usize, make: impl Fn(usize) -> T) -> io::R
         let start = map_shared(ptr::null_mut(), length * size_of::<T>())?.cast::<T>();
         (0..length).for_each(|index| start.add(index).write(make(index)));
         Ok(slice::from_raw_parts(start, length))
+    }
+}
+
+/// The same for a table of zeros, which takes no memory where it is not used.
+fn shared_zeros(length: usize) -> io::Result<&'static [AtomicU32]> {
+    // SAFETY: likewise, and a new mapping is filled with zeros.
+    unsafe {
+        Ok(slice::from_raw_parts(map_shared(ptr::null_mut(), length * size_of::<u32>())?.cast(), length))
     }
 }

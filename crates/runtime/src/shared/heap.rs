@@ -23,6 +23,10 @@ use super::granules::{Granules, shared_slice};
 /// What `dlmalloc` aligns every allocation to.
 const MALLOC_ALIGNMENT: usize = 2 * size_of::<usize>();
 
+/// The heap has about so many zones, and each arena has at least so many. An unused one takes next to no memory.
+const ZONES: usize = 512;
+const LEAST_ZONES: usize = 16;
+
 /// The heap that this process has made or inherited. It is never unmapped, and vanishes with the last process
 /// that has it.
 static HEAP: OnceLock<SharedHeap> = OnceLock::new();
@@ -36,6 +40,8 @@ thread_local! {
 pub(crate) struct SharedHeap {
     granules: Granules,
     arenas: &'static [Arena],
+    /// By arena. Each has equally many.
+    zones: &'static [Arena],
 }
 
 impl SharedHeap {
@@ -43,13 +49,22 @@ impl SharedHeap {
     pub fn create(arenas: usize) -> io::Result<&'static Self> {
         let granules = Granules::map(arenas)?;
         let arenas = shared_slice(arenas, |number| Arena::new(granules, number))?;
-        HEAP.set(Self { granules, arenas }).map_err(|_| io::Error::other("it has a shared heap already"))?;
+        let each = LEAST_ZONES.max(ZONES / arenas.len());
+        let zones = shared_slice(arenas.len() * each, |number| arenas[number / each].zone(granules, number))?;
+        HEAP.set(Self { granules, arenas, zones })
+            .map_err(|_| io::Error::other("it has a shared heap already"))?;
         Ok(HEAP.wait())
     }
 
     /// From now on, all that this process allocates comes from this arena.
     pub fn enter(&'static self, arena: usize) {
         CURRENT.store(ptr::from_ref(&self.arenas[arena]).cast_mut(), Release);
+    }
+
+    /// The same for one of its zones. Any number will do, and a few that follow each other are different zones.
+    pub fn enter_zone(&'static self, arena: usize, zone: usize) {
+        let each = self.zones.len() / self.arenas.len();
+        CURRENT.store(ptr::from_ref(&self.zones[arena * each + zone % each]).cast_mut(), Release);
     }
 
     /// Has all that this process allocates come from an arena, until `work` returns.
@@ -91,7 +106,10 @@ fn current_arena() -> Option<&'static Arena> {
 #[inline]
 fn owner_of(pointer: *mut u8) -> Option<&'static Arena> {
     let heap = HEAP.get()?;
-    Some(&heap.arenas[heap.granules.owner_of(pointer)?])
+    match heap.granules.zone_of(pointer) {
+        Some(zone) => Some(&heap.zones[zone]),
+        None => Some(&heap.arenas[heap.granules.owner_of(pointer)?]),
+    }
 }
 
 /// A list that fills whole cache lines, such as a router's ports, begins at one, so that no item lies across two.
@@ -112,7 +130,9 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         // SAFETY: the caller's promises are passed on.
         unsafe {
             match current_arena() {
-                Some(arena) => arena.lock().malloc(layout.size(), alignment_for(layout)),
+                Some(arena) => {
+                    arena.for_size(layout.size()).lock().malloc(layout.size(), alignment_for(layout))
+                }
                 None => System.alloc(layout),
             }
         }
@@ -123,7 +143,7 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         // SAFETY: the caller's promises are passed on.
         unsafe {
             match current_arena() {
-                Some(arena) => arena.lock().calloc(layout.size(), layout.align()),
+                Some(arena) => arena.for_size(layout.size()).lock().calloc(layout.size(), layout.align()),
                 None => System.alloc_zeroed(layout),
             }
         }
@@ -149,6 +169,14 @@ unsafe impl GlobalAlloc for SharedOrSystem {
         // SAFETY: the caller's promises are passed on.
         unsafe {
             match owner_of(pointer) {
+                Some(zone) if !ptr::eq(zone.for_size(size), zone) => {
+                    let moved = zone.for_size(size).lock().malloc(size, layout.align());
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(pointer, layout.size().min(size));
+                        self.dealloc(pointer, layout);
+                    }
+                    moved
+                }
                 Some(arena) if layout.align() <= MALLOC_ALIGNMENT => arena.lock().c_realloc(pointer, size),
                 // With more alignment than that, it was allocated with exactly this much.
                 Some(arena) => arena.lock().realloc(pointer, layout.size(), layout.align(), size),

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use census::Census;
 use sorting::{Sorter, time_digits};
-use warpsim_model::kernel::{Buckets, Envelope, Key, Quantum, RING, SparePages, as_event, copy_fresh};
+use warpsim_model::kernel::{Buckets, Envelope, Key, Quantum, RING, as_event, copy_fresh};
 use warpsim_model::{Credit, Event, Time};
 
 /// The most events that one insertion may move, and that one removal may move or look through.
@@ -23,17 +23,15 @@ const MOST_MOVED: usize = 64;
 const MOST_SEARCHED: usize = 1024;
 /// Quanta take part of one bucket so often at most. After that it is quicker to open it.
 const MOST_CUTS: u32 = 4;
+/// Warming buckets up pays by following their chains side by side, so it takes at least so many.
+const LEAST_WARMED: u64 = 5;
 
-/// A worker's memory for the calendar of the block in hand. It stays in the cache, where a block's own would not.
-pub(crate) struct Room<E> {
-    events: SparePages<E>,
-    credits: SparePages<Credit>,
-    sorting: Box<(Sorter, Vec<Envelope<E>>)>,
-}
+/// A worker's memory for opening the buckets of the block in hand. It stays in the cache, where a block's own would not.
+pub(crate) struct Room<E>(Box<(Sorter, Vec<Envelope<E>>)>);
 
 impl<E> Default for Room<E> {
     fn default() -> Self {
-        Self { events: SparePages::default(), credits: SparePages::default(), sorting: Box::default() }
+        Self(Box::default())
     }
 }
 
@@ -292,16 +290,16 @@ impl<E: Event> Calendar<E> {
     /// Brings what is due before `horizon` into the cache.
     pub fn warm_up(&self, horizon: Key) {
         let due = self.next_bucket..self.bucket_of(horizon).saturating_add(1);
-        self.events.warm_up(due.clone());
-        self.credits.warm_up(due);
+        if due.end.saturating_sub(due.start) >= LEAST_WARMED {
+            self.events.warm_up(due.clone());
+            self.credits.warm_up(due);
+        }
     }
 
     /// Borrows a worker's room at the start of a turn, or gives it back at the end.
     #[inline]
     pub fn swap_room(&mut self, room: &mut Room<E>) {
-        self.events.swap_spare_pages(&mut room.events);
-        self.credits.swap_spare_pages(&mut room.credits);
-        std::mem::swap(&mut self.sorting, &mut room.sorting);
+        std::mem::swap(&mut self.sorting, &mut room.0);
     }
 
     /// A bucket is `1 << shift` picoseconds long.
