@@ -74,6 +74,7 @@ impl Shard {
         hook("a state's or an event's `Serialize`", || {
             wire::append(&(processes, Bytes::new(&encode(pending)), None::<()>), &mut bytes)
         });
+        bytes.shrink_to_fit();
         Self { lps, totals: Totals::default(), bytes }
     }
 

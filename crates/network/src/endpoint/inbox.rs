@@ -14,7 +14,7 @@ use crate::packet::Packet;
 use crate::portable_map::PortableMap;
 
 /// So many open messages are kept in the endpoint's own cache lines. Few endpoints have more.
-const SLOTS: usize = 3;
+const SLOTS: usize = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 pub struct Inbox {
