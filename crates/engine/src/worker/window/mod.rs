@@ -21,8 +21,6 @@ use crate::round::options::{Optimism, Tuning};
 
 /// The factor by which the width changes in a round.
 const STEP: f64 = 1.25;
-/// So few events undone, for each that is committed, never narrow the window.
-const CALM: f64 = 1.0 / 64.0;
 /// Rounds in which each worker commits so many events are long enough to hide any exchange. Longer ones only need more memory.
 const LONG_ROUND: f64 = 16_384.0;
 /// With no window, a run is in a storm while more than one in so many of its events have been undone, beyond as
@@ -36,12 +34,14 @@ struct Boldness {
     strides: f64,
     /// The events that may be undone for each that is committed, if workers wait for as long as they work.
     undone: f64,
+    /// So few never narrow the window, however little the workers wait.
+    calm: f64,
 }
 
 /// On a lone host, workers mostly wait for each other, and rollbacks make that worse. Between hosts they wait for the
 /// network, and that time is there to be used.
-const ALONE: Boldness = Boldness { strides: 3.0, undone: 1.0 / 32.0 };
-const AMONG_HOSTS: Boldness = Boldness { strides: 10.0, undone: 1.0 / 3.0 };
+const ALONE: Boldness = Boldness { strides: 2.5, undone: 1.0 / 128.0, calm: 1.0 / 256.0 };
+const AMONG_HOSTS: Boldness = Boldness { strides: 10.0, undone: 1.0 / 3.0, calm: 1.0 / 64.0 };
 
 pub(super) struct Window {
     optimism: Optimism,
@@ -125,7 +125,7 @@ impl Window {
 
     fn is_too_narrow(&self) -> bool {
         let Period { rounds, time, waited, committed, rolled_back, .. } = self.recent;
-        let tolerated = (self.boldness.undone * waited / (time - waited).max(1.0)).max(CALM);
+        let tolerated = (self.boldness.undone * waited / (time - waited).max(1.0)).max(self.boldness.calm);
         rolled_back <= tolerated * committed
             && committed < LONG_ROUND * rounds
             && self.width < self.boldness.strides * self.recent.stride()
