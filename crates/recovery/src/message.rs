@@ -174,6 +174,7 @@ mod tests {
             locations: (0..3).map(|host| Location { machine: HostId(host), rack: HostId(0) }).collect(),
             incarnation: 0,
             workers: 1,
+            stolen: 0,
             most_working: 3,
             may_resize: false,
             layout: Arc::default(),
