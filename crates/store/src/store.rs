@@ -118,7 +118,7 @@ impl Store {
         Ok(())
     }
 
-    /// Gives another folder on the same disk all the files of one, the commit records last.
+    /// Gives another folder all the files of one, the commit records last. It fails unless they are on one file system.
     pub fn link_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
         make_folder_with(into, &name::FOLDERS)?;
         for part in name::FOLDERS {

@@ -50,7 +50,7 @@ pub(crate) struct CheckpointWriter {
 impl CheckpointWriter {
     pub fn new(out: &Path, job: &Job, simulation: &dyn Simulation) -> Result<Self, Failure> {
         Ok(Self {
-            stores: Stores::for_writing(out, job, None)?,
+            stores: Stores::for_writing(out, warpsim_engine::HostId(0), job, None)?,
             tables: simulation.tables(),
             lps: count_lps(&simulation.layout()),
             inherited: Vec::new(),

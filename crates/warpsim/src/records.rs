@@ -88,11 +88,11 @@ impl Stores {
         Ok(Self { stores: vec![store], runtime: runtime()? })
     }
 
-    /// The one that a run's first host will look in. It is made if need be.
-    pub fn for_writing(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+    /// The one that a host will look in. It is made if need be.
+    pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let store = match shared {
             Some(url) => Store::shared(url, &job.fingerprint()),
-            None => Store::folder(&Folder::of(out, HostId(0)).join(job.fingerprint())),
+            None => Store::folder(&Folder::of(out, host).join(job.fingerprint())),
         };
         Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
     }

@@ -92,8 +92,9 @@ fn run_in_folder(
     if arguments.from.is_some()
         && has_no_commit()?
         && let Some(branch) = branch(&display)
+        && let Err(failure) = branch.install(&settings, fleet.as_ref().map_or(1, Fleet::count_hosts))
     {
-        branch.install(&settings, fleet.as_ref().map_or(1, Fleet::count_hosts))?;
+        display.warn(&format!("The run starts from zero after all: {failure}"));
     }
     signals.catch_interrupt()?;
     let ending = match fleet {

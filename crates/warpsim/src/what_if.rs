@@ -165,17 +165,27 @@ fn pieces_of(commit: &Commit) -> impl Iterator<Item = FileId> {
 }
 
 impl Branch {
-    /// Gives it to the run's shared store, or else to each of its `hosts` whose folder is on this machine's disk. The record
-    /// is written last, so a crash leaves no checkpoint that is half there.
+    /// Gives it to the run's shared store, or else to each of its `hosts` whose folder is on this machine. A host whose
+    /// disk fails is left out, like one that has lost its disk. The error is for when all have been.
     pub fn install(&self, settings: &Settings, hosts: usize) -> Result<(), Failure> {
+        let folder = |host| Folder::of(&settings.out, host).join(settings.job.fingerprint());
+        let (mut source, mut outcome) = (None, Ok(()));
+        for host in (0..if settings.store.is_some() { 1 } else { hosts as u32 }).map(HostId) {
+            if source.is_none_or(|source| Store::link_files(&folder(source), &folder(host)).is_err()) {
+                outcome = self.write_for(host, settings);
+                source = outcome.is_ok().then_some(host).or(source);
+            }
+        }
+        if source.is_some() { Ok(()) } else { outcome }
+    }
+
+    /// The record is written last, so a crash leaves no checkpoint that is half there.
+    fn write_for(&self, host: HostId, settings: &Settings) -> Result<(), Failure> {
         let doing = format!("storing the checkpoint to start from in {}", settings.out.display());
-        let stores = Stores::for_writing(&settings.out, &settings.job, settings.store.as_deref())?;
+        let stores = Stores::for_writing(&settings.out, host, &settings.job, settings.store.as_deref())?;
         self.files.iter().try_for_each(|file| stores.put(file)).while_(&doing)?;
         self.pieces().try_for_each(|piece| stores.put(&piece?).while_(&doing))?;
-        stores.record(&self.commit).while_(&doing)?;
-        let folder = |host| Folder::of(&settings.out, HostId(host)).join(settings.job.fingerprint());
-        let others = 1..if settings.store.is_some() { 1 } else { hosts as u32 };
-        others.into_iter().try_for_each(|host| Store::link_files(&folder(0), &folder(host))).while_(&doing)
+        stores.record(&self.commit).while_(&doing)
     }
 
     /// All of its shards.
