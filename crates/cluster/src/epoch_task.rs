@@ -13,7 +13,7 @@ use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
-    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, WorkerPool, WorkerResult, explain_end_of_time,
+    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult, explain_end_of_time,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
@@ -78,7 +78,7 @@ fn own_pids(workers: Vec<u32>) -> Pids {
 /// A checkpoint or the end of the run. It is passed on only after all earlier rows of tables are stored.
 enum Marker {
     /// With the time that each worker has lately spent on a checkpoint.
-    Checkpoint(Checkpoint, Duration),
+    Checkpoint(Checkpoint, Duration, Storing),
     Done(Box<(WorkerResult, Option<Diagnostic>)>),
 }
 
@@ -214,9 +214,9 @@ impl Work {
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
             let mut last_cut = Time::ZERO;
             let pass_on = move |marker, pieces, last_rows| match marker {
-                Marker::Checkpoint(checkpoint, pause) => {
+                Marker::Checkpoint(checkpoint, pause, storing) => {
                     last_cut = checkpoint.time;
-                    _ = checkpoints.send((checkpoint, pause, pieces));
+                    _ = checkpoints.send((checkpoint, pause, pieces, storing));
                 }
                 Marker::Done(mut done) => {
                     done.0.rows.extend(&last_rows);
@@ -273,7 +273,7 @@ impl Work {
                     PoolEvent::Checkpoint(checkpoint) => {
                         let so_far = workers.stats().time.checkpoints / workers.seats() as u32;
                         let pause = so_far.saturating_sub(std::mem::replace(&mut paused, so_far));
-                        _ = log.send(Entry::Marker(Marker::Checkpoint(checkpoint, pause)));
+                        _ = log.send(Entry::Marker(Marker::Checkpoint(checkpoint, pause, workers.begin_storing())));
                     }
                     PoolEvent::Halted(bug) if bug.is_out_of_time() => return Err(Failure::Fatal(explain_end_of_time(&bug))),
                     PoolEvent::Halted(bug) => diagnostic = Some(bug),
@@ -317,7 +317,7 @@ async fn store_checkpoints(
     context: &Context,
     plan: &Plan,
     owners: Owners,
-    mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange)>,
+    mut checkpoints: mpsc::UnboundedReceiver<(Checkpoint, Duration, PieceRange, Storing)>,
 ) -> Result<(), Failure> {
     // Every checkpoint of this epoch lists the origin's rows, so none is durable until those are.
     for rows in plan.inherited_rows().iter().filter(|rows| !rows.is_in_store) {
@@ -330,7 +330,7 @@ async fn store_checkpoints(
         }
     }
     let (mut latest, stop) = (plan.start(), plan.stop(context.config.until));
-    while let Some((Checkpoint { time, shards }, pause, rows)) =
+    while let Some((Checkpoint { time, shards }, pause, rows, _storing)) =
         if next.is_some() { next.take() } else { checkpoints.recv().await }
     {
         // A checkpoint that gains nothing is dropped, unless the run is to stop at it.

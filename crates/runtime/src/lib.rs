@@ -40,7 +40,7 @@ pub use memory::{
     release_free_memory,
 };
 pub use pause_point::PausePoint;
-pub use pool::{FrameInbox, PoolConfig, WorkerPool};
+pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
 pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
 pub use process_failure::{ProcessFailure, explain_end_of_time};
 pub use procfs::stolen_percent;

@@ -252,6 +252,20 @@ impl WorkerPool {
     pub fn request_checkpoint(&self) {
         self.shared.region.checkpoint_request().ask();
     }
+
+    /// The host takes one with each checkpoint, and drops it when that is stored.
+    pub fn begin_storing(&self) -> Storing {
+        Storing(self.shared.clone())
+    }
+}
+
+/// While it lives, the workers take no further checkpoint that is to be kept.
+pub struct Storing(Arc<Shared>);
+
+impl Drop for Storing {
+    fn drop(&mut self) {
+        self.0.region.stored_checkpoints().fetch_add(1, Relaxed);
+    }
 }
 
 impl Drop for WorkerPool {

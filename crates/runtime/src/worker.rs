@@ -104,6 +104,7 @@ impl Template {
                     stopwatch: Stopwatch::start(),
                     time: TimeBreakdown::default(),
                     cpu: Duration::ZERO,
+                    cuts: 0,
                     timeline: timeline.as_ref(),
                     memory: MemoryGauge::new(heap, me, seats, inherited),
                 })
@@ -139,6 +140,8 @@ struct Seat<'a, M: Model> {
     time: TimeBreakdown,
     /// The processor time of the shifts that are over.
     cpu: Duration,
+    /// How many checkpoints it has sent its part of.
+    cuts: u64,
     timeline: Option<&'a Timeline>,
     memory: MemoryGauge,
 }
@@ -280,6 +283,7 @@ impl<M: Model> Seat<'_, M> {
             Outcome::Cut(checkpoint) => {
                 let is_last = self.config.options.until.is_some_and(|until| checkpoint.time >= until);
                 self.region.checkpoint_request().settle();
+                self.cuts += 1;
                 self.send_stats()?;
                 self.send_rows(1)?;
                 control::write(ToHost, &WorkerMessage::Checkpoint(checkpoint))?;
@@ -304,6 +308,7 @@ impl<M: Model> Seat<'_, M> {
         // Holding up the worker that is to open the next round holds up every other.
         while pause_point.as_ref().is_some_and(|pause_point| pause_point.holds(gvt))
             && !region.checkpoint_request().is_open()
+            || self.would_outrun_the_disk()
         {
             self.send_progress_if_due(run)?;
             self.time.gvt += self.stopwatch.lap();
@@ -324,6 +329,14 @@ impl<M: Model> Seat<'_, M> {
         // A worker that runs every round by itself never waits, which is when the others send their stats.
         self.send_stats_if_due()?;
         self.send_progress_if_due(run)
+    }
+
+    /// Checkpoints that are to be kept come at fixed virtual times, however slow the disk is. If they queued up, they
+    /// would fill the memory, and a run that is told to stop would have to store them all first.
+    fn would_outrun_the_disk(&mut self) -> bool {
+        !self.config.options.cut_at.is_empty()
+            && self.worker.is_about_to_cut()
+            && self.region.stored_checkpoints().load(Relaxed) < self.cuts
     }
 
     fn send_progress_if_due(&self, run: &Report) -> io::Result<()> {

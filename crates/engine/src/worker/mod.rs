@@ -386,6 +386,13 @@ impl<'p, M: Model> Worker<'p, M> {
         self.participant.closing().is_some_and(|round| round.control.has_mail_in_flight())
     }
 
+    /// Whether it has just [closed](Step::Closed) a round, and the next is to cut a checkpoint.
+    pub fn is_about_to_cut(&mut self) -> bool {
+        self.participant
+            .closing()
+            .is_some_and(|round| matches!(round.control.plan.decision, Some(Decision::Cut(_))))
+    }
+
     /// Asks all hosts to cut a checkpoint soon. The request goes out with the next round that this worker opens.
     pub fn request_cut(&mut self) {
         self.wants_cut = true;

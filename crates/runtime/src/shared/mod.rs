@@ -116,6 +116,11 @@ impl Region {
         &self.line(Line::Progress as usize)[0]
     }
 
+    /// How many of the workers' checkpoints the host has finished with.
+    pub fn stored_checkpoints(&self) -> &AtomicU64 {
+        &self.line(Line::Progress as usize)[1]
+    }
+
     /// When the load was last read, the rounds since, and the running totals that it is worked out from.
     pub fn last_load_reading(&self) -> &[AtomicU64; 7] {
         self.line(Line::LoadReading as usize).first_chunk().expect("a line is longer")
