@@ -27,3 +27,4 @@ digest. On 400 one-core VMs the cube ran the main job in 40.3 and 33.1 s, with 6
 **The wrong guess** was that a cube would shorten the tail's rounds at 100 hosts, with 11 messages for 18.
 
 Since frames [became half as long](more-machines.md), direct links end at 48 hosts. That is an estimate from the thirty messages above, and was not timed.
+[Later trials](stolen-time.md#what-else-was-tried) put the limit back to 64, and gave direct links to any run whose frames are large.

@@ -17,3 +17,17 @@ The host passes the seat on when it has read the last worker's messages, which k
 other seats steal that one's blocks meanwhile.
 
 A host has two seats at least if it was asked for two workers, so that tests of speculation mean something on one core.
+
+## The figures
+
+The main job on a quiet 32-core machine, in turn, from launch to published result. All runs gave the sequential result.
+
+| workers | seconds | core-seconds | workers' memory | rounds |
+| --- | --- | --- | --- | --- |
+| 32 | 9.9, 11.0, 9.4 | 296 | 1.48 GiB | 970 |
+| 800 | 10.7, 11.3, 10.1 | 313 | 1.50 GiB | 970 |
+
+The last three columns are medians. The memory leaves out the few private pages of each worker that waits for its turn.
+
+So 800 workers cost about 0.7 s. The start takes 0.15 s of that, now that a helper forks each seat's workers; one process took about 0.5 ms for each. Most of the rest is in the workers' own code,
+probably for cold caches. Longer shifts would save some of it, but then not every worker would get a turn in a run of this length.

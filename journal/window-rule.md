@@ -58,6 +58,7 @@ One such block holds GVT back for all, so the debt could only ever shut the whol
 
 A bound went with the debt. The test of large states used to allow 10 items to be saved for each event, of a queue of 10,000 or more, and the trials save 89. It now bounds the time instead, at a quarter
 more than with no speculation. Checked independently, that is the weaker test.
+So the debt is back, but only for states of over 64 KiB, and both tests now stand. The main job's tail still speculates.
 
 ## Storms
 
