@@ -4,7 +4,6 @@
 
 use std::path::Path;
 
-use miette::miette;
 use rayon::prelude::*;
 use warpsim_catalog::{CheckpointFileId, Commit, PieceRange};
 use warpsim_cluster::{Folder, Settings};
@@ -20,6 +19,9 @@ use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind, changed_keys};
+
+/// So many hosts get copies of their own of the checkpoint to start from. Any others get links to those, to save room.
+const COPIES: usize = 3;
 
 /// The earlier run that a what-if starts from.
 pub(crate) struct Parent<'a> {
@@ -56,9 +58,7 @@ pub(crate) fn converter<'a>(
 impl<'a> Parent<'a> {
     /// Its checkpoints are looked for in its folder, and in the `shared` store if there is one.
     pub fn open(folder: &'a Path, shared: Option<&str>) -> Result<Self, Failure> {
-        let job = directory::job_in(folder).map_err(|error| {
-            Failure::BadInput(miette!("--from {} holds no run that can be read: {error}", folder.display()))
-        })?;
+        let job = directory::require_job(folder)?;
         let stores = Stores::of_run(folder, &job, None)?.and(Stores::of_run(folder, &job, shared)?);
         Ok(Self { folder, job, stores })
     }
@@ -169,14 +169,14 @@ impl Branch {
     /// disk fails is left out, like one that has lost its disk. The error is for when all have been.
     pub fn install(&self, settings: &Settings, hosts: usize) -> Result<(), Failure> {
         let folder = |host| Folder::of(&settings.out, host).join(settings.job.fingerprint());
-        let (mut source, mut outcome) = (None, Ok(()));
+        let (mut holders, mut outcome) = (Vec::new(), Ok(()));
         for host in (0..if settings.store.is_some() { 1 } else { hosts as u32 }).map(HostId) {
-            if source.is_none_or(|source| Store::link_files(&folder(source), &folder(host)).is_err()) {
-                outcome = self.write_for(host, settings);
-                source = outcome.is_ok().then_some(host).or(source);
+            let link = || Store::link_files(&folder(holders[host.index() % COPIES]), &folder(host));
+            if holders.len() < COPIES || link().is_err() {
+                outcome = self.write_for(host, settings).inspect(|()| holders.push(host));
             }
         }
-        if source.is_some() { Ok(()) } else { outcome }
+        if holders.is_empty() { outcome } else { Ok(()) }
     }
 
     /// The record is written last, so a crash leaves no checkpoint that is half there.
