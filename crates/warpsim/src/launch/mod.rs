@@ -43,7 +43,7 @@ use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
-use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignal, StopSignals};
 use crate::records::Recorder;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -205,7 +205,9 @@ impl<'a> Launcher<'a> {
             Some(StopAction::Exit) => return true,
             None => {}
         }
-        running == 0 && self.preemption.signals.strongest().is_some()
+        // A warning ends no host, so those that are down have failed, and are started again for the last checkpoint.
+        running == 0
+            && self.preemption.signals.strongest().is_some_and(|signal| signal != StopSignal::Warning)
     }
 
     /// Handles what hosts say for one poll interval. Returns the run's ending, once its files are in the folder.
