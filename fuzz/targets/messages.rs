@@ -46,6 +46,7 @@ impl Host {
             workers: 1,
             most_working: usize::MAX,
             may_resize: true,
+            stolen: Default::default(),
             layout: Default::default(),
             etcd: EtcdMode::Own(Ports { client: 1, peer: 2 }),
             shared_store: false,
