@@ -58,6 +58,28 @@ Each fuzzer ran for ten minutes of wall time after its last fix. The machine was
 | the recovery protocol's | seeds 0 to 149,999 / to 399,999 / to 999,999 | dce803e / 499cd82 / 99ffd1b |
 | the recovery protocol's again, with and without moves of work | seeds 0 to 999,999 | 594473a |
 
+## Again, with Ethernet, classes and what-ifs in the tree
+
+The fuzzers had not been run for a while, and two minutes of each found three things.
+
+| what | cause | now |
+| --- | --- | --- |
+| `link` did not start. | Its one seed that is written by hand had fallen behind the format of messages. `scripts/test` only compiles the fuzzers, so nobody saw that. | The seed is renewed. |
+| A leader looped until memory ran out (`messages`). | A garbled status offered an etcd member for another host. That member was never seen to run, so the leader proposed one etcd after another. No sound host sends such a status. | It is dropped. The test is in `recovery/src/message.rs`. |
+| A HyperX of 500 million ports ran into the limit of 30 s (`scenario`). | Its links were counted for the inventory before it was refused for its size. Every host and every run did that count. | Only `check` counts them, after the test of memory. That input takes 15 ms. |
+
+The scenario fuzzer also had no seed with an Ethernet switch, priority classes, a Clos, servers, collectives or training. With such seeds, 245,000 inputs found nothing.
+
+Then each ran for four minutes on b2edf60, from the corpus of those earlier runs, on a machine that was heavily overloaded. None found anything.
+
+| fuzzer | inputs | fuzzer | inputs |
+| --- | --- | --- | --- |
+| `batches` | 858,440 | `messages` | 3,391,496 |
+| `codec` | 4,421,672 | `scenario` | 18,420 |
+| `frames` | 1,044,932 | `shards` | 599,127 |
+| `hosts` | 1,726,692 | `store` | 163,640 |
+| `link` | 76,040 | `traces` | 509,753 |
+
 ## What is not reached
 
 - Cuts are no finer than the lookahead. A model whose seams are finite, but longer than its whole run, has no checkpoint.
@@ -66,4 +88,5 @@ Each fuzzer ran for ten minutes of wall time after its last fix. The machine was
   flagged that at first, and now accepts it.
 - Shards and batches are not followed to a commit. A checksum, and not a check of meaning, guards the states inside them.
 - etcd's own ports were tried with hundreds of strangers, not with a flood.
+- No fuzzer converts a checkpoint for `--from`.
 - `scripts/test` checks that the fuzzers compile, but does not run them.

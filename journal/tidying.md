@@ -82,17 +82,17 @@ the same plans. The rest are lists of fields, constants, and the bare bones of t
 
 That aim is missed. Lines in `crates/engine/src`, and in brackets without comments, blank lines and tests:
 
-| | 8592cfd | a61cfa7, with the changes above and what-ifs |
+| | 8592cfd | b2edf60 |
 | --- | --- | --- |
-| `worker` and `round`, which gained the balancer of blocks | 2,183 (1,525) | 2,898 (1,941) |
-| `what_if` and `retrace`, for `--from` and `explain` | | 285 (222) |
-| `partition` and `owners`, which deal ranges out | 341 (200) | 603 (335) |
-| `block` | 2,877 (2,199) | 3,057 (2,329) |
+| `worker` and `round`, which gained the balancer of blocks | 2,183 (1,525) | 2,906 (1,944) |
+| `what_if`, `retrace` and `watching`, for `--from` and `explain` | | 689 (540) |
+| `partition` and `owners`, which deal ranges out | 341 (200) | 609 (340) |
+| `block` | 2,877 (2,199) | 3,185 (2,429) |
 | `wire`, which gained plain tables | 784 (579) | 952 (704) |
-| the rest | 2,164 (1,513) | 2,241 (1,535) |
-| all | 8,349 (6,016) | 10,036 (7,066) |
+| the rest | 2,164 (1,513) | 2,271 (1,554) |
+| all | 8,349 (6,016) | 10,612 (7,511) |
 
-Another 678 lines of the hot path are in `crates/model/src/kernel`. No public function is without a caller, and what has grown is a feature or a gain that its own entry measures.
+Another 715 lines of the hot path are in `crates/model/src/kernel`. A search for public functions without a caller found none, and what has grown is a feature or a gain that its own entry measures.
 Moving `scaling`, `profile` or `wire` to another crate would lower the count and simplify nothing, so that was not done.
 
 ### Small faults
