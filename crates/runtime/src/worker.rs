@@ -26,7 +26,7 @@ use crate::{
 };
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
-const CHECK_PAUSE_POINT_EVERY: Duration = Duration::from_millis(2);
+const HOLD_UP: Duration = Duration::from_millis(2);
 /// Rows go to the host once they have this many cells. Such a batch fits in the socket's buffer, so the
 /// worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
@@ -305,15 +305,18 @@ impl<M: Model> Seat<'_, M> {
             let safe = (0..plan.workers()).map(|worker| region.safe_nanoseconds(worker).load(Relaxed));
             timeline.record(run, [safe.sum(), region.awaited_nanoseconds().load(Relaxed)])?;
         }
-        // Holding up the worker that is to open the next round holds up every other.
         while pause_point.as_ref().is_some_and(|pause_point| pause_point.holds(gvt))
             && !region.checkpoint_request().is_open()
-            || self.would_outrun_the_disk()
         {
             self.send_progress_if_due(run)?;
-            self.time.gvt += self.stopwatch.lap();
-            self.waiter.sleep(Sleep::Deep, CHECK_PAUSE_POINT_EVERY, || false);
-            self.time.idle += self.stopwatch.lap();
+            self.hold_up_the_host();
+        }
+        // Checkpoints that are to be kept come at fixed virtual times, however slow the disk is. If they queued up, they
+        // would fill the memory, and a run that is told to stop would have to store them all first.
+        let is_kept_cut =
+            self.worker.next_cut().is_some_and(|time| self.config.options.cut_at.contains(&time));
+        while is_kept_cut && region.stored_checkpoints().load(Relaxed) < self.cuts {
+            self.hold_up_the_host();
         }
         if region.checkpoint_request().take() {
             self.worker.request_cut();
@@ -328,15 +331,15 @@ impl<M: Model> Seat<'_, M> {
         }
         // A worker that runs every round by itself never waits, which is when the others send their stats.
         self.send_stats_if_due()?;
-        self.send_progress_if_due(run)
+        // GVT may be past the cut, which would then be too old for a run to stop at.
+        if is_kept_cut { Ok(()) } else { self.send_progress_if_due(run) }
     }
 
-    /// Checkpoints that are to be kept come at fixed virtual times, however slow the disk is. If they queued up, they
-    /// would fill the memory, and a run that is told to stop would have to store them all first.
-    fn would_outrun_the_disk(&mut self) -> bool {
-        !self.config.options.cut_at.is_empty()
-            && self.worker.is_about_to_cut()
-            && self.region.stored_checkpoints().load(Relaxed) < self.cuts
+    /// Sleeps for a moment. Holding up the worker that is to open the next round holds up every other.
+    fn hold_up_the_host(&mut self) {
+        self.time.gvt += self.stopwatch.lap();
+        self.waiter.sleep(Sleep::Deep, HOLD_UP, || false);
+        self.time.idle += self.stopwatch.lap();
     }
 
     fn send_progress_if_due(&self, run: &Report) -> io::Result<()> {

@@ -34,8 +34,8 @@ pub use link::{NoPeers, Transport};
 pub use pool::Pool;
 use pool::Task;
 use review::Review;
-use warpsim_model::Model;
 use warpsim_model::kernel::{Key, Rows};
+use warpsim_model::{Model, Time};
 
 pub use crate::block::shard::{Checkpoint, Damaged, Shard};
 use crate::block::{Turn, Workspace};
@@ -386,11 +386,12 @@ impl<'p, M: Model> Worker<'p, M> {
         self.participant.closing().is_some_and(|round| round.control.has_mail_in_flight())
     }
 
-    /// Whether it has just [closed](Step::Closed) a round, and the next is to cut a checkpoint.
-    pub fn is_about_to_cut(&mut self) -> bool {
-        self.participant
-            .closing()
-            .is_some_and(|round| matches!(round.control.plan.decision, Some(Decision::Cut(_))))
+    /// If it has just [closed](Step::Closed) a round, and the next is to cut a checkpoint: at what time.
+    pub fn next_cut(&mut self) -> Option<Time> {
+        match self.participant.closing()?.control.plan.decision {
+            Some(Decision::Cut(time)) => Some(time),
+            _ => None,
+        }
     }
 
     /// Asks all hosts to cut a checkpoint soon. The request goes out with the next round that this worker opens.
