@@ -67,6 +67,8 @@ struct Launcher<'a> {
     last_commit: Option<Time>,
     partial_result: Parts,
     preemption: Preemption,
+    /// Each leader's last start of an epoch, in the order in which they were shown.
+    starts: Vec<(HostId, Announcement)>,
     outage: OutageTimer,
 }
 
@@ -119,6 +121,7 @@ impl<'a> Launcher<'a> {
             last_commit: None,
             partial_result: Parts::default(),
             preemption: Preemption::new(signals),
+            starts: Vec::new(),
             outage: OutageTimer::default(),
         }
     }
@@ -224,7 +227,7 @@ impl<'a> Launcher<'a> {
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
                 }
-                ProcessEvent::Message(HostMessage::Status(status)) => self.show_status(status),
+                ProcessEvent::Message(HostMessage::Status(status)) => self.show_status(host, status),
                 ProcessEvent::Message(HostMessage::Partial(part)) => self.partial_result.extend([part]),
                 ProcessEvent::Message(HostMessage::Finished(outcome)) => {
                     if let Some(ending) = self.on_finished(host, outcome)? {
@@ -286,7 +289,7 @@ impl<'a> Launcher<'a> {
         Ok(None)
     }
 
-    fn show_status(&mut self, StatusEvent { source, status }: StatusEvent) {
+    fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
         self.preemption.observe(&status);
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
@@ -294,11 +297,27 @@ impl<'a> Launcher<'a> {
         let is_overruled = source == Source::MinorityLeader
             && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT);
         match status {
-            Status::Announcement(Announcement::Commit(commit)) => self.show_commit(commit),
+            Status::Announcement(Announcement::Commit(commit)) => {
+                // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
+                if Some(commit.time()) > self.last_commit
+                    && self.starts.last().is_some_and(|(leader, _)| *leader != host)
+                    && let Some((_, started)) = self.starts.iter().find(|(leader, _)| *leader == host)
+                {
+                    self.show_start(host, started.clone());
+                }
+                self.show_commit(commit)
+            }
             Status::Announcement(Announcement::Resumed(time)) if Some(time) < self.last_commit => {}
             _ if is_overruled => {}
+            Status::Announcement(started @ Announcement::Started { .. }) => self.show_start(host, started),
             status => self.display.show(status),
         }
+    }
+
+    fn show_start(&mut self, leader: HostId, started: Announcement) {
+        self.starts.retain(|(other, _)| *other != leader);
+        self.starts.push((leader, started.clone()));
+        self.display.show(Status::Announcement(started));
     }
 
     /// Shows a commit, unless a later one has been shown already.
