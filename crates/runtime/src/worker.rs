@@ -305,20 +305,21 @@ impl<M: Model> Seat<'_, M> {
             let safe = (0..plan.workers()).map(|worker| region.safe_nanoseconds(worker).load(Relaxed));
             timeline.record(run, [safe.sum(), region.awaited_nanoseconds().load(Relaxed)])?;
         }
-        while pause_point.as_ref().is_some_and(|pause_point| pause_point.holds(gvt))
-            && !region.checkpoint_request().is_open()
-        {
+        let is_paused = || pause_point.as_ref().is_some_and(|pause_point| pause_point.holds(gvt));
+        while is_paused() && !region.checkpoint_request().is_open() {
             self.send_progress_if_due(run)?;
             self.hold_up_the_host();
         }
         // Checkpoints that are to be kept come at fixed virtual times, however slow the disk is. If they queued up, they
         // would fill the memory, and a run that is told to stop would have to store them all first.
-        let is_kept_cut =
-            self.worker.next_cut().is_some_and(|time| self.config.options.cut_at.contains(&time));
-        while is_kept_cut && region.stored_checkpoints().load(Relaxed) < self.cuts {
+        let kept = &self.config.options.cut_at;
+        let is_kept_cut = self.worker.next_cut().is_some_and(|time| kept.contains(&time));
+        while is_kept_cut && self.is_storing() {
             self.hold_up_the_host();
         }
-        if region.checkpoint_request().take() {
+        // Nor does a requested one queue up among them. The run goes on, and the request stands.
+        let would_queue = !kept.is_empty() && (is_kept_cut || self.is_storing());
+        if (!would_queue || is_paused()) && region.checkpoint_request().take() {
             self.worker.request_cut();
         }
         let now = self.stopwatch.last() - self.forked;
@@ -333,6 +334,11 @@ impl<M: Model> Seat<'_, M> {
         self.send_stats_if_due()?;
         // GVT may be past the cut, which would then be too old for a run to stop at.
         if is_kept_cut { Ok(()) } else { self.send_progress_if_due(run) }
+    }
+
+    /// Whether the host has yet to store a checkpoint that the workers have taken.
+    fn is_storing(&self) -> bool {
+        self.region.stored_checkpoints().load(Relaxed) < self.cuts
     }
 
     /// Sleeps for a moment. Holding up the worker that is to open the next round holds up every other.
