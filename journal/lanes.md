@@ -67,4 +67,4 @@ The seeded simulation found a hole in the mend, at one seed in 30,000: a failure
 copy of the router, and 1.5 times on the congested workloads. Building for x86-64-v3, and link-time optimisation of the whole program, each changed nothing.
 
 A network that fits in the cache takes 57 ns an event where the main job takes 81, so seven tenths of the time are instructions. A hop is about 400 of them. To halve that, the engine would have to know
-more of the model than it does: an envelope that holds only what a lane needs, and a key made up when it is asked for. That is the typed design above, and the next thing to try.
+more of the model than it does: an envelope that holds only what a lane needs, and a key made up when it is asked for. That is the typed design above. [The next gain](locality.md) came from memory instead.

@@ -98,6 +98,12 @@ Medians of three runs, with the flags at the top of each file, on six to eight c
 
 `rpc-chains` just misses the aim of a quarter more than the best.
 
+## The last trial
+
+On 100 eight-core VMs, with the choice of hosts and with [zones](locality.md), the main job took 7.4 s with 800 workers against 10.7 s for `8592cfd`, and `corvane-wide` 18 s against 86. [Performance](../docs/performance.md#the-figures) has every run.
+A dense round took 9.5 to 10.9 ms, and a bare exchange of its bytes 6.8. The median host was not waiting for 28 to 34% of the time, and the worst for about 42%. So the exchange is now most of a round.
+With default flags the tail took 452, 144 and 101 rounds, at no cost in time that we could see. In the first the window stayed all but shut.
+
 ## What to try next
 
 - Relay frames as bytes, in the network's thread. Among 25 hosts a grid costs us about 3 ms more than direct links do, and a bare grid under 1 ms more. It would add about a fifth to the bytes.
