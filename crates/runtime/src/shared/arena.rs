@@ -143,3 +143,24 @@ unsafe impl dlmalloc::Allocator for Source {
         4096
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn zones_keep_their_small_allocations_apart_and_leave_large_ones_to_their_arena() {
+        let granules = Granules::map(1).unwrap();
+        let arena: &Arena = Box::leak(Box::new(Arena::new(granules, 0)));
+        let zones = [0, 1].map(|number| arena.zone(granules, number));
+        for turn in 0..20_000 {
+            let (number, size) = (turn % 2, if turn % 101 == 0 { LARGE } else { 1 + turn % 1500 });
+            // SAFETY: the size is not zero, and the alignment is a power of two.
+            let start = unsafe { zones[number].for_size(size).lock().malloc(size, 8) };
+            for byte in [start, start.wrapping_add(size - 1)] {
+                assert_eq!(granules.zone_of(byte), (size < LARGE).then_some(number));
+                assert_eq!(granules.owner_of(byte), Some(0));
+            }
+        }
+    }
+}
