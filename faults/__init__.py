@@ -7,6 +7,7 @@
       gate        holds each sync and rename, through shim.c;  disks: what a power cut would leave
       network     a namespace for each machine;  processes: who belongs to which machine
       services    the site's etcd, and disks that can hang
+    what_ifs    plans of two trials, of which the second starts from the first one's checkpoints
     gathered    makes a record from the logs and folders of real machines
     promises    checks a record against the sequential reference
     campaign    many trials side by side

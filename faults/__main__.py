@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, gathered, plan, sweeps, test_checker
+from . import campaign, gathered, plan, sweeps, test_checker, what_ifs
 from .reference import Reference
 
 CORES = len(os.sched_getaffinity(0))
@@ -21,8 +21,13 @@ CAMPAIGNS = {
     "sick-late": (plan.sick_among_many_pieces, "likewise, once it holds many pieces of rows"),
     "old-disks": (plan.with_old_disks, "bring old disks back after a power cut"),
     "ai": (plan.on_ai_fabrics, "any faults, under Ethernet and training jobs"),
+    "classes": (plan.with_classes, "any faults, under priority classes"),
+    "crowded": (plan.crowded, "any faults, with many more workers than cores"),
+    "spares": (plan.with_stolen_time, "any faults, while hosts with stolen time are spares"),
+    "what-ifs": (what_ifs.draw, "any faults, in a run that keeps its checkpoints and in a what-if from it"),
     "resizing": (plan.resizing, "any faults, while a run gives up hosts by itself"),
     "slow-stop": (plan.stopping_slowly, "pre-empt a run whose disks are all slow"),
+    "slow-keeping": (plan.keeping_slowly, "keep every checkpoint on disks that are all slow"),
 }
 
 

@@ -11,10 +11,13 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from . import network
+from . import network, what_ifs
+from .cluster import PARENT
 from .promises import breaches
 from .reference import Reference
 from .trial import Trial
+
+SUMMED = {"faults": [], "commits": 0, "stops": [], "seconds": 0}
 
 
 @dataclass(frozen=True)
@@ -43,20 +46,34 @@ class Tools:
 
 
 def judge(tools, plan):
-    reference, kept = tools.reference(plan), Path(tempfile.mkdtemp(prefix=f"{plan.seed}-", dir=tools.folder))
     # The path of a Unix socket must be short, so the trial runs elsewhere.
     scratch = Path(tempfile.mkdtemp(prefix="faults-"))
+    outcomes = [judge_one(tools, plan.parent, scratch)] if plan.parent else []
+    if not any(outcome["breaches"] for outcome in outcomes):
+        outcomes.append(judge_one(tools, plan, scratch))
+    shutil.rmtree(scratch, ignore_errors=True)
+    # A what-if and its parent count as one run.
+    summed = {key: sum((outcome[key] for outcome in outcomes), zero) for key, zero in SUMMED.items()}
+    return outcomes[-1] | summed
+
+
+def judge_one(tools, plan, scratch):
+    reference, kept = tools.reference(plan), Path(tempfile.mkdtemp(prefix=f"{plan.seed}-", dir=tools.folder))
+    inherited = plan.parent and what_ifs.inherit(plan, scratch)
     trial = Trial(plan, tools, scratch, reference)
     try:
-        found = breaches(trial.run(), reference)
+        trial.run()
+        if plan.parent:
+            what_ifs.note_parent(plan, scratch, inherited, trial.record)
+        found = breaches(trial.record, reference)
     except Exception:
         found = [("harness", traceback.format_exc())]
     trial.record.save(kept / "record.jsonl")
     if found:
-        subprocess.run(["cp", "-a", "--sparse=always", scratch / "logs", scratch / "disks", kept], capture_output=True)
+        evidence = [scratch / name for name in ("logs", "disks", PARENT)]
+        subprocess.run(["cp", "-a", "--sparse=always", *evidence, kept], capture_output=True)
     if plan.fills_disks:
         subprocess.run(["umount", "--lazy", *map(trial.cluster.disk, range(plan.hosts))])
-    shutil.rmtree(scratch, ignore_errors=True)
     return {
         "plan": str(plan),
         "mode": plan.mode,
@@ -64,6 +81,7 @@ def judge(tools, plan):
         "faults": [(entry["fault"], entry["moment"]) for entry in trial.record.of("fault")],
         "commits": len({entry["time_ps"] for entry in trial.record.of("commit")}),
         "stops": [entry.get("reason", entry["kind"]) for entry in trial.record.of("moving", "preempted")],
+        "branches": [entry["time_ps"] for entry in trial.record.of("branched")],
         "seconds": trial.record.entries[-1]["at"],
         "breaches": found,
         "kept": str(kept),
@@ -99,6 +117,8 @@ def summarise(outcomes):
     faults = [fault for outcome in struck for fault in outcome["faults"]]
     commits = sum(outcome["commits"] for outcome in outcomes)
     print(f"\n{len(faults)} faults struck in {len(struck)} runs, and {commits} commits were checked")
+    if branches := [outcome["branches"][0] for outcome in outcomes if outcome["branches"]]:
+        print(f"{sum(map(bool, branches))} of {len(branches)} what-ifs started later than zero")
     for title, names in {
         "faults": [name for name, _ in faults],
         "moments": [moment for _, moment in faults],

@@ -14,6 +14,8 @@ from .promises import COPIES, TOO_LATE
 from .record import VERDICTS, partial_in, published_in
 from .services import SITE_ETCD, Services
 
+PARENT = "parent"  # The folder, within the scratch folder, from which a what-if starts.
+
 
 @dataclass
 class Stream:
@@ -78,6 +80,7 @@ class Cluster:
         start += ["--leash", self.leash] if self.plan.leash else []
         start += [f"--until={self.until_ps}ps"] if self.until_ps else []
         start += ["--etcd", SITE_ETCD] if self.plan.site_etcd else []
+        start += ["--from", self.scratch / PARENT] if self.plan.parent else []
         out = out or self.services.as_mounted(self.out(seat))
         workers = ["--workers", self.workers] if self.plan.workers else []
         place = network.enter(seat) if mode == "by-hand" else []
@@ -166,10 +169,12 @@ class Cluster:
         racks = [f" rack={rack}" for rack in self.plan.racks] or [""] * self.hosts
         (self.scratch / "hosts").write_text("".join(f"{network.address(host)}{rack}\n" for host, rack in enumerate(racks)))
         for folder in [*map(self.out, self.seats), self.root / "store"]:
-            folder.mkdir(parents=True)
+            folder.mkdir(parents=True, exist_ok=True)
         if self.plan.leash:
             self.leash.write_text(f"{int(self.plan.leash * self.moments.last_time_ps)}ps")
         if self.plan.fills_disks:
             for disk in map(self.disk, range(self.hosts)):
                 network.shell(f"mkdir -p {disk}; mount -t tmpfs -o size=400m none {disk}")
         self.disks.sync_all(self.root)
+        # What an earlier run left in the store is no copy of this one's.
+        self.record.entries = [entry for entry in self.record.entries if entry["kind"] != "synced"]

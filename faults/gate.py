@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import os
+import re
 import socket
 import struct
 from collections import defaultdict
@@ -22,6 +23,10 @@ class Gate:
         with clocks.open("r+b") as file:
             self.clock_errors_s = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
         self.environment = {"LD_PRELOAD": shim, "FAULTS_GATE": self.address, "FAULTS_CLOCKS": clocks}
+        if cluster.plan.robbed:
+            self.environment["FAULTS_STAT"] = cluster.scratch / "stat"
+            for host in range(cluster.hosts):
+                (cluster.scratch / f"stat{host}").write_text(kernel_statistics(host in cluster.plan.robbed))
 
     async def open(self):
         return await asyncio.start_unix_server(self._serve, self.address)
@@ -61,3 +66,9 @@ class Gate:
         self.cluster.read_streams()
         self.cluster.look_at_folders()
         self.cluster.disks.sync(self.cluster.services.as_stored(file))
+
+
+def kernel_statistics(is_robbed):
+    """This machine's /proc/stat, with a third of its processors' time stolen, or a thousandth."""
+    times = f"1000000 0 1000000 0 0 0 0 {1000000 if is_robbed else 2000} 0 0"
+    return re.sub(r"(?m)^(cpu\d* +).*", rf"\g<1>{times}", Path("/proc/stat").read_text())

@@ -12,6 +12,7 @@ from .injections import FAULTS, LAUNCHED, MODES, NETWORKED, SEVERAL, SICKNESSES
 LOADS = Path(__file__).parent / "loads"
 BUG = 'faults.0={{kind="{}", at="{}us", {}=5}}'
 ON_UET = ['router={kind="ethernet", delay="300ns", ecn={}, trimming=true}', 'transport={kind="uet"}']
+IN_CLASSES = ["traffic.1.class=1", "traffic.2.class=5"]
 
 # Each load is a scenario, its settings, a delay in ms, and options. Delayed messages stretch a small run over seconds.
 LOAD = {
@@ -36,6 +37,12 @@ LOAD = {
     "training": ("training.toml", [], 4, []),
     "training-storm": ("training.toml", [], 2, ["--optimism=unbounded", "--memory=1MiB"]),
     "training-on-uet": ("training.toml", ON_UET, 4, []),
+    "classes": ("uneven.toml", IN_CLASSES, 4, []),
+    "classes-storm": ("uneven.toml", IN_CLASSES, 2, ["--optimism=unbounded", "--memory=1MiB"]),
+    "classes-fifo": ("uneven.toml", [*IN_CLASSES, "router.queueing=fifo"], 4, []),
+    "classes-shared": ("uneven.toml", [*IN_CLASSES, "router.buffer=16KiB", "router.shared_buffer=256KiB"], 4, []),
+    "classes-bug": ("uneven.toml", [*IN_CLASSES, BUG.format("duplicate-credit", 200, "router")], 10, []),
+    "classes-training": ("training.toml", ["traffic.1.class=1"], 4, []),
     "many-pieces": ("uneven.toml", [], 30, []),
     "thin": ("keep-alives.toml", ["traffic.0.messages=1500", "faults.1.at=1s"], 0, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
@@ -43,9 +50,10 @@ LOAD = {
 LATER_LOADS = ["traces", "confined", "confined-bug"]
 ETHERNET_LOADS = [load for load in LOAD if load.startswith(("uet", "roce"))]
 AI_LOADS = ETHERNET_LOADS + [load for load in LOAD if load.startswith("training")]
+CLASS_LOADS = [load for load in LOAD if load.startswith("classes")]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
 AIMED_LOADS = ["corvane-1k", "every-event", "many-pieces", "thin"]
-DRAWN_LOADS = [load for load in LOAD if load not in AIMED_LOADS + LATER_LOADS + AI_LOADS]
+DRAWN_LOADS = [load for load in LOAD if load not in AIMED_LOADS + LATER_LOADS + AI_LOADS + CLASS_LOADS]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
@@ -73,6 +81,12 @@ class Plan:
     until: float | None = None  # The share at which `--until` stops it, before it is launched to its end.
     racks: tuple = ()  # Each host's rack, if the hosts file names any.
     site_etcd: bool = False
+    crowd: int = 1  # Above 1, each host has so many workers, and the run has fewer cores than that.
+    robbed: tuple = ()  # The hosts whose kernels report much stolen time.
+    keeps_checkpoints: bool = False
+    parent: "Plan | None" = None  # The run that comes first, and from which this one starts as a what-if.
+    changes: tuple = ()  # The settings by which it differs from that run.
+    damage: str | None = None  # What befalls that run's files in between: see what_ifs.py.
 
     @property
     def scenario(self):
@@ -80,7 +94,7 @@ class Plan:
 
     @property
     def settings(self):
-        return [f"seed={self.seed % 4}", *LOAD[self.load][1]]
+        return [f"seed={self.seed % 4}", *LOAD[self.load][1], *self.changes]
 
     @property
     def arguments(self):
@@ -89,6 +103,7 @@ class Plan:
         # A move takes a second or two to come about, so later runs are stretched further.
         delay_ms *= 3 if self.seed >= FIRST_LATER_SEED else 1
         delay = [f"--delay-messages={delay_ms}ms"] if delay_ms else []
+        options = options + ["--keep-checkpoints"] * self.keeps_checkpoints
         return [self.scenario, *settings, *delay, *options, f"--checkpoint-every={self.checkpoint_every}"]
 
     @property
@@ -105,14 +120,16 @@ class Plan:
 
     @property
     def needs_root(self):
-        return self.has_network or self.fills_disks
+        return self.has_network or self.fills_disks or bool(self.parent and self.parent.needs_root)
 
     def __str__(self):
         faults = ", ".join(f"{fault} {moment}" for fault, moment in self.steps)
         options = " store" * self.store + f" every {self.checkpoint_every}" * (self.checkpoint_every != "200ms")
         options += f" racks {''.join(self.racks)}" * bool(self.racks)
         options += " site-etcd" * self.site_etcd + " leashed" * bool(self.leash) + " until" * bool(self.until)
-        return f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"
+        options += " keeping" * self.keeps_checkpoints + f" robbed {list(self.robbed)}" * bool(self.robbed)
+        text = f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"
+        return f"{text}; {' '.join(self.changes)} from [{self.parent}] {self.damage or 'intact'}" if self.parent else text
 
 
 def draw(seed, load=None):
@@ -230,6 +247,29 @@ def on_ai_fabrics(seed):
     return replace(drawn, workers=max(drawn.workers, drawn.hosts * random.choice([1, 1, 2, 3])))
 
 
+def with_classes(seed):
+    """Any faults, under priority classes on credit routers."""
+    return draw(seed, Random(f"classes/{seed}").choice(CLASS_LOADS))
+
+
+def crowded(seed):
+    """Any faults, while each host's workers take turns on a few cores."""
+    random = Random(f"crowded/{seed}")
+    drawn = draw(seed, random.choice(DRAWN_LOADS * 2 + AI_LOADS + CLASS_LOADS))
+    crowd = random.choice([crowd for crowd in (6, 12, 24, 64) if crowd * drawn.hosts <= 72])
+    return replace(drawn, workers=crowd * drawn.hosts, crowd=crowd)
+
+
+def with_stolen_time(seed):
+    """Any faults, while hosts that lose time to their neighbours are spares, and the others run their workers."""
+    random, spent = Random(f"spares/{seed}"), set()
+    mode, hosts = random.choice(SEVERAL), random.choice([5, 5, 6, 7, 10])
+    moments = [random.choice(FIRST_MOMENTS[:-1]), *random.sample(LATER_MOMENTS[:-1], random.randint(0, 2))]
+    steps = tuple((draw_fault(sorted(FAULTS), mode, spent, random), moment) for moment in moments)
+    robbed = tuple(sorted(random.sample(range(hosts), random.choice([1, 2]))))
+    return Plan(seed, mode, hosts, hosts + 1, random.choice(DRAWN_LOADS), steps, random.random() < 0.1, robbed=robbed)
+
+
 def resizing(seed):
     """With no `--workers`, a run with thin rounds gives up hosts by itself. Faults strike as it does."""
     random, spent = Random(f"resizing/{seed}"), set()
@@ -273,9 +313,21 @@ def with_old_disks(seed):
 
 
 def stopping_slowly(seed):
-    """A run is pre-empted while its checkpoints follow each other with no pause."""
+    """A run is pre-empted while its checkpoints follow each other with no pause.
+
+    From seed 101 it keeps its checkpoints. From 201 it does not, but is too long to end before it has stopped.
+    """
     slow = ["slow-disks start-up", "slow-disks at-work"][seed % 2]
-    return fixed(3000 + seed, "local", 3, "traces", slow, "preempt at-work")
+    if seed > 200:
+        return fixed(3000 + seed, "local", 3, "many-pieces", slow, "preempt under-way")
+    return replace(fixed(3000 + seed, "local", 3, "traces", slow, "preempt at-work"), keeps_checkpoints=seed > 100)
+
+
+def keeping_slowly(seed):
+    """A run keeps its checkpoints, though storing one always takes longer than the interval. It must still end."""
+    mode, load = MODES[seed % len(MODES)], ["uneven", "network-storm"][seed // len(MODES) % 2]
+    plan = fixed(seed, mode, 1 if mode == "single" else 4, load, "slow-disks-for-good at-work")
+    return replace(plan, keeps_checkpoints=True)
 
 
 SHORT_SET = [

@@ -178,12 +178,21 @@ def work_resumes_from_the_last_commit(record, _):
 
 @check
 def only_lost_checkpoints_are_recomputed(record, _):
-    """Faults must have hidden as many disks as there are copies."""
-    hidden, copies = set(), COPIES
+    """Faults must have hidden as many disks as there are copies.
+
+    The checkpoint that a what-if starts from has fewer while it is being copied. Then they must have hidden them all.
+    """
+    hidden, copies, holders = set(), COPIES, defaultdict(set)
+    inherited = {branch["time_ps"] for branch in record.of("branched")}
     for entry in record.entries:
         hidden.update(entry.get("hides", []))
         copies = min(copies, entry.get("copies", COPIES))
-        if entry["kind"] == "recomputing" and len(hidden) < copies:
+        if entry["kind"] == "synced" and (file := COMMIT_RECORD.search(entry["path"])):
+            holders[int(file["time"])].add(file["disk"])
+        elif entry["kind"] == "recomputing" and len(hidden) < copies:
+            disks = holders[entry["to_ps"]]
+            if entry["to_ps"] in inherited and disks and disks <= {f"hosts/{host}" for host in hidden}:
+                continue
             yield f"{entry['stream']} recomputed {entry['to_ps']} ps with only disks {sorted(hidden)} out of reach"
 
 
@@ -352,6 +361,24 @@ def a_move_says_why_and_relieves_few(record, _):
             yield f"{move['stream']} moved work for the reason {move['reason']!r}"
         elif move["reason"] == "slow" and hosts and not 1 <= len(move["hosts"]) <= max(1, hosts // 4):
             yield f"{move['stream']} relieved {move['hosts']} of {hosts} hosts"
+
+
+@check
+def a_what_if_starts_from_a_checkpoint_of_its_parent(record, _):
+    """Every plan's change is late, so only faults or damage may leave it none to start from."""
+    for parent in record.of("parent"):
+        for branch in record.of("branched"):
+            if branch["time_ps"] and branch["time_ps"] not in parent["checkpoints"]:
+                yield f"{branch['stream']} branched at {branch['time_ps']} ps, where its parent has no checkpoint"
+        if parent["is_whole"] and not any(line["time_ps"] for line in record.of("branched", "resumed")):
+            yield f"it started from zero: {[branch['reason'] for branch in record.of('branched')]}"
+
+
+@check
+def a_what_if_leaves_its_parent_untouched(record, _):
+    for parent in record.of("parent"):
+        if parent["touched"]:
+            yield f"it changed {parent['touched'][:4]}"
 
 
 @check

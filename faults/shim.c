@@ -1,18 +1,23 @@
 // Preloaded into the program under test. It asks the harness before a host starts and before each
 // sync or rename, so that the harness can note it, delay it, or strike at that very moment.
-// It also gives each machine a wall clock of its own.
+// It also gives each machine a wall clock of its own, and on request its own count of stolen time.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -22,6 +27,27 @@ static int host = -1;
 static const volatile int64_t *clock_errors_s;
 static int (*true_clock)(clockid_t, struct timespec *);
 
+static int ask(const char *verb, const char *subject);
+
+// A process that may open no more files can still sync one, and the harness must hear of that.
+// The child has the same descriptors and a limit of its own, and its end raises no signal.
+static int ask_through_a_child(const char *verb, const char *subject) {
+    int status = 0;
+    pid_t parent = getpid(), child = syscall(SYS_clone, 0, 0, 0, 0, 0);
+    if (child == 0) {
+        // An orphan would report a sync that its parent never made.
+        prctl(PR_SET_PDEATHSIG, SIGKILL);
+        if (getppid() != parent) _exit(1);
+        struct rlimit files;
+        getrlimit(RLIMIT_NOFILE, &files);
+        files.rlim_cur = files.rlim_max;
+        setrlimit(RLIMIT_NOFILE, &files);
+        _exit(!ask(verb, subject));
+    }
+    while (child > 0 && waitpid(child, &status, __WCLONE) < 0 && errno == EINTR) {}
+    return !WEXITSTATUS(status);
+}
+
 // Returns whether the harness agrees. With no harness to ask, it does.
 static int ask(const char *verb, const char *subject) {
     struct sockaddr_un gate = {.sun_family = AF_UNIX};
@@ -29,6 +55,7 @@ static int ask(const char *verb, const char *subject) {
     char question[4200], answer = 'y';
     int length = snprintf(question, sizeof question, "%s %d %.4096s\n", verb, host, subject);
     int line = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (line < 0 && errno == EMFILE) return ask_through_a_child(verb, subject);
     if (connect(line, (struct sockaddr *)&gate, sizeof gate) == 0 && send(line, question, length, MSG_NOSIGNAL) > 0)
         while (read(line, &answer, 1) < 0 && errno == EINTR) {}
     close(line);
@@ -55,6 +82,19 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     int status = true_clock ? true_clock(clock, now) : syscall(SYS_clock_gettime, clock, now);
     if (clock == CLOCK_REALTIME && clock_errors_s) now->tv_sec += clock_errors_s[host + 1];
     return status;
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
+    va_end(rest);
+    char own[4200];
+    if (host >= 0 && !strcmp(path, "/proc/stat") && getenv("FAULTS_STAT")) {
+        snprintf(own, sizeof own, "%s%d", getenv("FAULTS_STAT"), host);
+        if (access(own, R_OK) == 0) path = own;
+    }
+    return openat(AT_FDCWD, path, flags, mode);
 }
 
 __attribute__((constructor)) static void start(int count, char **arguments) {

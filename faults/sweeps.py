@@ -1,6 +1,7 @@
 """A sweep is stopped in every way, and given again until it is over. Its runs must be the sequential ones."""
 
 import csv
+import math
 import multiprocessing
 import shutil
 import subprocess
@@ -21,6 +22,10 @@ SCENARIO = LOADS / "uneven.toml"
 # The second bug is due after the run's end.
 BUGS = [f'{{kind="duplicate-ack", at="{at}", endpoint=5}}' for at in ("200us", "1s")]
 VARIED = {"seed": ["0", "1"], "faults.0": BUGS}
+# From this seed on, the runs differ only in a late fault, so they share a beginning. The last fault is a bug.
+FIRST_SHARING_SEED = 101
+OUTAGES = [f'{{kind="router-down", at="{at}us", repair_at="{at + 30}us", router=5}}' for at in (150, 250, 400)]
+SHARING = {"seed": ["0", "1"], "faults.1": [*OUTAGES, '{kind="stale-hello", at="300us", router=5}']}
 STATUS = {0: "done", 3: "bug"}
 # A signal, and the role of the one process that gets it; None for all processes.
 STOPS = [(SIGINT, None), (SIGKILL, None), (SIGUSR1, None), (SIGTERM, None), (SIGTERM, "sweep"), (SIGUSR1, "sweep")]
@@ -40,8 +45,11 @@ def run(tools, seeds, jobs):
 
 def judge(tools, seed):
     folder, processes = Path(tempfile.mkdtemp(prefix=f"sweep{seed}-", dir=tools.folder)), Processes()
+    varied = SHARING if seed >= FIRST_SHARING_SEED else VARIED
     try:
-        found = [*stop_and_go_on(tools, folder, processes, Random(seed)), *wrong_rows(tools, folder / "out")]
+        found = [*stop_and_go_on(tools, folder, varied, processes, Random(seed)), *wrong_rows(tools, folder / "out", varied)]
+        if varied is SHARING and not any('"type":"beginning"' in log.read_text() for log in folder.glob("*.log")):
+            found.append("no beginning was shared")
     except (OSError, subprocess.TimeoutExpired) as error:
         found = [str(error)]
     processes.kill(lambda _: True)
@@ -50,10 +58,10 @@ def judge(tools, seed):
     return seed, found + [f"kept in {folder}"] * bool(found)
 
 
-def stop_and_go_on(tools, folder, processes, random):
+def stop_and_go_on(tools, folder, varied, processes, random):
     """One or two processes share the folder each time, as the tasks of a job array do."""
     command = [tools.program, "sweep", SCENARIO]
-    command += [f"--vary={key}={','.join(values)}" for key, values in VARIED.items()]
+    command += [f"--vary={key}={','.join(values)}" for key, values in varied.items()]
     command += ["--workers=4", "--workers-per-run=2", "--checkpoint-every=200ms", "--json", "--out", folder / "out"]
     command += ["--", "--delay-messages=4ms"]
     for attempt, stop in enumerate([*random.sample(STOPS, 3), None]):
@@ -76,13 +84,13 @@ def stop_and_go_on(tools, folder, processes, random):
         yield f"left alone, it exited with {statuses}"
 
 
-def wrong_rows(tools, out):
+def wrong_rows(tools, out, varied):
     with (out / "results.csv").open() as table:
         rows = list(csv.DictReader(table))
-    if len({row["folder"] for row in rows}) != len(rows) or len(rows) != len(VARIED["seed"]) * len(VARIED["faults.0"]):
+    if len({row["folder"] for row in rows}) != len(rows) or len(rows) != math.prod(map(len, varied.values())):
         yield f"the table has the rows {[row['folder'] for row in rows]}"
     for row in rows:
-        settings = [f"{key}={row[key]}" for key in VARIED]
+        settings = [f"{key}={row[key]}" for key in varied]
         right = Reference(tools.program, SCENARIO, settings, tools.folder / "references").whole
         if (row["status"], row["digest"]) != (STATUS[right["status"]], right["verdict"].get("digest", "")):
             yield f"{row['folder']} is {row['status']} with the digest {row['digest']!r}"

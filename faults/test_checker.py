@@ -242,6 +242,25 @@ class Checker(unittest.TestCase):
         self.given(CRASHED).add("moving", stream="1-run", reason="slow", hosts=[0, 1])
         self.assertEqual(self.caught(), {"a_move_says_why_and_relieves_few"})
 
+    def test_a_what_if_that_ignores_its_parent_or_changes_it_is_caught(self):
+        wrong_start = {"a_what_if_starts_from_a_checkpoint_of_its_parent"}
+        touching = {"a_what_if_leaves_its_parent_untouched"}
+        for time_ps, touched, caught in (5, [], set()), (0, [], wrong_start), (6, [], wrong_start), (5, ["any"], touching):
+            record = self.given(BUGGY)
+            record.add("branched", stream="1-run", time_ps=time_ps, reason=None)
+            record.add("parent", checkpoints=[5], is_whole=True, touched=touched)
+            self.assertEqual(self.caught(), caught)
+
+    def test_a_what_if_may_recompute_its_start_only_if_every_copy_so_far_is_hidden(self):
+        for holders, caught in ([0], set()), ([0, 1], {"only_lost_checkpoints_are_recomputed"}):
+            record = self.given(CRASHED)
+            record.add("branched", stream="1-run", time_ps=5, reason=None)
+            for host in holders:
+                record.add("synced", path=f"hosts/{host}/commits/5-1")
+            record.add("fault", hides=[0])
+            record.add("recomputing", stream="1-run", from_ps=0, to_ps=5)
+            self.assertEqual(self.caught(), caught)
+
     def prefix(self, time_ps):
         return {key: self.reference.prefix(time_ps)[key] for key in ("events", "digest")}
 

@@ -28,8 +28,8 @@ class Trial:
         self.plan, self.tools, self.record = plan, tools, Record()
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-        if not plan.workers:
-            # With many cores on each host, so small a run would start on one host.
+        if not plan.workers or plan.crowd > 1:
+            # With many cores on each host, so small a run would start on one host, and no worker would wait for a turn.
             cores = sorted(os.sched_getaffinity(0))
             os.sched_setaffinity(0, Random(plan.seed).sample(cores, min(4, len(cores))))
         if tools.can_isolate:

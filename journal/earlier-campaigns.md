@@ -1,6 +1,6 @@
 # The fault campaigns on earlier versions
 
-What [the fault harness](../docs/promises.md) ran and found up to 594473a. [The findings](fault-findings.md) say how each bug was mended, and
+What [the fault harness](../docs/promises.md) ran and found up to 594473a, and [at the end](#the-campaign-on-385070b) on 385070b. [The findings](fault-findings.md) say how each bug was mended, and
 [the campaign on the present code](../docs/fault-campaigns.md) has a page of its own.
 
 ## On one machine
@@ -147,3 +147,62 @@ WARPSIM_SEEDS=1000000 cargo test -p warpsim-engine --test simulation
 WARPSIM_SEEDS=0..1000000 cargo test -p warpsim-recovery --test simulation
 scripts/fuzz 120    # ten fuzzers, two minutes each
 ```
+
+## The campaign on 385070b
+
+What [the fault harness](../docs/promises.md) found on `385070b`: **no answer was wrong, no commit went back, and no run hung.** One lesser promise was broken:
+[with slow disks, a pre-empted run is late to stop](#a-late-stop). This was checked independently, without sight of the source. The journal has
+the campaigns on earlier versions above, and [the bugs that they found](fault-findings.md). Several of those showed in one run of
+hundreds, and only by its timing, so more may be left.
+
+### On one machine
+
+Ten cores of a shared machine, loaded several times over. A run has one to nine hosts and a few workers, and lasts some seconds. Every run that was started is counted.
+A fault is counted when it is aimed; a few find nothing to hit.
+
+| `scripts/faults …` | runs | faults | commits checked | runs that failed |
+| --- | --- | --- | --- | --- |
+| `seeds 1-520`, as in every campaign | 520 | 1,046 | 3,568 | 0 |
+| `seeds 3001-3100` | 100 | 226 | 588 | 1 |
+| `seeds 3071`, four times | 4 | 8 | 170 | 0 |
+| `seeds 11001-11100`, never run before | 100 | 225 | 865 | 0 |
+| `ai 201-260 2101-2140`, never run before | 100 | 205 | 1,135 | 0 |
+| `sick 1-96`, and the new `301-348` | 144 | 206 | 1,190 | 0 |
+| `sick-late`: 8 and 24 three times, and 9, 16, 17, 32, 40 and 48 | 12 | 12 | 395 | 0 |
+| `old-disks 1-24 105`, and the new `201-215` | 40 | 40 | 589 | 0 |
+| `amnesia 1-18` | 18 | 18 | 83 | 0 |
+| `commits 1-100` | 100 | 103 | 774 | 0 |
+| `racks 1-30` | 30 | 45 | 358 | 0 |
+| `alone 1-12` | 12 | 12 | 0 | 0 |
+| `rows 1-20` | 20 | 40 | 477 | 0 |
+| `resizing 1-16` | 16 | 31 | 55 | 0 |
+| `seeds 1-12 --load corvane-1k` | 12 | 31 | 34 | 0 |
+| `slow-stop 0-7`, twice | 16 | 32 | 157 | 6 |
+| all | 1,244 | 2,280 | 10,438 | 7 |
+
+`sweeps 1-16` passed too. So did `short` and `ai 301-340` on a later build, which adds `warpsim explain`. The fuzzers and the seeded simulations are not part of these figures.
+
+#### A late stop
+
+**A pre-empted run may announce several more commits before it stops.** Seed 3004 announced five in 5 s, where the check allows three. With every sync 0.15 s slow (`slow-stop`), six runs of eight
+failed so on an overloaded machine, and the slowest took 15 s to stop. With less load, none of eight failed. No work was lost, and each gave the right result. Checkpoints seem to queue up when storing one takes longer than
+`--checkpoint-every`, so that the last waits behind them. 8592cfd queues them too, though it passed those eight plans.
+
+Since then, a leader asks for no checkpoint while the last is still unrecorded, for up to 10 s. That build was checked with the same harness, but not independently, and not in full. It passed `slow-stop 0-7` twice, `seeds 3001-3100`, `short`,
+`commits 1-40`, `sick 1-32`, `old-disks 1-8`, and 519 of `seeds 1-520`. Seed 478 was stopped before its verdict, while a lone host was waiting its two minutes for others. The failure did not show on the earlier build in that trial either,
+so the mend is unproven. Side by side, `slow-stop` made 42 commits with it and 81 without.
+
+#### Found on the way
+
+The same check began on `6119414`, where `seeds 1-520` passed. These were mended before `385070b`.
+
+| what happened | a seed | mended by |
+| --- | --- | --- |
+| A leader that accepted no connections was soon let back in, led again, and blamed sound hosts. On an overloaded machine the run had not ended after 180 s. | `sick 8` | c576a51 |
+| At the end, the leader waited again and again for an unreachable host's pieces of rows, though others had copies. After 60 checkpoints it had not ended in 180 s. It now waits once, for about 10 s. | `sick-late 24` | ce76e0e |
+| A launcher that attached printed the `started` line of an epoch that was over. | `seeds 3071` | 385070b |
+
+Seven other failures were laid to the harness. Three were its own errors (`sick 22` and `44`, `commits 7`), and two runs of `sick-late` were too long to reach their fault. In `sick 66` it was starved, and held up
+every sync for seconds. In `old-disks 105` a launcher rightly gave up, since most machines had no power; that is now documented, and excused only then.
+
+On 8592cfd, `sick 8-15` fails three times, by hung disks and dying workers, and `old-disks` finds commits that only a minority had recorded. The latter was not seen to take a commit back there, in a dozen runs or so.

@@ -345,3 +345,13 @@ Every result, table and diagnostic equalled the sequential run's, all 3,955 comm
 - **Not checked:** syncs, full or slow disks, racks, `--store`, `--etcd`, launchers and more than six hosts. Only our own tests cover those.
 - **Suspected, from reading:** etcd restarts from disk when all five members are back. If two have old disks, two lag, and the fifth was evicted and holds no commit record,
   an old log might win. No test tries that yet.
+
+## What-ifs, and checkpoints that are kept
+
+The [check of `723dea2`](../docs/fault-campaigns.md#found-on-the-way) found no wrong answer, but three lessons.
+
+- **Links are not copies.** A what-if gave every host its first checkpoint by hard links to one file. That failed across file systems, and one flipped bit damaged them all. Three hosts now get copies, and a host that fails is left out.
+- **A queue with no limit makes a late stop.** Kept checkpoints come at fixed virtual times, however slow the disk is. Dropping the queued ones on a signal would have needed all hosts to drop the same, so a run now waits for the disk instead.
+- **Our first mend was worse than the bug.** It held the workers up for every checkpoint. The leader asks for the next as soon as one is recorded, so each round took a checkpoint, and the run crawled. Now only a kept checkpoint holds the run up, and a requested one waits its turn while the run goes on.
+
+Two faults in stopping are [still open](../docs/fault-campaigns.md#open).

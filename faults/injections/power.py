@@ -24,7 +24,7 @@ async def blackout(strike):
         list(cluster.note_exits())
         cluster.disks.lose_unsynced(cluster.root, strike.random)
         cluster.look_at_folders()
-        cluster.workers = cluster.hosts + strike.random.randint(1, 3)
+        cluster.workers = cluster.hosts * cluster.plan.crowd + strike.random.randint(1, 3)
         cluster.cold = True
         cluster.finished.clear()
         await asyncio.sleep(0.1)

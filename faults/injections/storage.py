@@ -96,5 +96,12 @@ async def slow_disks(strike):
     strike.cluster.gate.sync_delay_s.clear()
 
 
+@fault(modes=())
+async def slow_disks_for_good(strike):
+    """A lone host has fewer files to sync, so each takes longer."""
+    delay_s = 0.3 if strike.cluster.hosts == 1 else 0.1
+    strike.cluster.gate.sync_delay_s.update(dict.fromkeys(strike.everyone, delay_s))
+
+
 def copy(source, target):
     subprocess.run(["cp", "-a", "--sparse=always", f"{source}/.", target], capture_output=True)
