@@ -101,7 +101,15 @@ def test_the_results_warnings_are_pythons(design):
         warpsim.run(design, workers=1)
 
 
-def test_an_interrupted_run_stops_and_the_same_call_finishes_it(design, monkeypatch):
+@pytest.fixture
+def interruptible():
+    """A shell starts background jobs with SIGINT ignored, and Python then leaves it so."""
+    inherited = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, inherited)
+
+
+def test_an_interrupted_run_stops_and_the_same_call_finishes_it(design, interruptible, monkeypatch):
     Path("leash").write_text("5us")
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         patch.setattr("warpsim.program.json.loads", lambda _: signal.raise_signal(signal.SIGINT))
