@@ -354,4 +354,19 @@ The [check of `723dea2`](../docs/fault-campaigns.md#found-on-the-way) found no w
 - **A queue with no limit makes a late stop.** Kept checkpoints come at fixed virtual times, however slow the disk is. Dropping the queued ones on a signal would have needed all hosts to drop the same, so a run now waits for the disk instead.
 - **Our first mend was worse than the bug.** It held the workers up for every checkpoint. The leader asks for the next as soon as one is recorded, so each round took a checkpoint, and the run crawled. Now only a kept checkpoint holds the run up, and a requested one waits its turn while the run goes on.
 
-Two faults in stopping are [still open](../docs/fault-campaigns.md#open).
+## Stopping at a signal
+
+The same check left two faults in stopping, and reading the code around them found three more. None lost an announced commit.
+
+- **A launcher left as soon as no host was up** (seed 14211). It took any death after SIGTERM for the signal's doing. Behind that was a worse fault: it started no host again once it had asked for the last
+  checkpoint, though a comment said that it did, so one lost host of three meant 60 s of waiting in vain. Now a stopping run restarts hosts like any other, and leaves early only if SIGTERM has ended each of them.
+- **A late `resumed` line set the goal back** (seed 13032). The time that the last commit must reach was reset at `resumed`, which waits for etcd, and so can come long after work has begun. Resetting it
+  to zero at `started` had [failed before](#a-pre-empted-run-named-a-stale-commit). `Started` now carries the commit that its epoch goes on from, and no other announcement moves the goal.
+- **The request for a last checkpoint was sent once.** A host that was down missed it, and so did one that was waiting for its port. The launcher now answers every heartbeat with it.
+- **Lines that the launcher hid still counted.** A lagging minority's progress could lower the goal. The stop now goes by what the user is shown.
+- **A run that gave up waiting named a commit that fell short,** as if its work had been saved. T is now null then.
+
+The lesson is that each of these inferred a fact from a nearby event: the signal from a death, a new epoch from `resumed`. It is safer to have the fact sent.
+
+Tests: `hosts_that_die_while_the_run_is_stopping_are_started_again_for_its_last_commit`, `a_launcher_does_without_its_last_commit_only_if_the_signal_has_ended_every_host`,
+`a_resumed_line_that_waited_for_etcd_does_not_set_the_run_back`, `a_minority_that_lags_does_not_decide_where_the_run_stops`, `a_run_that_stops_waiting_does_not_name_a_commit_that_falls_short`. All five failed first.

@@ -26,6 +26,8 @@ pub enum Announcement {
         leader: HostId,
         /// Each member's processes.
         roster: Arc<Vec<(HostId, Pids)>>,
+        /// The last commit that its hosts know of. `Resumed` must wait for etcd to confirm that, and so may come late.
+        last_commit: Time,
     },
     /// Work goes on from the checkpoint of this time.
     Resumed(Time),

@@ -134,7 +134,7 @@ impl Participant {
         }
         if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
             work.has_roster = true;
-            out.announce(Announcement::Started { leader: plan.leader, roster });
+            out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
         }
         if work.has_roster && orders.is_up_to_date {
             self.announce_progress(orders.to_announce.as_ref(), out);

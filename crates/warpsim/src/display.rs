@@ -76,7 +76,7 @@ impl Display {
     pub fn show(&mut self, status: Status) {
         match status {
             Status::Progress(progress) => self.progress(progress),
-            Status::Announcement(Announcement::Started { leader, roster }) => {
+            Status::Announcement(Announcement::Started { leader, roster, .. }) => {
                 let process = |host: &HostId, pid: &u32| Process { host: host.index(), pid: *pid };
                 let hosts = roster.iter().map(|(host, pids)| process(host, &pids.host));
                 let workers = roster

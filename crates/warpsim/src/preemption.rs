@@ -130,8 +130,8 @@ pub(crate) struct Preemption {
     pub signals: StopSignals,
     has_started: bool,
     signalled_at: Option<Instant>,
-    /// The virtual time that the last commit must reach: the progress at the signal, or where the run has
-    /// resumed since. A checkpoint that was already under way at the signal falls short of it.
+    /// The virtual time that the last commit must reach: the progress at the signal, or where a later epoch
+    /// began. A checkpoint that was already under way at the signal falls short of it.
     reached: Time,
     /// The last commit since the signal.
     saved: Option<Time>,
@@ -157,13 +157,13 @@ impl Preemption {
         }
     }
 
+    /// Takes note of a status that the user is shown.
     pub fn observe(&mut self, status: &Status) {
         match status {
-            Status::Announcement(Announcement::Started { .. }) => self.has_started = true,
             // What a new epoch has thrown away is not worth doing again before stopping.
-            Status::Announcement(
-                Announcement::Resumed(time) | Announcement::Recomputing { to: time, .. },
-            ) => self.reached = *time,
+            Status::Announcement(Announcement::Started { last_commit, .. }) => {
+                (self.has_started, self.reached) = (true, *last_commit)
+            }
             Status::Progress(progress) if self.signalled_at.is_none() => self.reached = progress.time,
             Status::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
                 self.saved = Some(commit.time())
@@ -182,7 +182,7 @@ impl Preemption {
                 self.signalled_at = Some(Instant::now());
                 Some(StopAction::Checkpoint)
             }
-            Some(signalled_at) if self.saved < Some(self.reached) && may_wait(signalled_at) => None,
+            Some(signalled_at) if self.last_commit().is_none() && may_wait(signalled_at) => None,
             _ => {
                 self.is_stopping = true;
                 Some(StopAction::Exit)
@@ -190,63 +190,106 @@ impl Preemption {
         }
     }
 
+    /// Whether the hosts have been asked for a last checkpoint.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.signalled_at.is_some()
+    }
+
+    /// The commit that saves the work up to the signal, once there is one.
+    fn last_commit(&self) -> Option<Time> {
+        self.saved.filter(|&saved| saved >= self.reached)
+    }
+
     /// Prints the `preempted` line, and returns the error to exit with.
     pub fn conclude(&self, display: &Display) -> Failure {
-        display.preempted(self.saved);
-        let place =
-            self.saved.map_or("with no new checkpoint".into(), |time| format!("with a checkpoint at {time}"));
+        let saved = self.last_commit();
+        display.preempted(saved);
+        let place = saved.map_or("with no checkpoint of its latest work".into(), |time| {
+            format!("with a checkpoint at {time}")
+        });
         Failure::Other(miette!("stopped by a signal, {place}; run again to resume"))
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use warpsim_catalog::{CheckpointId, Commit, EpochId};
+    use warpsim_recovery::HostId;
     use warpsim_runtime::Progress;
 
     use super::*;
 
-    #[test]
-    fn a_checkpoint_that_was_under_way_at_the_signal_is_not_the_last() {
-        let mut preemption = Preemption { has_started: true, ..Preemption::new(StopSignals::default()) };
-        let progress = Progress { time: Time(200), committed: 0, processed: 0, rolled_back: 0 };
-        preemption.observe(&Status::Progress(progress));
+    pub fn started(last_commit: u64) -> Status {
+        let (leader, roster, last_commit) = (HostId(0), Arc::default(), Time(last_commit));
+        Status::Announcement(Announcement::Started { leader, roster, last_commit })
+    }
+
+    pub fn progress(time: u64) -> Status {
+        Status::Progress(Progress { time: Time(time), committed: 0, processed: 0, rolled_back: 0 })
+    }
+
+    pub fn commit(time: u64) -> Status {
+        let checkpoint = CheckpointId { time: Time(time), epoch: EpochId::default() };
+        let commit = Commit { checkpoint, totals: Default::default(), rows: Vec::new() };
+        Status::Announcement(Announcement::Commit(commit))
+    }
+
+    fn resumed(time: u64) -> Status {
+        Status::Announcement(Announcement::Resumed(Time(time)))
+    }
+
+    /// A run that had reached 200 ps when the signal came.
+    fn signalled() -> Preemption {
+        let mut preemption = Preemption::new(StopSignals::default());
+        assert!(!stops_after(&mut preemption, [started(0), progress(200)]));
         preemption.signals.record(StopSignal::Warning);
         assert!(matches!(preemption.poll(), Some(StopAction::Checkpoint)));
-        preemption.saved = Some(Time(100));
-        assert!(preemption.poll().is_none());
-        preemption.saved = Some(Time(200));
-        assert!(matches!(preemption.poll(), Some(StopAction::Exit)));
+        preemption
+    }
+
+    fn stops_after(preemption: &mut Preemption, statuses: impl IntoIterator<Item = Status>) -> bool {
+        statuses.into_iter().any(|status| {
+            preemption.observe(&status);
+            matches!(preemption.poll(), Some(StopAction::Exit))
+        })
+    }
+
+    #[test]
+    fn a_checkpoint_that_was_under_way_at_the_signal_is_not_the_last() {
+        let mut preemption = signalled();
+        assert!(!stops_after(&mut preemption, [commit(100), progress(300)]));
+        assert!(stops_after(&mut preemption, [commit(200)]));
+        assert_eq!(preemption.last_commit(), Some(Time(200)));
+    }
+
+    #[test]
+    fn a_resumed_line_that_waited_for_etcd_does_not_set_the_run_back() {
+        assert!(!stops_after(&mut signalled(), [resumed(0), commit(100)]));
     }
 
     #[test]
     fn a_second_ctrl_c_does_not_wait_for_the_checkpoint() {
-        let mut preemption = Preemption { has_started: true, ..Preemption::new(StopSignals::default()) };
-        preemption.signals.record(StopSignal::Termination);
-        assert!(matches!(preemption.poll(), Some(StopAction::Checkpoint)));
+        let mut preemption = signalled();
         assert!(preemption.poll().is_none());
         preemption.signals.interrupts.store(2, Relaxed);
         assert!(matches!(preemption.poll(), Some(StopAction::Exit)));
     }
 
-    /// The action once a new epoch has resumed, if the run had reached 200 ps and committed 100 ps.
-    fn action_on_resuming_from(time: Time) -> Option<StopAction> {
-        let (reached, saved, signalled_at) = (Time(200), Some(Time(100)), Some(Instant::now()));
-        let mut preemption =
-            Preemption { reached, saved, signalled_at, ..Preemption::new(StopSignals::default()) };
-        preemption.signals.record(StopSignal::Warning);
-        let (leader, roster) = (warpsim_recovery::HostId(0), Arc::default());
-        preemption.observe(&Status::Announcement(Announcement::Started { leader, roster }));
-        preemption.observe(&Status::Announcement(Announcement::Resumed(time)));
-        preemption.poll()
+    #[test]
+    fn a_run_that_stops_waiting_does_not_name_a_commit_that_falls_short() {
+        let mut preemption = signalled();
+        preemption.signals.interrupts.store(2, Relaxed);
+        assert!(stops_after(&mut preemption, [commit(100)]));
+        assert_eq!(preemption.last_commit(), None);
     }
 
     #[test]
     fn work_that_a_new_epoch_threw_away_is_not_done_again() {
-        assert!(matches!(action_on_resuming_from(Time(100)), Some(StopAction::Exit)));
+        assert!(stops_after(&mut signalled(), [commit(100), started(100), resumed(100)]));
     }
 
     #[test]
     fn a_checkpoint_that_was_resumed_from_but_never_announced_is_followed_by_one_that_is() {
-        assert!(action_on_resuming_from(Time(150)).is_none());
+        assert!(!stops_after(&mut signalled(), [commit(100), started(150), resumed(150)]));
     }
 }

@@ -203,14 +203,14 @@ impl<'a> Launcher<'a> {
         match self.preemption.poll() {
             Some(StopAction::Checkpoint) => {
                 self.display.warn(STOPPING);
-                self.supervisors.iter_mut().for_each(Supervisor::request_last_checkpoint);
+                self.supervisors.iter().for_each(Supervisor::request_last_checkpoint);
             }
             Some(StopAction::Exit) => return true,
             None => {}
         }
-        // A warning ends no host, so those that are down have failed, and are started again for the last checkpoint.
-        running == 0
-            && self.preemption.signals.strongest().is_some_and(|signal| signal != StopSignal::Warning)
+        // Hosts that are down for any other reason have failed, and are started again for the last checkpoint.
+        self.preemption.signals.strongest() == Some(StopSignal::Termination)
+            && self.supervisors.iter().all(|supervisor| supervisor.is_terminated)
     }
 
     /// Handles what hosts say for one poll interval. Returns the run's ending, once its files are in the folder.
@@ -226,6 +226,10 @@ impl<'a> Launcher<'a> {
                 }
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
+                }
+                // A host that was down or still starting has missed the request.
+                ProcessEvent::Message(HostMessage::Heartbeat) if self.preemption.wants_checkpoint() => {
+                    self.supervisors[host.index()].request_last_checkpoint()
                 }
                 ProcessEvent::Message(HostMessage::Status(status)) => self.show_status(host, status),
                 ProcessEvent::Message(HostMessage::Partial(part)) => self.partial_result.extend([part]),
@@ -290,27 +294,37 @@ impl<'a> Launcher<'a> {
     }
 
     fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
-        self.preemption.observe(&status);
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }
-        let is_overruled = source == Source::MinorityLeader
-            && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT);
+        if self.is_outdated(source, &status) {
+            return;
+        }
+        self.preemption.observe(&status);
         match status {
             Status::Announcement(Announcement::Commit(commit)) => {
                 // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
-                if Some(commit.time()) > self.last_commit
-                    && self.starts.last().is_some_and(|(leader, _)| *leader != host)
+                if self.starts.last().is_some_and(|(leader, _)| *leader != host)
                     && let Some((_, started)) = self.starts.iter().find(|(leader, _)| *leader == host)
                 {
                     self.show_start(host, started.clone());
                 }
                 self.show_commit(commit)
             }
-            Status::Announcement(Announcement::Resumed(time)) if Some(time) < self.last_commit => {}
-            _ if is_overruled => {}
             Status::Announcement(started @ Announcement::Started { .. }) => self.show_start(host, started),
             status => self.display.show(status),
+        }
+    }
+
+    /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
+    fn is_outdated(&self, source: Source, status: &Status) -> bool {
+        match status {
+            Status::Announcement(Announcement::Commit(commit)) => Some(commit.time()) <= self.last_commit,
+            Status::Announcement(Announcement::Resumed(time)) if Some(*time) < self.last_commit => true,
+            _ => {
+                source == Source::MinorityLeader
+                    && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT)
+            }
         }
     }
 
@@ -345,7 +359,10 @@ impl<'a> Launcher<'a> {
 mod tests {
     use std::process::Command;
 
+    use rustix::process::Signal;
+
     use super::*;
+    use crate::preemption::tests::{commit, progress, started};
 
     const MINUTE: Duration = Duration::from_secs(60);
 
@@ -387,6 +404,55 @@ mod tests {
             destroy(launcher, 1);
             assert!(launcher.check_for_failure(POLL_INTERVAL).is_ok(), "it may be restarting");
             assert!(launcher.check_for_failure(MINUTE).unwrap_err().to_string().contains("nobody came"));
+        });
+    }
+
+    /// Has host 0 lead the run to 200 ps, and then stops it with SIGTERM. `meanwhile` comes just before the signal.
+    fn begin_to_stop(launcher: &mut Launcher, meanwhile: impl FnOnce(&mut Launcher)) {
+        for status in [started(0), progress(200)] {
+            launcher.show_status(HostId(0), StatusEvent { source: Source::Leader, status });
+        }
+        meanwhile(launcher);
+        launcher.preemption.signals.record(StopSignal::Termination);
+        assert!(!launcher.should_stop_for_signal());
+    }
+
+    /// Puts a process that this signal ends in a host's place, and waits until the launcher has noticed.
+    fn end_by(launcher: &mut Launcher, host: usize, signal: Signal) {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("kill -{} $$", signal.as_raw())]);
+        let supervisor = &mut launcher.supervisors[host];
+        supervisor.wait_or_kill(Instant::now());
+        supervisor.start(command, "".into()).unwrap();
+        supervisor.observe(&ProcessEvent::OutputClosed);
+        while supervisor.is_running() {
+            supervisor.reap();
+        }
+    }
+
+    #[test]
+    fn a_launcher_does_without_its_last_commit_only_if_the_signal_has_ended_every_host() {
+        for (second_host, stops) in [(Signal::TERM, true), (Signal::KILL, false)] {
+            with_two_hosts(|launcher| {
+                begin_to_stop(launcher, |_| {});
+                end_by(launcher, 0, Signal::TERM);
+                end_by(launcher, 1, second_host);
+                assert_eq!(launcher.should_stop_for_signal(), stops);
+            });
+        }
+    }
+
+    #[test]
+    fn a_minority_that_lags_does_not_decide_where_the_run_stops() {
+        with_two_hosts(|launcher| {
+            let from_minority = StatusEvent { source: Source::MinorityLeader, status: progress(50) };
+            begin_to_stop(launcher, |launcher| {
+                // However slow the test is, the quorum has only just been heard.
+                launcher.quorum_last_heard = Some(Instant::now() + MINUTE);
+                launcher.show_status(HostId(1), from_minority)
+            });
+            launcher.show_status(HostId(0), StatusEvent { source: Source::Leader, status: commit(100) });
+            assert!(!launcher.should_stop_for_signal());
         });
     }
 

@@ -124,6 +124,7 @@ mod tests {
     use std::io::Read;
 
     use warpsim_cluster::Source;
+    use warpsim_model::Time;
     use warpsim_recovery::HostId;
 
     use super::*;
@@ -131,7 +132,8 @@ mod tests {
     #[test]
     fn a_new_launcher_hears_of_an_epochs_processes_only_while_it_lasts() {
         let subscribers = Subscribers::default();
-        let started = Announcement::Started { leader: HostId(0), roster: Arc::default() };
+        let started =
+            Announcement::Started { leader: HostId(0), roster: Arc::default(), last_commit: Time::ZERO };
         let lines = [Status::Announcement(started), Status::EpochOver].map(|status| {
             subscribers.broadcast_status(StatusEvent { source: Source::Leader, status }, Path::new(""));
             let ((mut reader, writer), mut text) = (io::pipe().unwrap(), String::new());

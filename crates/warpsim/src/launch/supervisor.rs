@@ -1,11 +1,13 @@
 //! What the launcher knows of one host, and when it starts that host again.
 
 use std::io;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use signal_hook::consts::SIGTERM;
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
@@ -35,6 +37,8 @@ pub(super) struct Supervisor {
     restart_at: Option<Instant>,
     backoff: Duration,
     has_ever_run: bool,
+    /// Whether SIGTERM ended the host, and it has not been heard from since.
+    pub is_terminated: bool,
     failures: u32,
     /// How often it has run out of memory. Unlike `failures`, this is not reset when the host starts successfully.
     memory_failures: u32,
@@ -62,6 +66,7 @@ impl Supervisor {
             restart_at: Some(Instant::now()),
             backoff: MIN_BACKOFF,
             has_ever_run: false,
+            is_terminated: false,
             failures: 0,
             memory_failures: 0,
             last_error: None,
@@ -89,7 +94,7 @@ impl Supervisor {
                 if !self.has_ever_run {
                     (self.has_ever_run, self.failures) = (true, 0);
                 }
-                self.state.is_connected = true;
+                (self.state.is_connected, self.is_terminated) = (true, false);
             }
             ProcessEvent::Message(HostMessage::Signalled(signal)) => self.state.stop_signal = Some(*signal),
             ProcessEvent::Message(HostMessage::Finished(_)) => self.state.has_finished = true,
@@ -105,6 +110,8 @@ impl Supervisor {
     pub fn reap(&mut self) -> Option<String> {
         let status = self.process.as_mut().filter(|_| self.state.has_closed_output)?.exit_status()?;
         let was_stable = self.process.take()?.started.elapsed() > STABLE_AFTER;
+        self.is_terminated |=
+            status.signal() == Some(SIGTERM) || self.state.stop_signal == Some(StopSignal::Termination);
         self.backoff = if was_stable { MIN_BACKOFF } else { (self.backoff * 2).min(MAX_BACKOFF) };
         // A host that exits normally has little left to do, so it is in no hurry.
         let delay = if status.success() { MAX_BACKOFF / 2 } else { self.backoff };
@@ -169,9 +176,7 @@ impl Supervisor {
         self.state.stop_signal.filter(|_| self.is_running())
     }
 
-    /// The run is stopping, so the host is not started again after this.
-    pub fn request_last_checkpoint(&mut self) {
-        self.restart_at = None;
+    pub fn request_last_checkpoint(&self) {
         self.process.iter().for_each(|process| process.send(CHECKPOINT_REQUEST));
     }
 

@@ -44,6 +44,30 @@ fn a_signal_brings_a_commit_which_the_next_run_goes_on_from() {
 }
 
 #[test]
+fn hosts_that_die_while_the_run_is_stopping_are_started_again_for_its_last_commit() {
+    for (signal, victims) in [(Signal::TERM, 3), (Signal::USR1, 1)] {
+        let workdir = Workdir::new();
+        workdir.hold_back();
+        let mut run = workdir.start("run", &format!("--workers 3 --hosts 3 {HELD_BACK}"));
+        let started = run.wait_for(|line| line["type"] == "started");
+        let signal_victims = |signal| {
+            for host in &started["hosts"].as_array().unwrap()[..victims] {
+                kill_process(Pid::from_raw(host["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+            }
+        };
+        // A commit needs all three hosts, so there can be none before the victims are back.
+        signal_victims(Signal::STOP);
+        kill_process(Pid::from_child(&run.child), signal).unwrap();
+        signal_victims(Signal::KILL);
+        let (status, lines) = run.finish();
+        let commit = *of_type(&lines, "commit").last().unwrap_or_else(|| panic!("{signal:?}: {lines:?}"));
+        assert_eq!((status, &of_type(&lines, "preempted")[0]["time_ps"]), (Some(1), &commit["time_ps"]));
+        Workdir::assert_commit_matches_sequential(commit);
+        eventually(|| workdir.processes().is_empty());
+    }
+}
+
+#[test]
 fn a_signal_has_every_run_of_a_sweep_take_a_checkpoint() {
     let workdir = Workdir::new();
     workdir.hold_back();
