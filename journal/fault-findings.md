@@ -356,7 +356,7 @@ The [check of `723dea2`](../docs/fault-campaigns.md#found-on-the-way) found no w
 
 ## Stopping at a signal
 
-The same check left two faults in stopping, and reading the code around them found three more. None lost an announced commit.
+The same check left two faults in stopping, and reading the code around them found four more, and a new seed another. None lost an announced commit.
 
 - **A launcher left as soon as no host was up** (seed 14211). It took any death after SIGTERM for the signal's doing. Behind that was a worse fault: it started no host again once it had asked for the last
   checkpoint, though a comment said that it did, so one lost host of three meant 60 s of waiting in vain. Now a stopping run restarts hosts like any other, and leaves early only if SIGTERM has ended each of them.
@@ -365,8 +365,12 @@ The same check left two faults in stopping, and reading the code around them fou
 - **The request for a last checkpoint was sent once.** A host that was down missed it, and so did one that was waiting for its port. The launcher now answers every heartbeat with it.
 - **Lines that the launcher hid still counted.** A lagging minority's progress could lower the goal. The stop now goes by what the user is shown.
 - **A run that gave up waiting named a commit that fell short,** as if its work had been saved. T is now null then.
+- **A signal to one host of three stopped the run if the other two were down,** since only running hosts were counted. It now takes half of all hosts as well.
+- **A launcher that attached just after an epoch began printed no `resumed` line** (seed 15059, with two launchers). A host replayed its last commit to a newcomer, but not the one that it had resumed from.
+  It now replays whichever came last, and only while that epoch lasts.
 
-The lesson is that each of these inferred a fact from a nearby event: the signal from a death, a new epoch from `resumed`. It is safer to have the fact sent.
+The two faults of the check each inferred a fact from a nearby event: the signal from a death, a new epoch from `resumed`. It is safer to have the fact sent.
 
 Tests: `hosts_that_die_while_the_run_is_stopping_are_started_again_for_its_last_commit`, `a_launcher_does_without_its_last_commit_only_if_the_signal_has_ended_every_host`,
-`a_resumed_line_that_waited_for_etcd_does_not_set_the_run_back`, `a_minority_that_lags_does_not_decide_where_the_run_stops`, `a_run_that_stops_waiting_does_not_name_a_commit_that_falls_short`. All five failed first.
+`a_resumed_line_that_waited_for_etcd_does_not_set_the_run_back`, `a_minority_that_lags_does_not_decide_where_the_run_stops`, `a_run_that_stops_waiting_does_not_name_a_commit_that_falls_short`,
+`a_signal_to_a_minority_does_not_stop_the_run_while_the_others_are_down`, `a_new_launcher_hears_where_an_epoch_stands_only_while_it_lasts`. All failed first.

@@ -234,7 +234,7 @@ pub(crate) mod tests {
         Status::Announcement(Announcement::Commit(commit))
     }
 
-    fn resumed(time: u64) -> Status {
+    pub fn resumed(time: u64) -> Status {
         Status::Announcement(Announcement::Resumed(Time(time)))
     }
 

@@ -197,7 +197,7 @@ impl<'a> Launcher<'a> {
     fn should_stop_for_signal(&mut self) -> bool {
         let signals = Vec::from_iter(self.supervisors.iter().filter_map(Supervisor::stop_signal));
         let running = self.supervisors.iter().filter(|supervisor| supervisor.is_running()).count();
-        if signals.len() * 2 > running {
+        if signals.len() * 2 > running && signals.len() * 2 >= self.supervisors.len() {
             signals.into_iter().for_each(|signal| self.preemption.signals.record(signal));
         }
         match self.preemption.poll() {
@@ -368,14 +368,18 @@ mod tests {
 
     /// Runs a test on a launcher whose two hosts are up.
     fn with_two_hosts(test: impl FnOnce(&mut Launcher)) {
-        let (fleet, mut display) = (Fleet::local(2).unwrap(), Display::new(true, Default::default()));
+        with_hosts(2, test)
+    }
+
+    fn with_hosts(count: usize, test: impl FnOnce(&mut Launcher)) {
+        let (fleet, mut display) = (Fleet::local(count).unwrap(), Display::new(true, Default::default()));
         let mut launcher = Launcher::new(fleet, Path::new("unused"), &mut display, StopSignals::default());
         for supervisor in &mut launcher.supervisors {
             supervisor.start(Command::new("cat"), "".into()).unwrap();
             supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
         }
         test(&mut launcher);
-        [0, 1].into_iter().for_each(|host| destroy(&mut launcher, host));
+        (0..count).for_each(|host| destroy(&mut launcher, host));
     }
 
     fn destroy(launcher: &mut Launcher, host: usize) {
@@ -440,6 +444,16 @@ mod tests {
                 assert_eq!(launcher.should_stop_for_signal(), stops);
             });
         }
+    }
+
+    #[test]
+    fn a_signal_to_a_minority_does_not_stop_the_run_while_the_others_are_down() {
+        with_hosts(3, |launcher| {
+            launcher.supervisors[0]
+                .observe(&ProcessEvent::Message(HostMessage::Signalled(StopSignal::Warning)));
+            [1, 2].into_iter().for_each(|host| destroy(launcher, host));
+            assert!(!launcher.should_stop_for_signal());
+        });
     }
 
     #[test]

@@ -16,8 +16,10 @@ use super::protocol::{self, HostMessage};
 /// How long a host that is done waits for a launcher to read each of its last lines, which hold the tables.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The place of the list of processes in [`State::replay`].
+/// Places in [`State::replay`].
+const HEARTBEAT: usize = 0;
 const PROCESSES: usize = 1;
+const LAST_COMMIT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Subscribers {
@@ -53,7 +55,7 @@ impl Output {
 #[derive(Default)]
 struct State {
     queues: Vec<(mpsc::Sender<Output>, JoinHandle<()>)>,
-    /// What a new subscriber gets first: a heartbeat, the list of processes, and the last commit.
+    /// What a new subscriber gets first: a heartbeat, the epoch's processes, and the commit that it last made or resumed from.
     replay: [Option<Arc<str>>; 3],
 }
 
@@ -76,8 +78,8 @@ impl Subscribers {
     /// Broadcasts a status event. If it lists published files, their tables in `out` follow it.
     pub fn broadcast_status(&self, status: StatusEvent, out: &Path) {
         let tables = match &status.status {
-            // The epoch's processes are gone, so a launcher that attaches later must not be told of them.
-            Status::EpochOver => return self.state().replay[PROCESSES] = None,
+            // The epoch's processes are gone, and another leader may commit more, so none of it is replayed.
+            Status::EpochOver => return self.state().replay[PROCESSES..].fill(None),
             Status::Files(files) => Some(Output::Tables(out.to_owned(), files.clone())),
             _ => None,
         };
@@ -92,15 +94,16 @@ impl Subscribers {
         let mut state = self.state();
         state.queues.retain(|(lines, _)| lines.send(Output::Line(line.clone())).is_ok());
         let place = match message {
-            HostMessage::Heartbeat => 0,
-            HostMessage::Status(StatusEvent {
-                status: Status::Announcement(Announcement::Started { .. }),
-                ..
-            }) => PROCESSES,
-            HostMessage::Status(StatusEvent {
-                status: Status::Announcement(Announcement::Commit(_)),
-                ..
-            }) => 2,
+            HostMessage::Heartbeat => HEARTBEAT,
+            HostMessage::Status(StatusEvent { status: Status::Announcement(announcement), .. }) => {
+                match announcement {
+                    Announcement::Started { .. } => PROCESSES,
+                    Announcement::Resumed(_) | Announcement::Recomputing { .. } | Announcement::Commit(_) => {
+                        LAST_COMMIT
+                    }
+                    Announcement::Moving(_) | Announcement::Notice(_) => return,
+                }
+            }
             _ => return,
         };
         state.replay[place] = Some(line);
@@ -124,24 +127,30 @@ mod tests {
     use std::io::Read;
 
     use warpsim_cluster::Source;
-    use warpsim_model::Time;
-    use warpsim_recovery::HostId;
 
     use super::*;
+    use crate::preemption::tests::{commit, resumed, started};
+
+    fn event(status: Status) -> StatusEvent {
+        StatusEvent { source: Source::Leader, status }
+    }
 
     #[test]
-    fn a_new_launcher_hears_of_an_epochs_processes_only_while_it_lasts() {
+    fn a_new_launcher_hears_where_an_epoch_stands_only_while_it_lasts() {
         let subscribers = Subscribers::default();
-        let started =
-            Announcement::Started { leader: HostId(0), roster: Arc::default(), last_commit: Time::ZERO };
-        let lines = [Status::Announcement(started), Status::EpochOver].map(|status| {
-            subscribers.broadcast_status(StatusEvent { source: Source::Leader, status }, Path::new(""));
+        for (status, expected) in [
+            (started(100), vec![started(100)]),
+            (resumed(100), vec![started(100), resumed(100)]),
+            (commit(200), vec![started(100), commit(200)]),
+            (Status::EpochOver, vec![]),
+        ] {
+            subscribers.broadcast_status(event(status), Path::new(""));
             let ((mut reader, writer), mut text) = (io::pipe().unwrap(), String::new());
             subscribers.add(writer);
             subscribers.close();
             reader.read_to_string(&mut text).unwrap();
-            text.lines().count()
-        });
-        assert_eq!(lines, [1, 0]);
+            let line = |status| protocol::encode(&HostMessage::Status(event(status)));
+            assert_eq!(text, String::from_iter(expected.into_iter().map(line)));
+        }
     }
 }
