@@ -4,6 +4,7 @@
 //! The protocol has a thread of its own, which never waits for a disk, a socket or a worker, so
 //! that heartbeats keep going whatever else is stuck.
 
+mod build;
 mod bulk;
 mod bulk_server;
 mod completion;
@@ -27,6 +28,7 @@ mod rows;
 mod settings;
 mod transfer;
 
+pub use build::build_hash;
 pub use completion::Completion;
 pub use context::{Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;

@@ -11,7 +11,7 @@ use warpsim_recovery::{Config, EtcdMode, HostId, Location};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
 use warpsim_transport::{Hosts, Identity, Secret};
 
-use crate::Completion;
+use crate::{Completion, build_hash};
 
 /// At least this many machines get work in a run that can't change its number of hosts later, since the forecast may be
 /// wrong.
@@ -125,10 +125,8 @@ impl Settings {
 
     /// What all hosts of a run must have in common. A host that differs in any of it is refused.
     pub(crate) fn identity(&self, hosts: &Hosts) -> std::io::Result<Identity> {
-        let mut build = blake3::Hasher::new();
-        build.update_reader(std::fs::File::open("/proc/self/exe")?)?;
         let parts = [
-            ("build of warpsim", build.finalize().to_string()),
+            ("build of warpsim", build_hash()?.to_owned()),
             ("scenario", self.job.fingerprint()),
             ("hosts file", blake3::hash(format!("{hosts:?}").as_bytes()).to_string()),
             ("--until", format!("{:?}", self.options.until)),

@@ -1,0 +1,15 @@
+//! Which build of the program this is.
+
+use std::fs::File;
+use std::io;
+use std::sync::OnceLock;
+
+/// The hash of the running program. Another build may have another model, whatever its version says.
+pub fn build_hash() -> io::Result<&'static str> {
+    static HASH: OnceLock<String> = OnceLock::new();
+    if let Some(hash) = HASH.get() {
+        return Ok(hash);
+    }
+    let hash = blake3::Hasher::new().update_reader(File::open("/proc/self/exe")?)?.finalize();
+    Ok(HASH.get_or_init(|| hash.to_hex()[..32].to_owned()))
+}
