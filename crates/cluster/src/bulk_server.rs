@@ -16,7 +16,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
         Failure::Transient(format!("what it was sent is garbled: {}", error.to_string()))
     };
     let (request, payload) = match link.receive_value().await? {
-        Request::Publication => return transfer::send(link, &context.settings.out).await,
+        Request::Publication => return transfer::send(link, &context).await,
         request => (request, link.receive().await?),
     };
     let answer = async {

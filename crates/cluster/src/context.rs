@@ -64,6 +64,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
+    pub confirm_claim: Arc<crate::ConfirmClaim>,
     pub disk: Store,
     pub shared: Option<Store>,
     /// A lone host has none.

@@ -2,7 +2,6 @@
 //!
 //! A run waits for disks in many places, and some of those waits are rightly long. One probe covers them all.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -11,6 +10,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use warpsim_recovery::{Input, timeouts};
+use warpsim_store::own;
 
 use crate::context::{Context, offload};
 
@@ -41,7 +41,7 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
 }
 
 fn sync_a_byte(path: &Path) -> io::Result<()> {
-    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let mut file = own::overwrite(path)?;
     file.write_all(b"\n")?;
     file.sync_data()
 }

@@ -41,6 +41,7 @@ pub(crate) async fn publish(
 /// Shows the files that are published in this host's folder.
 pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
     let files = Publication::read(&context.settings.out).map_err(Error::other)?;
+    (context.confirm_claim)()?;
     let (summary, table_bytes) = (files.without_tables(), files.table_bytes());
     context.raise(Event::Show(Status::Files(files)));
     Ok(Completion { keepers: vec![context.me], summary, table_bytes })
@@ -67,6 +68,10 @@ impl Completion {
     /// Publishes here too, if this host is to have the files. The `source` stays up meanwhile.
     pub(crate) async fn fetch_files(self, context: Arc<Context>, source: HostId) {
         let (out, summary) = (context.settings.out.clone(), self.summary.clone());
+        let confirm_claim = context.confirm_claim.clone();
+        if let Err(error) = offload(move || confirm_claim()).await {
+            return context.raise(Event::Fatal(error));
+        }
         let is_keeper = context.me.index() < self.quota() || self.keepers.contains(&context.me);
         let folder = out.clone();
         let mut fetched = if is_keeper && !offload(move || Publication::is_in(&folder)).await {
@@ -84,7 +89,7 @@ impl Completion {
             if matches!(fetched, Err(Failure::Sender)) {
                 let fetch = async {
                     let link = bulk::open(&context, keeper, Request::Publication).await;
-                    transfer::receive(link.map_err(|_| Failure::Sender)?, &context.settings.out).await
+                    transfer::receive(link.map_err(|_| Failure::Sender)?, &context).await
                 };
                 fetched =
                     context.say_if_slow(format!("the run's files to be copied from {keeper}"), fetch).await;

@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! machine          the name of the machine that last used it
-//! <fingerprint>/   checkpoints; the job's fingerprint keeps another scenario's from being loaded
+//! <job>-<build>/   checkpoints, under a name that keeps another scenario's or build's from being loaded
+//!   completion     how the run ended, if this host was not given its files
+//! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
 //! probe            synced every second, to see that the disk answers
-//! completion       how the run ended, if this host was not given its files
 //! etcd*            which etcd the run has, and the data and log of this host's member
 //! ```
 
@@ -17,14 +18,19 @@ use std::time::{Duration, Instant};
 
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_recovery::HostId;
-use warpsim_store::Store;
+use warpsim_runtime::Job;
+use warpsim_store::{Store, own};
 use warpsim_transport::Hosts;
 
-use crate::{Completion, Error, write_atomically};
+use crate::{Completion, Error, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
+const LOG: &str = "log";
+const LOCK: &str = ".lock";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
+/// How far below a host's folder the folders of its checkpoints are.
+const STORE_LEVELS: u32 = 2;
 
 /// How long to wait for a folder's lock. A run may be started right after another was killed, which may not have exited
 /// yet.
@@ -36,10 +42,11 @@ pub struct Folder {
     _lock: File,
 }
 
-/// Locks a folder until the file is dropped, without writing to it.
+/// Locks a folder until the file is dropped.
 pub fn lock(folder: &Path, exclusive: bool) -> Result<File, Error> {
     let name = folder.display();
-    let file = File::open(folder).map_err(|error| Error::BadInput(format!("can't open {name}: {error}")))?;
+    let file = own::lock_file(&folder.join(LOCK))
+        .map_err(|error| Error::BadInput(format!("can't lock {name}: {error}")))?;
     let began = Instant::now();
     // A file system without locks is no reason to refuse: two runs in one folder only waste work.
     while let Err(TryLockError::WouldBlock) = if exclusive { file.try_lock() } else { file.try_lock_shared() }
@@ -62,15 +69,38 @@ impl Folder {
     pub fn all(out: &Path) -> Vec<(HostId, PathBuf)> {
         let entries = fs::read_dir(out.join("hosts")).into_iter().flatten().flatten();
         entries
+            .filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_symlink()))
             .filter_map(|entry| Some((HostId(entry.file_name().to_str()?.parse().ok()?), entry.path())))
             .collect()
     }
 
+    /// Whether a folder that is named like a host's has files that a host would write over, and no checkpoints' folder to
+    /// show that a host made them.
+    pub fn is_lookalike(path: &Path) -> bool {
+        let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
+        [MACHINE, LOG].iter().any(|name| path.join(name).exists())
+            && !entries.any(|entry| Store::is_in(&entry.path()))
+    }
+
+    /// Makes a host's folder if need be. It is refused if it has links, or another user's files.
+    pub fn make(out: &Path, host: HostId) -> Result<PathBuf, Error> {
+        let path = Self::of(out, host);
+        let make = || {
+            own::make(&out.join("hosts"))?;
+            own::require(&path, 0)?;
+            own::make(&path)?;
+            own::require(&path, STORE_LEVELS)
+        };
+        match make() {
+            Ok(()) => Ok(path),
+            Err(error) if own::is_refusal(&error) => Err(Error::BadInput(error.to_string())),
+            Err(error) => Err(Error::Other(format!("can't make {}: {error}", path.display()))),
+        }
+    }
+
     /// Makes and locks a host's folder.
     pub fn open(out: &Path, host: HostId) -> Result<Self, Error> {
-        let path = Self::of(out, host);
-        fs::create_dir_all(&path)
-            .map_err(|error| Error::Other(format!("can't make {}: {error}", path.display())))?;
+        let path = Self::make(out, host)?;
         Ok(Self { _lock: lock(&path, true)?, path })
     }
 
@@ -81,7 +111,7 @@ impl Folder {
 
     /// Sends this process's log to the folder until the guard is dropped. A disk that hangs only loses lines.
     pub(crate) fn start_log(&self) -> Option<impl Drop + use<>> {
-        let file = File::options().create(true).append(true).open(self.path.join("log")).ok()?;
+        let file = own::append(&self.path.join(LOG)).ok()?;
         let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(1024).finish(file);
         // Any crate in the build can turn colours on, and a file should have none.
         let subscriber = tracing_subscriber::fmt().with_writer(writer).with_target(false).with_ansi(false);
@@ -89,13 +119,15 @@ impl Folder {
     }
 
     /// Notes how the run ended, so that this host need not work on it when it is started again.
-    pub fn keep_completion(&self, completion: &Completion) -> io::Result<()> {
-        write_atomically(&self.path, COMPLETION, &completion.to_bytes())
+    pub fn keep_completion(&self, job: &Job, completion: &Completion) -> io::Result<()> {
+        let folder = self.path.join(saved_name(job));
+        fs::create_dir_all(&folder)?;
+        write_atomically(&folder, COMPLETION, &completion.to_bytes())
     }
 
     /// What was noted.
-    pub fn completion(&self) -> Option<Completion> {
-        Completion::from_bytes(&fs::read(self.path.join(COMPLETION)).ok()?).ok()
+    pub fn completion(&self, job: &Job) -> Option<Completion> {
+        Completion::from_bytes(&own::read(&self.path.join(saved_name(job)).join(COMPLETION)).ok()?).ok()
     }
 
     /// Makes an empty subfolder that only its owner can enter.
@@ -117,18 +149,19 @@ impl Folder {
         let mine = self.path.join(job);
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
         for (host, folder) in Folder::all(out).into_iter().filter(|(host, _)| *host != me) {
-            let was_here = || fs::read_to_string(folder.join(MACHINE)).ok().as_deref() == name_of(me);
+            let was_here = || own::read_to_string(&folder.join(MACHINE)).ok().as_deref() == name_of(me);
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
             let is_orphan = name_of(host).is_none_or(|name| Some(name) != name_of(me) && was_here());
             if is_orphan
-                && let Ok(idle) = File::open(&folder)
+                && own::require(&folder, STORE_LEVELS).is_ok()
+                && let Ok(idle) = own::lock_file(&folder.join(LOCK))
                 && idle.try_lock().is_ok()
             {
                 _ = Store::move_files(&folder.join(job), &mine);
                 _ = fs::remove_dir_all(folder.join(ETCD_DATA));
             }
         }
-        _ = fs::write(self.path.join(MACHINE), name_of(me).unwrap_or(""));
+        _ = write_atomically(&self.path, MACHINE, name_of(me).unwrap_or("").as_bytes());
         Store::remove_partial_files(&mine);
         Store::folder(&mine).map_err(Error::other)
     }

@@ -16,6 +16,7 @@ use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
+    saved_name,
 };
 use crate::{disk_probe, disk_queue, distribution};
 
@@ -23,6 +24,9 @@ use crate::{disk_probe, disk_queue, distribution};
 const TICK: Duration = Duration::from_millis(20);
 /// How often an idle host looks whether another that shares its folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Fails if the run's folder has become another run's, as it may if it is removed while a host lives on.
+pub type ConfirmClaim = dyn Fn() -> Result<(), Error> + Send + Sync;
 
 /// One machine's part of a run.
 pub struct Host {
@@ -34,6 +38,8 @@ pub struct Host {
     pub simulation: Arc<dyn Simulation>,
     /// Called if this host leads when the run ends.
     pub publisher: Arc<Publisher>,
+    /// Called before files are published in the run's folder, or those in it are taken for this run's.
+    pub confirm_claim: Arc<ConfirmClaim>,
     /// Gets what the user should see.
     pub status_events: mpsc::Sender<StatusEvent>,
 }
@@ -104,7 +110,12 @@ impl Host {
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
         let (me, job) = (place.me, settings.job.fingerprint());
-        let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
+        let disk = folder.store(
+            &settings.out,
+            &saved_name(&settings.job),
+            me,
+            place.cluster.as_ref().map(|(hosts, _)| hosts),
+        )?;
         let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
         let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
@@ -114,6 +125,7 @@ impl Host {
             config: settings.config(place, &**simulation, etcd),
             settings: settings.clone(),
             simulation: simulation.clone(),
+            confirm_claim: self.confirm_claim.clone(),
             disk,
             shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
             network: listener.as_ref().map(|listener| listener.network.clone()),

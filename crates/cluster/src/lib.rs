@@ -28,15 +28,15 @@ mod rows;
 mod settings;
 mod transfer;
 
-pub use build::build_hash;
+pub use build::{build_hash, saved_name};
 pub use completion::Completion;
 pub use context::{Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
-pub use host::{Host, StopHandle};
+pub use host::{ConfirmClaim, Host, StopHandle};
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
-pub use publication::{Publication, draft_of, write_atomically, write_atomically_with};
+pub use publication::{Publication, draft_of, drafted_name, write_atomically, write_once};
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
 

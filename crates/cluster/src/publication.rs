@@ -4,8 +4,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_store::own;
 
 /// A run is over once either of these is in its folder, so they are written last.
 const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
@@ -74,26 +77,51 @@ fn read_files<N: TryFrom<String>, T>(
 
 /// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
 pub fn draft_of(folder: &Path, name: &str) -> PathBuf {
-    folder.join(format!(".{name}.{:x}.draft", warpsim_transport::random()))
+    folder.join(format!(".{name}.{:016x}.draft", warpsim_transport::random()))
+}
+
+/// The name that a draft is for, if `draft` is just what [`draft_of`] makes.
+pub fn drafted_name(draft: &str) -> Option<&str> {
+    let (name, number) = draft.strip_prefix('.')?.strip_suffix(".draft")?.rsplit_once('.')?;
+    (number.len() == 16 && number.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(name)
 }
 
 /// Writes a file that appears whole or not at all, and is synced.
 pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    write_atomically_with(folder, name, |file| file.write_all(contents))
+    write_and_place(folder, name, |file| file.write_all(contents), |draft, file| fs::rename(draft, file))
 }
 
-/// The same, for contents that are too large to gather in memory first.
-pub fn write_atomically_with(
+/// The same, unless the file is there already: of several processes that write it at once, the first wins.
+pub fn write_once(
     folder: &Path,
     name: &str,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
+    write_and_place(folder, name, fill, |draft, file| {
+        if fs::hard_link(draft, file).is_ok() || file.try_exists()? {
+            _ = fs::remove_file(draft);
+            return Ok(());
+        }
+        // The file system has no hard links.
+        match renameat_with(CWD, draft, CWD, file, RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) => fs::remove_file(draft),
+            renamed => renamed.or_else(|_| fs::rename(draft, file)),
+        }
+    })
+}
+
+fn write_and_place(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+    place: impl FnOnce(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
     let draft = draft_of(folder, name);
     let write = || {
-        let mut file = File::create(&draft)?;
+        let mut file = File::create_new(&draft)?;
         fill(&mut file)?;
         file.sync_all()?;
-        fs::rename(&draft, folder.join(name))?;
+        place(&draft, &folder.join(name))?;
         File::open(folder)?.sync_all()
     };
     write().inspect_err(|_| drop(fs::remove_file(&draft)))
@@ -103,11 +131,6 @@ impl Publication {
     /// Whether the run in this folder is over.
     pub fn is_in(out: &Path) -> bool {
         FINAL_FILES.iter().any(|name| out.join(name).exists())
-    }
-
-    /// Whether this folder has any table.
-    pub fn has_tables(out: &Path) -> bool {
-        fs::read_dir(out.join(TABLES)).is_ok_and(|mut tables| tables.next().is_some())
     }
 
     /// Reads what is published. It fails if nothing is, since the files may then be incomplete.
@@ -121,7 +144,7 @@ impl Publication {
             EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name)).filter(|path| path.exists());
         Ok(Self {
             tables: read_files(tables.into_iter(), |path| Ok(fs::metadata(path)?.len()))?,
-            files: read_files(files, |path| Ok(fs::read(path)?.into()))?,
+            files: read_files(files, |path| Ok(own::read(&path)?.into()))?,
         })
     }
 

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
+use warpsim_store::own;
+
 use crate::publication::{TABLES, TableName};
 use crate::{Publication, draft_of, write_atomically};
 
@@ -50,7 +52,7 @@ impl TableChunks {
                 return file.read_exact(&mut chunk).map(|()| Some(chunk));
             }
             let Some((name, size)) = self.unopened.pop() else { return Ok(None) };
-            self.open = Some(File::open(self.folder.join(name.as_str()))?.take(size));
+            self.open = Some(own::open(&self.folder.join(name.as_str()))?.take(size));
         }
     }
 }
@@ -96,7 +98,7 @@ impl PublicationWriter {
         while self.open.as_ref().is_none_or(|&(_, missing)| missing == 0) {
             self.open.take().map_or(Ok(()), |(file, _)| file.sync_all())?;
             let Some((name, size)) = self.publication.tables.get(self.started) else { break };
-            self.open = Some((File::create(draft.join(name.as_str()))?, *size));
+            self.open = Some((own::create(&draft.join(name.as_str()))?, *size));
             self.started += 1;
         }
         Ok(())

@@ -3,13 +3,12 @@
 //! The sender lists the files. The receiver says whether it needs the tables, which then follow in chunks.
 
 use std::io;
-use std::path::Path;
 
 use tokio::time::timeout;
 use warpsim_recovery::timeouts;
 use warpsim_transport::Link;
 
-use crate::context::offload;
+use crate::context::{Context, offload};
 use crate::{Publication, PublicationWriter};
 
 /// Why files did not arrive.
@@ -20,10 +19,12 @@ pub(crate) enum Failure {
     Disk(io::Error),
 }
 
-/// Sends the files that are published in `out`.
-pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
-    let folder = out.to_owned();
+/// Sends the files that are published in this host's folder.
+pub(crate) async fn send(mut link: Link, context: &Context) -> io::Result<()> {
+    let out = &context.settings.out;
+    let folder = out.clone();
     let publication = offload(move || Publication::read(&folder)).await?;
+    confirm_claim(context).await?;
     link.send_value(&publication).await?;
     if link.receive_value().await? {
         let mut chunks = publication.table_chunks(out);
@@ -35,16 +36,22 @@ pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Publishes in `out` what the other host sends.
-pub(crate) async fn receive(mut link: Link, out: &Path) -> Result<(), Failure> {
-    let (publication, out) = (on_link(link.receive_value()).await?, out.to_owned());
+/// Publishes in this host's folder what the other host sends.
+pub(crate) async fn receive(mut link: Link, context: &Context) -> Result<(), Failure> {
+    let (publication, out) = (on_link(link.receive_value()).await?, context.settings.out.clone());
     let mut writer = on_disk(move || PublicationWriter::begin(publication, &out)).await?;
     on_link(link.send_value(&writer.needs_chunk())).await?;
     while writer.needs_chunk() {
         let chunk = on_link(link.receive()).await?;
         writer = on_disk(move || writer.write(&chunk).map(|()| writer)).await?;
     }
+    confirm_claim(context).await.map_err(Failure::Disk)?;
     on_disk(move || writer.finish()).await
+}
+
+async fn confirm_claim(context: &Context) -> io::Result<()> {
+    let confirm = context.confirm_claim.clone();
+    offload(move || confirm()).await.map_err(io::Error::other)
 }
 
 async fn on_link<T>(step: impl Future<Output = io::Result<T>>) -> Result<T, Failure> {

@@ -1,12 +1,12 @@
 //! One run's folder, whether the run ended well, badly or not yet.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use warpsim_model::Time;
+use warpsim_store::own;
 
 use crate::inventory::{self, Entry};
 use crate::unreadable::read_json;
@@ -44,7 +44,7 @@ pub struct Source {
 impl Source {
     pub fn new(folder: PathBuf, name: String, values: Map<String, Value>) -> Self {
         Self {
-            crash: fs::read_to_string(folder.join("failure.txt")).ok(),
+            crash: own::read_to_string(&folder.join("failure.txt")).ok(),
             folder,
             name,
             values,
@@ -107,7 +107,7 @@ impl Run {
         let charts = |result| network::Charts::read(&tables, &scenario, result, run_count);
         Ok(Self {
             settings: settings::flatten(&job.model, &scenario, &job.files),
-            summary: fs::read_to_string(files.join("summary.txt")).ok(),
+            summary: own::read_to_string(&files.join("summary.txt")).ok(),
             diagnostic: read_json(&folder.join(DIAGNOSTIC))?,
             explanation: read_json(&folder.join("explanation.json"))?,
             account: read_json(&folder.join("run.json"))?,

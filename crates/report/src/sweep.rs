@@ -1,6 +1,6 @@
 //! `sweep.json`, which lists a sweep's runs.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -26,7 +26,16 @@ struct Point {
 impl Sweep {
     /// The sweep in a folder, if it holds one.
     pub fn read(folder: &Path) -> Result<Option<Self>, Unreadable> {
-        read_json(&folder.join("sweep.json"))
+        let file = folder.join("sweep.json");
+        let is_inside =
+            |run: &Point| run.folder.components().all(|step| matches!(step, Component::Normal(_)));
+        match read_json::<Self>(&file)? {
+            // A colleague's sweep could otherwise have the reader's private runs drawn in its page.
+            Some(sweep) if !sweep.runs.iter().all(is_inside) => {
+                Err(Unreadable::new(&file, "it lists a run outside its folder"))
+            }
+            sweep => Ok(sweep),
+        }
     }
 
     pub fn sources(self, home: &Path, name: &str) -> Vec<Source> {

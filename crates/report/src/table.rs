@@ -7,6 +7,7 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use warpsim_store::own;
 
 use crate::Unreadable;
 
@@ -20,7 +21,7 @@ pub struct Table {
 impl Table {
     pub fn open(folder: &Path, name: &str) -> Result<Self, Unreadable> {
         let path = folder.join(format!("{name}.parquet"));
-        let file = path.exists().then(|| SerializedFileReader::try_from(path.as_path())).transpose();
+        let file = path.exists().then(|| SerializedFileReader::new(own::open(&path)?)).transpose();
         Ok(Self { file: file.map_err(|error| Unreadable::new(&path, error))?, path })
     }
 

@@ -1,10 +1,11 @@
 //! The error of a report's input, and the reading of JSON files.
 
 use std::fmt::Display;
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use serde::de::DeserializeOwned;
+use warpsim_store::own;
 
 /// A file or a folder that a report can't be made from.
 #[derive(Debug, thiserror::Error)]
@@ -22,7 +23,7 @@ impl Unreadable {
 
 /// Reads a JSON file, if it is there.
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Unreadable> {
-    match fs::read(path) {
+    match own::read(path) {
         Ok(bytes) => serde_json::from_slice(&bytes).map(Some).map_err(|error| Unreadable::new(path, error)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(Unreadable::new(path, error)),

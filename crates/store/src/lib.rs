@@ -14,6 +14,7 @@ mod checksum;
 mod file;
 mod folder;
 mod name;
+pub mod own;
 mod store;
 
 pub use checksum::Damaged;

@@ -96,6 +96,11 @@ impl Store {
         }
     }
 
+    /// Whether a folder has been made a store.
+    pub fn is_in(folder: &std::path::Path) -> bool {
+        name::FOLDERS.iter().any(|part| folder.join(part).is_dir())
+    }
+
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
     pub fn remove_partial_files(folder: &std::path::Path) {
         let entries = name::FOLDERS.map(|part| fs::read_dir(folder.join(part)));

@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
 /// 128 random bits take this many characters in base64.
@@ -93,10 +94,19 @@ impl Secret {
             fs::remove_file(draft)?;
             linked.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
         }
-        if fs::metadata(file)?.permissions().mode() & 0o077 != 0 {
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = match rustix::fs::open(file, flags, Mode::empty()) {
+            Err(rustix::io::Errno::LOOP) => return Err(io::Error::other("it is a link")),
+            opened => fs::File::from(opened?),
+        };
+        let found = file.metadata()?;
+        if found.uid() != rustix::process::geteuid().as_raw() {
+            return Err(io::Error::other("it belongs to another user"));
+        }
+        if found.mode() & 0o077 != 0 {
             return Err(io::Error::other("others may read it (chmod 600 it)"));
         }
-        Self::from_text(fs::read_to_string(file)?.trim().to_owned()).map_err(io::Error::other)
+        Self::from_text(io::read_to_string(file)?.trim().to_owned()).map_err(io::Error::other)
     }
 
     /// Another secret, which says nothing of this one.
@@ -111,6 +121,8 @@ impl Secret {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]

@@ -1,109 +1,59 @@
-//! A run's folder belongs to one job, which `job.json` holds in full.
+//! The folder of a run or a sweep, and the names of the files that they leave in it. `claim` says whose it is.
 
-use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_cluster::{Folder, Publication, write_atomically, write_atomically_with};
-use warpsim_runtime::Job;
+use warpsim_cluster::{drafted_name, write_atomically};
+use warpsim_store::own;
 
 use crate::failure::{Failure, While};
-use crate::scenario::settings;
 
-const JOB: &str = "job.json";
+pub(crate) const JOB: &str = "job.json";
 pub(crate) const TABLES: &str = "tables";
 pub(crate) const PARTIAL: &str = "partial.json";
+pub(crate) const REPORT: &str = "report.html";
+pub(crate) const HOSTS: &str = "hosts";
+pub(crate) const LAUNCHER: &str = "launcher";
 /// Lists the runs in a sweep's folder.
 pub(crate) const SWEEP: &str = "sweep.json";
-/// What runs and sweeps leave in their folders.
-const OUTPUT: &[&str] = &[
-    JOB,
-    TABLES,
-    SWEEP,
-    "result.json",
-    "diagnostic.json",
-    PARTIAL,
-    "run.json",
-    "summary.txt",
-    "report.html",
-    "explanation.json",
-    "explanation.trace.json",
-    "hosts",
-    "launcher",
-    "runs",
-    "beginnings",
-    "results.csv",
-    "results.parquet",
-    "summary.csv",
-    "saturation.json",
-    ".table",
-    ".claim",
-];
-const DIFFERENCES_SHOWN: usize = 8;
 
-/// Makes the folder this job's, unless it is another's: then it is left untouched.
-pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
-    if has_job(out, job) {
-        return Ok(());
-    }
-    // Another host may be claiming it now, so these are looked at before the job is read.
-    let is_used = Publication::is_in(out) || out.join(JOB).exists();
-    let has_tables = Publication::has_tables(out);
-    let has_our_checkpoints =
-        || Folder::all(out).iter().any(|(_, host)| host.join(job.fingerprint()).exists());
-    let what = match job_in(out) {
-        Ok(found) if found == *job => return Ok(()),
-        Ok(found) if found.model == job.model && found.version != job.version => {
-            format!("a run of version {} of the model, and this is {}", found.version, job.version)
+/// What a run publishes when it is over, and would take for its own if it found it.
+pub(crate) const VERDICT: &[&str] = &[TABLES, "result.json", "diagnostic.json"];
+/// The other files that a run writes over.
+pub(crate) const BY_PRODUCTS: &[&str] = &[PARTIAL, "run.json", "summary.txt"];
+/// What other commands add to a folder. A colleague may have run those.
+pub(crate) const ADDITIONS: &[&str] = &[REPORT, "explanation.json", "explanation.trace.json"];
+/// What a sweep or a search for saturation writes over.
+pub(crate) const SWEEP_TABLES: &[&str] =
+    &["results.csv", "results.parquet", "summary.csv", "saturation.json"];
+/// The folders of a sweep's runs.
+pub(crate) const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
+/// What a sweep adds to the folder of each of its runs.
+const SWEEP_NOTES: &[&str] = &["log.txt", "failure.txt", "probe.json"];
+const LOCKS: &[&str] = &[".lock", ".table", ".claim"];
+
+fn is_output(name: &str) -> bool {
+    let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES, LOCKS];
+    [JOB, SWEEP, HOSTS, LAUNCHER].contains(&name) || lists.iter().any(|list| list.contains(&name))
+}
+
+fn is_draft(name: &str) -> bool {
+    drafted_name(name).is_some_and(is_output)
+}
+
+/// The first of these names that is taken. An empty folder is in nobody's way.
+pub(crate) fn first_taken<'a>(out: &Path, names: &[&'a str]) -> Result<Option<&'a str>, Failure> {
+    for name in names {
+        let path = out.join(name);
+        let is_empty = || fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_none());
+        if path.try_exists().while_(format_args!("looking for {}", path.display()))? && !is_empty() {
+            return Ok(Some(name));
         }
-        Ok(found) => format!("the run of another scenario{}", list_differences(&found, job)),
-        Err(_) if has_our_checkpoints() => return write_job(out, job),
-        Err(_) if is_used => format!("a run whose {JOB} is missing or damaged"),
-        // Such tables would be mistaken for this run's, and published with its result.
-        Err(_) if has_tables => "tables from elsewhere".to_owned(),
-        Err(_) if out.join(SWEEP).exists() => "a sweep".to_owned(),
-        Err(_) => return write_job(out, job),
-    };
-    Err(occupied(out, &what))
-}
-
-/// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.
-fn print_job(job: &Job, to: impl Write) -> io::Result<()> {
-    let mut to = BufWriter::with_capacity(1 << 16, to);
-    serde_json::to_writer_pretty(&mut to, job)?;
-    writeln!(to).and_then(|()| to.flush())
-}
-
-fn write_job(out: &Path, job: &Job) -> Result<(), Failure> {
-    write_atomically_with(out, JOB, |file| print_job(job, file))
-        .while_(format_args!("writing {}", out.join(JOB).display()))
-}
-
-/// Whether `job.json` is just what this job would write. It takes far less memory than reading the file does.
-pub(crate) fn has_job(out: &Path, job: &Job) -> bool {
-    let is_same = || {
-        let mut ours = blake3::Hasher::new();
-        let theirs = blake3::Hasher::new().update_reader(fs::File::open(out.join(JOB))?)?.finalize();
-        print_job(job, &mut ours).map(|()| ours.finalize() == theirs)
-    };
-    is_same().unwrap_or(false)
-}
-
-/// The first few keys in which the folder's job differs, a line each.
-fn list_differences(found: &Job, job: &Job) -> String {
-    let differences = settings::differences(found, job);
-    let mut lines = Vec::from_iter(differences.iter().take(DIFFERENCES_SHOWN).cloned());
-    if differences.len() > DIFFERENCES_SHOWN {
-        lines.push(format!("and {} more", differences.len() - DIFFERENCES_SHOWN));
     }
-    lines
-        .iter()
-        .enumerate()
-        .map(|(at, line)| format!("{}\n  {line}", if at == 0 { ":" } else { "" }))
-        .collect()
+    Ok(None)
 }
 
 /// The refusal of a folder that holds `what`. It advises removing the folder only if nothing but
@@ -117,54 +67,68 @@ pub(crate) fn occupied(out: &Path, what: &str) -> Failure {
 }
 
 fn holds_only_output(out: &Path) -> bool {
-    let is_output = |entry: io::Result<fs::DirEntry>| {
+    let was_made = |entry: io::Result<fs::DirEntry>| {
         let name = entry.map(|entry| entry.file_name().to_string_lossy().into_owned());
-        name.is_ok_and(|name| OUTPUT.contains(&name.as_str()) || name.ends_with(".draft"))
+        name.is_ok_and(|name| is_output(&name) || is_draft(&name))
     };
     // Without one of these, nothing shows that warpsim made the rest.
-    let is_ours = out.join(JOB).exists() || out.join(SWEEP).exists();
-    is_ours && fs::read_dir(out).is_ok_and(|mut entries| entries.all(is_output))
+    let has =
+        |file, key| read_json::<serde_json::Value>(&out.join(file)).is_ok_and(|json| json[key].is_string());
+    let is_ours = has(JOB, "scenario") || has(SWEEP, "scenario");
+    is_ours && fs::read_dir(out).is_ok_and(|mut entries| entries.all(was_made))
 }
 
-/// Makes the folder if need be, and locks it. An `exclusive` lock keeps every other process out, and a shared one only
-/// those that want it exclusively.
-pub(crate) fn lock(out: &Path, exclusive: bool) -> Result<fs::File, Failure> {
-    warpsim_store::make_folder(out).map_err(|error| {
+/// Refuses a folder that is another user's, or in which one of these names is a link or another user's.
+pub(crate) fn require_own(out: &Path, names: &[&str]) -> Result<(), Failure> {
+    // Each host checks what is in its own folder, and a sweep each of its runs.
+    let levels = |name| if [TABLES, LAUNCHER].contains(name) { 2 } else { 0 };
+    let checked = own::open_folder(out)
+        .and_then(|_| names.iter().try_for_each(|name| own::require(&out.join(name), levels(name))));
+    match checked {
+        Err(error) if own::is_refusal(&error) => Err(foreign(error)),
+        _ => Ok(()),
+    }
+}
+
+fn foreign(refusal: io::Error) -> Failure {
+    Failure::BadInput(miette!(help = "give --out a folder of your own, by its real path", "{refusal}"))
+}
+
+/// Makes the folder if need be.
+pub(crate) fn make(out: &Path) -> Result<(), Failure> {
+    own::make(out).map_err(|error| {
+        if own::is_refusal(&error) {
+            return foreign(error);
+        }
         let help = "give --out a folder that you can write to";
         Failure::BadInput(miette!(help = help, "can't make the folder {}: {error}", out.display()))
-    })?;
-    Ok(warpsim_cluster::lock(out, exclusive)?)
+    })
 }
 
 /// Removes what a crash left half published. Nobody else may be using the folder.
 pub(crate) fn remove_drafts(out: &Path) {
+    remove_where(out, is_draft);
+}
+
+/// Removes the folder of one of a sweep's runs, but for any files that its user has put in it.
+pub(crate) fn remove_run(out: &Path) {
+    // The job goes last, so that a crash leaves nothing that can't be told to be its own.
+    remove_where(out, |name| name != JOB && (is_output(name) || is_draft(name)));
+    remove_where(out, |name| name == JOB);
+    _ = fs::remove_dir(out);
+}
+
+fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
     for entry in fs::read_dir(out).into_iter().flatten().flatten() {
-        if entry.file_name().to_str().is_some_and(|name| name.starts_with('.') && name.ends_with(".draft")) {
+        if entry.file_name().to_str().is_some_and(&is_unwanted) {
             _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
         }
     }
 }
 
-/// The job that the folder belongs to.
-pub(crate) fn job_in(out: &Path) -> io::Result<Job> {
-    read_json(&out.join(JOB))
-}
-
-/// The same, for a folder that the user has named as a run's.
-pub(crate) fn require_job(out: &Path) -> Result<Job, Failure> {
-    job_in(out).map_err(|error| {
-        let help = match out.join(SWEEP).exists() {
-            true => format!("this is a sweep; give one of the folders in {}", out.join("runs").display()),
-            false => "give the folder that was a run's --out".to_owned(),
-        };
-        let problem = format!("{} holds no run: can't read its {JOB}: {error}", out.display());
-        Failure::BadInput(miette!(help = help, "{problem}"))
-    })
-}
-
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
 pub(crate) fn of_launcher(out: &Path) -> PathBuf {
-    out.join("launcher")
+    out.join(LAUNCHER)
 }
 
 /// Writes a file that appears whole or not at all.
@@ -179,5 +143,5 @@ pub(crate) fn pretty(value: &impl Serialize) -> String {
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(file: &Path) -> io::Result<T> {
-    Ok(serde_json::from_slice(&fs::read(file)?)?)
+    Ok(serde_json::from_slice(&own::read(file)?)?)
 }

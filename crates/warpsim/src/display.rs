@@ -1,6 +1,5 @@
 //! What a run shows as it goes: a progress bar, or JSON lines.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -217,7 +216,7 @@ impl Display {
         if !result.exists() {
             return Err(Failure::Impossible(read_json(&out.join("diagnostic.json"))?));
         }
-        let read = |name: &str| fs::read(out.join(name)).ok();
+        let read = |name: &str| warpsim_store::own::read(&out.join(name)).ok();
         let location_json = ("result", json!(result.to_string_lossy()));
         self.summarise(&read_json(&result)?, read, location_json, &format!("in {}", result.display()));
         Ok(())

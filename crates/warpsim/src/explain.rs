@@ -15,13 +15,13 @@ use warpsim_model::Time;
 use warpsim_network::Network;
 use warpsim_runtime::{Job, Progress, Simulation};
 
-use crate::directory;
 use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
 #[cfg(feature = "network")]
 use crate::traced_replay;
+use crate::{claim, directory};
 
 const EXPLANATION: &str = "explanation.json";
 const TRACE: &str = "explanation.trace.json";
@@ -49,7 +49,8 @@ pub(crate) struct Arguments {
 
 pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
-    let job = directory::require_job(out)?;
+    let job = claim::require_job(out)?;
+    claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut bar = Display::new(false, Forecast::new(&*simulation, None));
     let progress = &mut |time, events| {

@@ -15,13 +15,14 @@ use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::{Hosts, Secret};
 
+use crate::claim::Claim;
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
 use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
-use crate::{arguments, directory, publish};
+use crate::{arguments, publish};
 
 /// How often signals are looked for.
 const TICK: Duration = Duration::from_millis(20);
@@ -36,13 +37,14 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     }
     scenario.require_memory(count_machines(&hosts))?;
     let out = common.out();
-    let _lock = directory::lock(&out, false)?;
-    directory::claim(&out, &scenario.job)?;
+    let claim = Claim::new(&out, &scenario.job)?;
+    let _lock = claim.lock(false)?;
     let secret =
         Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
 
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
-    let place = Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion() };
+    let place =
+        Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion(&scenario.job) };
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }
@@ -52,12 +54,14 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     explain_interrupt(
         "This host stops, and the others go on. Start it again with the same command to rejoin.",
     )?;
-    let ending = supervise(settings, place, &folder, &scenario, &mut display, launch, signals)?;
+    let ending = supervise(settings, place, (&claim, &folder), &scenario, &mut display, launch, signals)?;
     if let Ending::Published(bytes) = &ending
         && !Publication::is_in(&out)
     {
         let completion = Completion::from_bytes(bytes).while_("reading how the run ended")?;
-        folder.keep_completion(&completion).while_(format_args!("writing in {}", folder.path().display()))?;
+        folder
+            .keep_completion(&scenario.job, &completion)
+            .while_(format_args!("writing in {}", folder.path().display()))?;
         return display.verdict_elsewhere(&completion, &hosts);
     }
     display.ending(&out, ending)
@@ -78,7 +82,7 @@ pub(crate) fn count_machines(hosts: &Hosts) -> usize {
 pub(crate) fn supervise(
     settings: Settings,
     place: Place,
-    folder: &Folder,
+    (claim, folder): (&Claim, &Folder),
     scenario: &Scenario,
     display: &mut Display,
     launch: Instant,
@@ -105,13 +109,14 @@ pub(crate) fn supervise(
         place,
         scenario.simulation.clone(),
         launch,
-        folder,
+        (claim, folder),
         |_| {},
         on_status,
     ) {
-        Err(Error::Stopped) => return Err(preemption.conclude(display)),
+        Err(Error::Stopped) => return claim.confirm().and_then(|()| Err(preemption.conclude(display))),
         ending => ending?,
     };
+    claim.confirm()?;
     if let Ending::Reached(Commit { checkpoint, .. }) = ending
         && writes_partial_result(me, checkpoint, folder, &settings)
     {
@@ -138,17 +143,23 @@ pub(crate) fn serve(
     place: Place,
     simulation: Arc<dyn Simulation>,
     launch: Instant,
-    folder: &Folder,
+    (claim, folder): (&Claim, &Folder),
     on_start: impl FnOnce(StopHandle) + Send,
     mut on_status: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
-    let (out, model) = (settings.out.clone(), simulation.clone());
+    let (to_publish, to_confirm, model) = (claim.clone(), claim.clone(), simulation.clone());
     let publisher = Arc::new(move |outcome, statistics| {
-        publish::outcome(&out, &*model, outcome, statistics, launch).map_err(|failure| failure.to_string())
+        publish::outcome(&to_publish, &*model, outcome, statistics, launch)
+            .map_err(|failure| failure.to_string())
     });
+    let confirm_claim = Arc::new(move || Ok(to_confirm.confirm()?));
     let (status_events, to_show) = mpsc::channel();
-    let host = Host { settings, place, simulation, publisher, status_events };
+    let host = Host { settings, place, simulation, publisher, confirm_claim, status_events };
     let stop_handle = OnceLock::new();
+    let on_start = |stop_handle: StopHandle| {
+        on_start(stop_handle.clone());
+        claim.watch(move || stop_handle.stop());
+    };
     std::thread::scope(|scope| {
         let running =
             scope.spawn(|| host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone())));

@@ -5,6 +5,7 @@
 
 mod arguments;
 mod check;
+mod claim;
 mod commands;
 mod directory;
 mod display;

@@ -6,13 +6,14 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use warpsim_cluster::{Outcome, RunStatistics};
+use warpsim_cluster::{Outcome, Publication, RunStatistics};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
 use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
+use crate::claim::Claim;
 use crate::directory::{PARTIAL, TABLES, pretty, write};
 use crate::failure::{Failure, While};
 use crate::tables;
@@ -92,7 +93,7 @@ impl RunMetrics {
 
 /// Publishes the outcome of a parallel run.
 pub(crate) fn outcome(
-    out: &Path,
+    claim: &Claim,
     simulation: &dyn Simulation,
     outcome: Outcome,
     statistics: RunStatistics,
@@ -122,34 +123,40 @@ pub(crate) fn outcome(
         Outcome::Ended(rows) => {
             let ledgers: Vec<_> = worker_result.ledgers.iter().map(|ledger| ledger.as_slice()).collect();
             match simulation.conclude(&ledgers).while_("adding up ledgers")? {
-                Ok(conclusion) => result(out, &conclusion, rows, run, launch),
-                Err(bug) => diagnostic(out, &bug, run, launch),
+                Ok(conclusion) => result(claim, &conclusion, rows, run, launch),
+                Err(bug) => diagnostic(claim, &bug, run, launch),
             }
         }
-        Outcome::Halted(bug) => diagnostic(out, &bug, run, launch),
-        Outcome::Reached => metrics(out, run, launch),
+        Outcome::Halted(bug) => diagnostic(claim, &bug, run, launch),
+        Outcome::Reached => metrics(claim, run, launch),
     }
 }
 
 /// Publishes a run that ended well.
 pub(crate) fn result(
-    out: &Path,
+    claim: &Claim,
     conclusion: &Conclusion,
     rows: Sorter,
     metrics: RunMetrics,
     launch: Instant,
 ) -> Result<(), Failure> {
+    let out = &claim.out;
+    let doing = format!("writing tables in {}", out.display());
+    claim.confirm()?;
+    let draft = tables::write_draft(out, conclusion, rows).while_(&doing)?;
+    // Large tables take long to write.
+    claim.confirm().inspect_err(|_| _ = draft.as_ref().map(fs::remove_dir_all))?;
     withdraw(out, &["diagnostic.json", PARTIAL])?;
-    tables::write(out, conclusion, rows).while_(format_args!("writing tables in {}", out.display()))?;
+    draft.map_or(Ok(()), |draft| Publication::reveal_tables(&draft, out)).while_(&doing)?;
     write(out, "summary.txt", &conclusion.summary.text)?;
-    self::metrics(out, metrics, launch)?;
+    self::metrics(claim, metrics, launch)?;
     write(out, "result.json", result_json(conclusion))
 }
 
 /// Publishes `diagnostic.json`. Running out of virtual time is no bug in the design, so it fails with advice and
 /// publishes nothing.
 pub(crate) fn diagnostic(
-    out: &Path,
+    claim: &Claim,
     diagnostic: &Diagnostic,
     metrics: RunMetrics,
     launch: Instant,
@@ -157,13 +164,15 @@ pub(crate) fn diagnostic(
     if diagnostic.is_out_of_time() {
         return Err(Failure::halted(diagnostic.clone()));
     }
+    let out = &claim.out;
+    claim.confirm()?;
     withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
-    self::metrics(out, metrics, launch)?;
+    self::metrics(claim, metrics, launch)?;
     write(out, "diagnostic.json", pretty(diagnostic))
 }
 
-/// Removes a partial result, and the files of the opposite verdict so that a folder never holds both. Only another
-/// build of the model, or one that is not deterministic, can have left those.
+/// Removes a partial result, and the files of the opposite verdict so that a folder never holds both. Only a model
+/// that is not deterministic can have left those.
 fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
     for path in names.iter().map(|name| out.join(name)) {
         match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
@@ -175,8 +184,9 @@ fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
 }
 
 /// Publishes `run.json`, with the wall time so far.
-pub(crate) fn metrics(out: &Path, metrics: RunMetrics, launch: Instant) -> Result<(), Failure> {
-    write(out, "run.json", pretty(&RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics }))
+pub(crate) fn metrics(claim: &Claim, metrics: RunMetrics, launch: Instant) -> Result<(), Failure> {
+    claim.confirm()?;
+    write(&claim.out, "run.json", pretty(&RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics }))
 }
 
 /// The text of `result.json`.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceRange};
-use warpsim_cluster::Folder;
+use warpsim_cluster::{Folder, saved_name};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -26,7 +26,7 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
-        let folder = directory::of_launcher(out).join(job.fingerprint());
+        let folder = directory::of_launcher(out).join(saved_name(job));
         Ok(Self { store: Store::folder(&folder).while_("preparing to record commits")?, runtime: runtime()? })
     }
 
@@ -83,8 +83,7 @@ impl Stores {
 
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
-        let store =
-            Store::folder(&folder.path().join(job.fingerprint())).while_("opening the checkpoints")?;
+        let store = Store::folder(&folder.path().join(saved_name(job))).while_("opening the checkpoints")?;
         Ok(Self { stores: vec![store], runtime: runtime()? })
     }
 
@@ -92,7 +91,7 @@ impl Stores {
     pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let store = match shared {
             Some(url) => Store::shared(url, &job.fingerprint()),
-            None => Store::folder(&Folder::of(out, host).join(job.fingerprint())),
+            None => Store::folder(&Folder::make(out, host)?.join(saved_name(job))),
         };
         Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
     }
@@ -159,8 +158,9 @@ impl Stores {
 /// The folders that hold checkpoints or commit records of the job.
 fn stores(out: &Path, job: &Job) -> impl Iterator<Item = PathBuf> + use<> {
     let owners = Folder::all(out).into_iter().map(|(_, host)| host).chain([directory::of_launcher(out)]);
-    let fingerprint = job.fingerprint();
-    owners.map(move |owner| owner.join(&fingerprint)).filter(|store| store.exists())
+    let (hosts, name) = (out.join(directory::HOSTS), saved_name(job));
+    let is_linked = move |store: &Path| store.ancestors().take(2).any(Path::is_symlink) || hosts.is_symlink();
+    owners.map(move |owner| owner.join(&name)).filter(move |store| store.exists() && !is_linked(store))
 }
 
 fn runtime() -> Result<Runtime, Failure> {

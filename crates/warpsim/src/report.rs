@@ -11,14 +11,13 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::Simulation;
 use warpsim_store::FileId;
 
-use crate::directory::{PARTIAL, TABLES};
+use crate::directory::{PARTIAL, REPORT, TABLES};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Part, Parts};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{directory, display, tables};
+use crate::{claim, directory, display, tables};
 
-const PAGE: &str = "report.html";
 /// A run that is going on removes old checkpoints, perhaps while one is being read. Then a newer one is tried.
 const ATTEMPTS: usize = 3;
 
@@ -26,14 +25,14 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
     let scratch = tempfile::tempdir().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
-    directory::write(&folders[0], PAGE, study.page())?;
-    display::print(&folders[0].join(PAGE).display().to_string());
+    directory::write(&folders[0], REPORT, study.page())?;
+    display::print(&folders[0].join(REPORT).display().to_string());
     Ok(())
 }
 
 /// How far an unfinished run has come, as far as the disks here know. Its files are made in `scratch`.
 fn snapshot(out: &Path, scratch: &Path, models: &[ModelKind]) -> Option<Snapshot> {
-    let job = directory::job_in(out).ok()?;
+    let job = claim::job_in(out).ok()?;
     let stores = Stores::of_run(out, &job, None).ok()?;
     let mut checkpoint = stores.last_commit()?;
     let files =

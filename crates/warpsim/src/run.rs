@@ -6,6 +6,7 @@ use warpsim_cluster::{Folder, Place, Publication, Settings};
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
+use crate::claim::{self, Claim};
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
@@ -65,9 +66,9 @@ fn run_in_folder(
         arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
     // A what-if that has begun can do without its parent.
     let parent = parent
-        .or_else(|failure| if directory::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    let _lock = directory::lock(&out, exclusive)?;
-    directory::claim(&out, &scenario.job)?;
+        .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
+    let claim = Claim::new(&out, &scenario.job)?;
+    let _lock = claim.lock(exclusive)?;
     if exclusive {
         directory::remove_drafts(&out);
     }
@@ -78,7 +79,7 @@ fn run_in_folder(
     };
     if arguments.is_sequential() {
         explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
-        return sequential::run(arguments, &scenario, branch(&display), &mut display, launch);
+        return sequential::run(arguments, &scenario, &claim, branch(&display), &mut display, launch);
     }
     if Publication::is_in(&out) {
         display.found_finished();
@@ -99,12 +100,20 @@ fn run_in_folder(
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {
-            return launch::run(fleet, settings, &*scenario.simulation, &out, &mut display, launch, signals);
+            return launch::run(
+                fleet,
+                settings,
+                &*scenario.simulation,
+                &claim,
+                &mut display,
+                launch,
+                signals,
+            );
         }
         None => host::supervise(
             settings,
             Place { me: HostId(0), cluster: None, completion: None },
-            &Folder::open(&out, HostId(0))?,
+            (&claim, &Folder::open(&out, HostId(0))?),
             &scenario,
             &mut display,
             launch,

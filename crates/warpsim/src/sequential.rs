@@ -1,7 +1,6 @@
 //! `warpsim run --sequential`.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,6 +14,7 @@ use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
 use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
+use crate::claim::Claim;
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
@@ -29,6 +29,7 @@ pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
 pub(crate) fn run(
     arguments: &arguments::Run,
     scenario: &Scenario,
+    claim: &Claim,
     branch: Option<Branch>,
     display: &mut Display,
     launch: Instant,
@@ -85,6 +86,7 @@ pub(crate) fn run(
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 display.commit(until, totals);
+                claim.confirm()?;
                 // A finished run's folder keeps its own `run.json`, and needs no partial result.
                 if !Publication::is_in(&out) {
                     partial::publish(
@@ -93,19 +95,19 @@ pub(crate) fn run(
                         partial::unless_panicked(replay.conclude_partial(until)),
                         display,
                     );
-                    publish::metrics(&out, metrics(processed), launch)?;
+                    publish::metrics(claim, metrics(processed), launch)?;
                 }
                 display.stopped_at(until, totals);
                 return Ok(());
             }
             Ok(Pause::Ended) => {
                 let conclusion =
-                    replay.conclude().map_err(|bug| halt(&out, *bug, metrics(processed), launch))?;
-                publish::result(&out, &conclusion, rows, metrics(processed), launch)?;
+                    replay.conclude().map_err(|bug| halt(claim, *bug, metrics(processed), launch))?;
+                publish::result(claim, &conclusion, rows, metrics(processed), launch)?;
                 return display.verdict(&out);
             }
             Err(check::Failure::Impossible(diagnostic)) => {
-                return Err(halt(&out, *diagnostic, metrics(processed), launch));
+                return Err(halt(claim, *diagnostic, metrics(processed), launch));
             }
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
@@ -125,7 +127,7 @@ fn metrics(processed: u64) -> RunMetrics {
     RunMetrics::new(1, Activity { processed, ..Activity::default() }, Usage::own())
 }
 
-fn halt(out: &Path, diagnostic: Diagnostic, metrics: RunMetrics, launch: Instant) -> Failure {
-    let published = publish::diagnostic(out, &diagnostic, metrics, launch);
+fn halt(claim: &Claim, diagnostic: Diagnostic, metrics: RunMetrics, launch: Instant) -> Failure {
+    let published = publish::diagnostic(claim, &diagnostic, metrics, launch);
     published.err().unwrap_or(Failure::Impossible(Box::new(diagnostic)))
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::BufWriter;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
-use warpsim_cluster::{Publication, draft_of};
+use warpsim_cluster::draft_of;
 use warpsim_model::kernel::{ColumnKind, Shares};
 use warpsim_model::{Cell, TableId};
 use warpsim_rows::{SortedTable, Sorter};
@@ -24,16 +24,16 @@ use crate::directory::TABLES;
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
 
-/// Writes `out/tables`, which appears with all its files at once.
-pub(crate) fn write(out: &Path, conclusion: &Conclusion, rows: Sorter) -> Result<()> {
+/// Writes a draft of `out/tables`, so that they can appear all at once, unless the model has none.
+pub(crate) fn write_draft(out: &Path, conclusion: &Conclusion, rows: Sorter) -> Result<Option<PathBuf>> {
     if conclusion.table_sizes.is_empty() {
-        return Ok(());
+        return Ok(None);
     }
     let draft = draft_of(out, TABLES);
     fs::create_dir_all(&draft)?;
     write_into(&draft, conclusion, rows).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
     File::open(&draft)?.sync_all()?;
-    Ok(Publication::reveal_tables(&draft, out)?)
+    Ok(Some(draft))
 }
 
 /// Writes each table into a folder. `rows` has those that were taken out of the run before its conclusion.
@@ -64,7 +64,7 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             properties = properties.set_column_encoding(column.name.into(), Encoding::DELTA_BINARY_PACKED);
         }
     }
-    let file = File::create(folder.join(table.name).with_extension("parquet"))?;
+    let file = warpsim_store::own::create(&folder.join(table.name).with_extension("parquet"))?;
     let mut writer =
         SerializedFileWriter::new(BufWriter::new(&file), schema.into(), properties.build().into())?;
     let (descriptions, properties) = (writer.schema_descr().columns().to_vec(), writer.properties().clone());

@@ -19,13 +19,14 @@ use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
-use crate::{arguments, directory, publish, records, sequential, tables};
+use crate::{arguments, claim, directory, publish, records, sequential, tables};
 
 const STORING: &str = "writing the replay's tables to a temporary folder, which TMPDIR chooses";
 
 pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
-    let job = directory::require_job(out)?;
+    let job = claim::require_job(out)?;
+    claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let commits = records::audit(out, &job)?;
     let has_result = Publication::is_in(out);
@@ -140,7 +141,7 @@ fn refuse_extra(file: &Path) -> Result<(), Failure> {
 }
 
 fn compare(file: &Path, expected: impl Read) -> Result<(), Failure> {
-    let problem = match File::open(file).and_then(|published| are_equal(published, expected)) {
+    let problem = match warpsim_store::own::open(file).and_then(|published| are_equal(published, expected)) {
         Ok(true) => return Ok(()),
         Ok(false) => "differs from the sequential run's".into(),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {

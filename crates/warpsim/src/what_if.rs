@@ -6,7 +6,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use warpsim_catalog::{CheckpointFileId, Commit, PieceRange};
-use warpsim_cluster::{Folder, Settings};
+use warpsim_cluster::{Folder, Settings, saved_name};
 use warpsim_engine::what_if::Converter;
 use warpsim_engine::worker::{Checkpoint, Shard};
 use warpsim_model::{Divergence, Time};
@@ -14,7 +14,7 @@ use warpsim_recovery::HostId;
 use warpsim_runtime::{Job, Simulation};
 use warpsim_store::{DataFile, FileId, Store};
 
-use crate::directory;
+use crate::claim;
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::records::Stores;
@@ -58,7 +58,7 @@ pub(crate) fn converter<'a>(
 impl<'a> Parent<'a> {
     /// Its checkpoints are looked for in its folder, and in the `shared` store if there is one.
     pub fn open(folder: &'a Path, shared: Option<&str>) -> Result<Self, Failure> {
-        let job = directory::require_job(folder)?;
+        let job = claim::require_job(folder)?;
         let stores = Stores::of_run(folder, &job, None)?.and(Stores::of_run(folder, &job, shared)?);
         Ok(Self { folder, job, stores })
     }
@@ -92,6 +92,7 @@ impl<'a> Parent<'a> {
         if (&self.job.model, self.job.version) != (&new.0.model, new.0.version) {
             return Err(format!("{folder} is a run of another model, or of another version of it"));
         }
+        claim::require_this_build(self.folder).map_err(|failure| failure.to_string())?;
         let old = scenario::rebuild(&self.job, models).map_err(|failure| failure.to_string())?;
         let converter = converter((&self.job, &*old), new).map_err(|divergence| divergence.reason)?;
         let Divergence { time: latest, reason } = converter.divergence();
@@ -168,10 +169,13 @@ impl Branch {
     /// Gives it to the run's shared store, or else to each of its `hosts` whose folder is on this machine. A host whose
     /// disk fails is left out, like one that has lost its disk. The error is for when all have been.
     pub fn install(&self, settings: &Settings, hosts: usize) -> Result<(), Failure> {
-        let folder = |host| Folder::of(&settings.out, host).join(settings.job.fingerprint());
+        let folder = |host| Folder::of(&settings.out, host).join(saved_name(&settings.job));
         let (mut holders, mut outcome) = (Vec::new(), Ok(()));
         for host in (0..if settings.store.is_some() { 1 } else { hosts as u32 }).map(HostId) {
-            let link = || Store::link_files(&folder(holders[host.index() % COPIES]), &folder(host));
+            let link = || {
+                Folder::make(&settings.out, host).map_err(std::io::Error::other)?;
+                Store::link_files(&folder(holders[host.index() % COPIES]), &folder(host))
+            };
             if holders.len() < COPIES || link().is_err() {
                 outcome = self.write_for(host, settings).inspect(|()| holders.push(host));
             }

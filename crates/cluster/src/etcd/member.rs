@@ -155,7 +155,7 @@ impl Launcher {
     /// Why a member has failed, by its log.
     fn last_error(&self) -> String {
         let path = self.folder.with_extension("log");
-        let log = fs::read_to_string(&path).unwrap_or_default();
+        let log = warpsim_store::own::read_to_string(&path).unwrap_or_default();
         let line = log.lines().find(|line| line.starts_with("panic:")).or(log.lines().next_back());
         format!("{} (see {})", line.unwrap_or("it stopped, and could not say why"), path.display())
     }
@@ -175,7 +175,7 @@ impl Launcher {
                 .open(self.folder.join(name))?
                 .write_all(text.as_bytes())?;
         }
-        let log = File::create(self.folder.with_extension("log"))?;
+        let log = warpsim_store::own::create(&self.folder.with_extension("log"))?;
         die_with_parent(self.command(cluster, member).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log))
             .spawn()
     }

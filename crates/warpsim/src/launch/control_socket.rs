@@ -1,15 +1,16 @@
 //! A Unix socket in a remote host's folder, through which a new launcher attaches to a host that has
 //! outlived the old one. Only the host's user can reach it.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::thread;
 
+use rustix::net::sockopt::socket_peercred;
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
+use warpsim_store::own;
 use warpsim_transport::Secret;
 
 use super::protocol;
@@ -42,6 +43,7 @@ impl ControlSocket {
     /// Connects to a running host. If that belongs to a launch with another secret, it hangs up and stops.
     pub fn connect(&self, secret: &Secret) -> io::Result<BufReader<UnixStream>> {
         let mut host = self.with_short_path(|path| UnixStream::connect(path))?;
+        require_own_peer(&host)?;
         host.write_all(protocol::encode(secret).as_bytes())?;
         let mut host = BufReader::new(host);
         if host.fill_buf()?.is_empty() { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(host) }
@@ -49,13 +51,20 @@ impl ControlSocket {
 
     /// Names the socket through a file descriptor, since a socket's path may have about 100 bytes at most.
     fn with_short_path<T>(&self, open: impl FnOnce(&str) -> io::Result<T>) -> io::Result<T> {
-        let folder = File::open(&self.folder)?;
+        let folder = own::open_folder(&self.folder)?;
         open(&format!("/proc/self/fd/{}/socket", folder.as_raw_fd()))
     }
 }
 
+/// The secret goes over the socket, so the process at its other end must be this user's.
+fn require_own_peer(socket: &UnixStream) -> io::Result<()> {
+    let is_own = own::is_trusted(socket_peercred(socket)?.uid.as_raw());
+    if is_own { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
 fn accept(listener: &UnixListener) -> Option<Caller> {
     let (output, _) = listener.accept().ok()?;
+    require_own_peer(&output).ok()?;
     let (mut input, mut line) = (BufReader::new(output.try_clone().ok()?), String::new());
     input.read_line(&mut line).ok()?;
     Some(Caller { secret: protocol::decode(&line)?, input, output })

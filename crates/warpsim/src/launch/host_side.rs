@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use warpsim_cluster::{Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle};
+use warpsim_cluster::{Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash};
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
@@ -17,11 +17,12 @@ use super::control_socket::{Caller, ControlSocket, forward_stdio};
 use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
+use crate::claim::{self, Claim};
 use crate::failure::{Failure, While};
+use crate::host;
 use crate::partial::Part;
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{directory, host};
 
 pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
     on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
@@ -39,7 +40,7 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
     // A host that works on another scenario in this folder is left alone, and this launch is refused.
     let Settings { out, job, .. } = &config.settings;
     if !config.is_local
-        && directory::has_job(out, job)
+        && claim::has_job(out, job)
         && let Ok(host) = ControlSocket::of(out, me).connect(&config.secret)
     {
         launchers.close();
@@ -77,11 +78,15 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, age } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
-    let _lock = (!is_local).then(|| directory::lock(&out, false)).transpose()?;
-    directory::claim(&out, &settings.job)?;
+    // The launcher's folder would say that its build made what this one computes.
+    if build_hash().while_("reading this program")? != build {
+        return Err(Error::BadInput("it has another build of warpsim than its launcher".into()));
+    }
+    let claim = Claim::new(&out, &settings.job)?;
+    let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     let simulation = scenario::rebuild(&settings.job, models)?;
     let folder = Folder::open(&out, me)?;
     let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
@@ -104,7 +109,8 @@ fn serve(
         }
     };
     let job = settings.job.clone();
-    let ending = host::serve(settings, place, simulation.clone(), launch, &folder, on_start, on_status)?;
+    let ending =
+        host::serve(settings, place, simulation.clone(), launch, (&claim, &folder), on_start, on_status)?;
     if let Ending::Reached(commit) = &ending
         && let Ok(own) = Stores::of_host(&folder, &job)
     {

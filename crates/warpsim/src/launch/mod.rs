@@ -39,6 +39,7 @@ use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
+use crate::claim::Claim;
 use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
@@ -56,6 +57,7 @@ const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Launcher<'a> {
     fleet: Fleet,
+    claim: &'a Claim,
     out: &'a Path,
     display: &'a mut Display,
     /// One for each host.
@@ -77,14 +79,15 @@ pub(crate) fn run(
     fleet: Fleet,
     settings: Settings,
     simulation: &dyn Simulation,
-    out: &Path,
+    claim: &Claim,
     display: &mut Display,
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
+    let out = &claim.out;
     let config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
-    let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
+    let mut launcher = Launcher { recorder, ..Launcher::new(fleet, claim, display, signals) };
     let ending = launcher.run_to_end(config, simulation, launch);
     launcher.shut_down();
     ending
@@ -94,6 +97,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let (mut secret, is_local) = (Secret::generate(), fleet.is_local());
     if !is_local {
         let folder = directory::of_launcher(out);
+        directory::make(&folder)?;
         secret = Secret::kept_in(&folder.join("secret"), secret)
             .while_(format_args!("keeping the secret in {}", folder.display()))?;
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
@@ -103,17 +107,27 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
     let secret = secret.derive(flags.finalize().as_bytes());
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
-    Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, compiled, age: Duration::ZERO })
+    let build = warpsim_cluster::build_hash().while_("reading this program")?.to_owned();
+    Ok(HostConfig {
+        settings,
+        hosts: fleet.hosts.clone(),
+        secret,
+        is_local,
+        compiled,
+        build,
+        age: Duration::ZERO,
+    })
 }
 
 impl<'a> Launcher<'a> {
-    fn new(fleet: Fleet, out: &'a Path, display: &'a mut Display, signals: StopSignals) -> Self {
+    fn new(fleet: Fleet, claim: &'a Claim, display: &'a mut Display, signals: StopSignals) -> Self {
         let (sender, events) = mpsc::channel();
         let hosts = (0..fleet.hosts.0.len() as u32).map(HostId);
         Self {
-            supervisors: hosts.map(|host| Supervisor::new(host, out, sender.clone())).collect(),
+            supervisors: hosts.map(|host| Supervisor::new(host, claim, sender.clone())).collect(),
             fleet,
-            out,
+            claim,
+            out: &claim.out,
             display,
             events,
             recorder: None,
@@ -137,6 +151,7 @@ impl<'a> Launcher<'a> {
             self.restart_hosts(&config)?;
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(ending) = self.handle_events()? {
+                self.claim.confirm()?;
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
                     // Hosts that keep their checkpoints in a shared store have no parts to send.
                     let has_store = config.settings.store.is_some();
@@ -373,7 +388,8 @@ mod tests {
 
     fn with_hosts(count: usize, test: impl FnOnce(&mut Launcher)) {
         let (fleet, mut display) = (Fleet::local(count).unwrap(), Display::new(true, Default::default()));
-        let mut launcher = Launcher::new(fleet, Path::new("unused"), &mut display, StopSignals::default());
+        let claim = Claim::unused();
+        let mut launcher = Launcher::new(fleet, &claim, &mut display, StopSignals::default());
         for supervisor in &mut launcher.supervisors {
             supervisor.start(Command::new("cat"), "".into()).unwrap();
             supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));

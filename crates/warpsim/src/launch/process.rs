@@ -1,7 +1,6 @@
 //! The command that runs one host, such as `ssh`, with a thread for each of its three pipes.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -12,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::download::Download;
 use super::protocol::{HEARTBEAT_INTERVAL, HostMessage};
+use crate::claim::Claim;
 
 /// A command is killed once its host has missed this many heartbeats in a row.
 const MAX_MISSED_HEARTBEATS: u32 = 8;
@@ -37,10 +37,10 @@ pub(super) struct Process {
 }
 
 impl Process {
-    /// Starts the command. Files that the host sends are written in `out`, and all else goes to `report`.
+    /// Starts the command. Files that the host sends are written in the claimed folder, and all else goes to `report`.
     pub fn spawn(
         mut command: Command,
-        out: &Path,
+        claim: &Claim,
         report: impl Fn(ProcessEvent) + Clone + Send + 'static,
     ) -> io::Result<Self> {
         // Standard error is piped too, so that a host that outlives the launcher does not hold its terminal.
@@ -53,8 +53,8 @@ impl Process {
         };
         let ((input, lines), has_output) = (mpsc::channel::<Arc<str>>(), Arc::<AtomicBool>::default());
         spawn_thread(move || drop(lines.iter().try_for_each(|line| stdin.write_all(line.as_bytes()))))?;
-        let output = events(ActivityReader(stdout, has_output.clone()), Download::new(out.into()));
-        let (errors, report_error) = (events(stderr, Download::new(out.into())), report.clone());
+        let output = events(ActivityReader(stdout, has_output.clone()), Download::new(claim.clone()));
+        let (errors, report_error) = (events(stderr, Download::new(claim.clone())), report.clone());
         spawn_thread(move || output.chain([ProcessEvent::OutputClosed]).for_each(report))?;
         spawn_thread(move || errors.for_each(report_error))?;
         Ok(Self { child, started: Instant::now(), input, has_output, silence: None })

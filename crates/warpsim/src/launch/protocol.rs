@@ -36,6 +36,8 @@ pub(super) struct HostConfig {
     pub is_local: bool,
     /// The files that the launcher has compiled, if the host is local and so can use them.
     pub compiled: Vec<CompiledLocation>,
+    /// The launcher's build, which the host must have too.
+    pub build: String,
     /// How long ago the run was launched.
     pub age: Duration,
 }

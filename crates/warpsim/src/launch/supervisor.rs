@@ -2,7 +2,6 @@
 
 use std::io;
 use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -14,6 +13,7 @@ use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
 
 use super::process::{Process, ProcessEvent};
 use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
+use crate::claim::Claim;
 use crate::preemption::StopSignal;
 
 /// The wait before a restart. It doubles, up to the maximum, each time that the host dies before it is stable.
@@ -29,7 +29,7 @@ const PANIC_STATUS: i32 = 101;
 pub(super) struct Supervisor {
     pub host: HostId,
     /// The launcher's folder.
-    out: PathBuf,
+    claim: Claim,
     events: mpsc::Sender<(HostId, ProcessEvent)>,
     process: Option<Process>,
     state: ProcessState,
@@ -56,10 +56,10 @@ struct ProcessState {
 }
 
 impl Supervisor {
-    pub fn new(host: HostId, out: &Path, events: mpsc::Sender<(HostId, ProcessEvent)>) -> Self {
+    pub fn new(host: HostId, claim: &Claim, events: mpsc::Sender<(HostId, ProcessEvent)>) -> Self {
         Self {
             host,
-            out: out.to_owned(),
+            claim: claim.clone(),
             events,
             process: None,
             state: ProcessState::default(),
@@ -81,7 +81,7 @@ impl Supervisor {
     /// Runs the command, and sends it the encoded [`HostConfig`](super::protocol::HostConfig).
     pub fn start(&mut self, command: Command, config: Arc<str>) -> io::Result<()> {
         let (host, events) = (self.host, self.events.clone());
-        let process = Process::spawn(command, &self.out, move |event| drop(events.send((host, event))))?;
+        let process = Process::spawn(command, &self.claim, move |event| drop(events.send((host, event))))?;
         process.send(config);
         (self.process, self.state) = (Some(process), ProcessState::default());
         Ok(())
@@ -196,7 +196,7 @@ mod tests {
     #[test]
     fn a_host_that_keeps_running_out_of_memory_is_not_restarted_for_ever() {
         let (sender, events) = mpsc::channel();
-        let mut supervisor = Supervisor::new(HostId(1), Path::new("unused"), sender);
+        let mut supervisor = Supervisor::new(HostId(1), &Claim::unused(), sender);
         supervisor.has_ever_run = true;
         for _ in 0..MAX_FAILURES {
             assert!(supervisor.permanent_error().is_none());

@@ -20,7 +20,7 @@ use super::status::{self, Status};
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::{self, ModelKind};
-use crate::{directory, kept_checkpoints, what_if};
+use crate::{claim, directory, kept_checkpoints, what_if};
 
 /// The subfolder of the sweep's folder that holds the shared beginnings.
 const FOLDER: &str = "beginnings";
@@ -95,6 +95,7 @@ impl<'a> Beginnings<'a> {
                     scheduler.fit(point.useful_workers, point.footprint, waiting.len(), &taken)
                 {
                     waiting.pop_front();
+                    point.require_folder(folder)?;
                     match status::claim(folder).while_(format_args!("writing in {}", folder.display()))? {
                         None => waiting.push_back(beginning),
                         Some(claim) => {
@@ -114,15 +115,16 @@ impl<'a> Beginnings<'a> {
     /// The folder that the run at a place in the plan starts from, if any.
     pub fn of_run(&self, run: usize) -> Option<&Path> {
         let beginning = self.all.iter().find(|beginning| beginning.runs.binary_search(&run).is_ok())?;
-        directory::has_job(&beginning.folder, &self.plan.points[beginning.trunk].job)
-            .then_some(&beginning.folder)
+        claim::has_job(&beginning.folder, &self.plan.points[beginning.trunk].job).then_some(&beginning.folder)
     }
 
     /// Removes those whose runs are all over, since checkpoints are large.
     pub fn remove_used(&self) {
         let is_over = |&run: &usize| Status::of(&self.plan.path(&self.plan.points[run])).is_final();
         for beginning in self.all.iter().filter(|beginning| beginning.runs.iter().all(is_over)) {
-            _ = fs::remove_dir_all(&beginning.folder);
+            if self.plan.points[beginning.trunk].require_folder(&beginning.folder).is_ok() {
+                directory::remove_run(&beginning.folder);
+            }
         }
         _ = fs::remove_dir(self.plan.out.join(FOLDER));
     }

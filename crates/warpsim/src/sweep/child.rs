@@ -1,7 +1,6 @@
 //! One run of a sweep while it goes on: a `warpsim run`, which dies with the sweep.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
@@ -13,10 +12,11 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use warpsim_model::Time;
+use warpsim_store::own;
 
 use super::point::Point;
 use super::scheduler::Resources;
-use crate::directory;
+use crate::claim::Claim;
 use crate::failure::{Failure, While};
 use crate::slurm::Allocation;
 
@@ -57,7 +57,7 @@ impl ChildRun {
         flags: &[OsString],
     ) -> Result<Self, Failure> {
         // The run reads the scenario again, and is so refused if that has been edited meanwhile.
-        directory::claim(folder, &point.job)?;
+        Claim::new(folder, &point.job)?;
         // Not the program's path, at which another build may have been installed since.
         let mut command = Command::new("/proc/self/exe");
         command.arg0(std::env::args_os().next().unwrap_or_default());
@@ -65,7 +65,7 @@ impl ChildRun {
         command.args(point.source.overrides.iter().map(|setting| format!("--set={setting}")));
         command.args(["--json", "--lenient", &format!("--workers={}", resources.cores)]).args(flags);
         Allocation::hide_from(&mut command);
-        let log = File::create(folder.join(LOG)).while_("opening its log")?;
+        let log = own::create(&folder.join(LOG)).while_("opening its log")?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         let mut child = warpsim_cluster::die_with_parent(&mut command).spawn().while_("starting it")?;
 
@@ -99,7 +99,7 @@ impl ChildRun {
         let is_expected =
             |status: &ExitStatus| status.success() || is_preempted || requests.contains(&status.signal());
         let status = self.child.wait().ok().filter(|status| !is_expected(status))?;
-        let log = fs::read_to_string(self.folder.join(LOG)).unwrap_or_default();
+        let log = own::read_to_string(&self.folder.join(LOG)).unwrap_or_default();
         Some(status.code().and_then(|_| last_error(&log)).unwrap_or_else(|| status.to_string()))
     }
 }

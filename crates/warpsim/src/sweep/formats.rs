@@ -1,7 +1,5 @@
 //! A sweep's table as CSV and as Parquet.
 
-use std::fs::File;
-
 use parquet::basic::Type as Physical;
 use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
@@ -22,7 +20,7 @@ impl Table {
     pub fn publish(plan: &Plan) -> Result<Self, Failure> {
         let doing = format!("writing the table in {}", plan.out.display());
         // Of several processes, the last to write must also be the last to read.
-        let turn = File::create(plan.out.join(".table")).while_(&doing)?;
+        let turn = warpsim_store::own::lock_file(&plan.out.join(".table")).while_(&doing)?;
         _ = turn.lock();
         let table = Self::read(plan);
         let contents = [

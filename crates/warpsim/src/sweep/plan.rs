@@ -2,25 +2,32 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 
 use miette::miette;
 use serde_json::{Map, Value, json};
+use warpsim_cluster::write_once;
+use warpsim_store::own;
 
 use super::axis::{Axis, MOST_RUNS, combinations};
 use super::designs::Designs;
 use super::flags::Flags;
 use super::point::{Point, RUNS, short_hash};
 use super::validation;
-use crate::directory;
-use crate::failure::Failure;
+use crate::directory::{self, JOB, REPORT, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
+use crate::failure::{Failure, While};
 use crate::scenario::{self, ModelKind, Source};
 
 pub(super) const SEED: &str = "seed";
+const SWEEP_COMMAND: &str = "sweep";
+pub(super) const SATURATE: &str = "saturate";
 
 pub(super) struct Plan {
     pub out: PathBuf,
-    scenario: String,
+    /// The command that it is for. Two would write over each other's tables.
+    pub command: &'static str,
+    pub scenario: String,
     /// The keys that are varied.
     pub keys: Vec<String>,
     /// With `--seeds`, how many each point has. The seed is then the last key.
@@ -72,7 +79,7 @@ impl Plan {
 
     /// One that has no runs yet.
     pub fn empty(source: &Source, out: PathBuf, keys: Vec<String>) -> Self {
-        Self { out, scenario: source.name(), keys, seeds: None, points: Vec::new() }
+        Self { out, command: SWEEP_COMMAND, scenario: source.name(), keys, seeds: None, points: Vec::new() }
     }
 
     /// The runs that are there already, by their hashes, whichever flags led to them.
@@ -84,20 +91,51 @@ impl Plan {
             .collect()
     }
 
-    /// Makes the folder this sweep's, unless it is another scenario's, and lists the runs in it.
+    /// Makes the folder this sweep's, unless it is another's, and lists the runs in it.
     pub fn publish(&self) -> Result<(), Failure> {
-        let earlier = directory::read_json::<Value>(&self.out.join(directory::SWEEP)).ok();
-        let other =
-            earlier.map(|manifest| manifest["scenario"].clone()).filter(|name| *name != self.scenario);
-        let run = directory::job_in(&self.out).ok().map(|_| "a single run".into());
-        if let Some(what) = other.map(|name| format!("a sweep of {name}")).or(run) {
-            return Err(directory::occupied(&self.out, &what));
-        }
-        directory::lock(&self.out, false)?;
+        let out = &self.out;
+        self.require_folder()?;
+        self.points.iter().try_for_each(|point| point.require_folder(&self.path(point)))?;
+        directory::make(out)?;
         let runs = Vec::from_iter(self.points.iter().map(|point| self.entry(point)));
-        let manifest =
-            json!({ "scenario": self.scenario, "varied": self.keys, "seeds": self.seeds, "runs": runs });
-        directory::write(&self.out, directory::SWEEP, directory::pretty(&manifest))
+        let manifest = directory::pretty(&json!({
+            "command": self.command,
+            "scenario": self.scenario,
+            "varied": self.keys,
+            "seeds": self.seeds,
+            "runs": runs,
+        }));
+        // Another sweep, or a run, may claim it at the same moment.
+        write_once(out, SWEEP, |file| file.write_all(manifest.as_bytes()))
+            .while_(format_args!("writing {}", out.join(SWEEP).display()))?;
+        self.require_folder()?;
+        directory::write(out, SWEEP, manifest)
+    }
+
+    /// Refuses a folder that has files which this sweep would write over, and which an earlier one like it did not write.
+    fn require_folder(&self) -> Result<(), Failure> {
+        let (out, file) = (&self.out, self.out.join(SWEEP));
+        directory::require_own(out, &[&[SWEEP], SWEEP_TABLES, SWEEP_FOLDERS].concat())?;
+        // Another process may be at work on this sweep, so its tables are looked for before its manifest.
+        let taken = directory::first_taken(out, &[SWEEP_TABLES, &[REPORT]].concat())?;
+        let earlier = match directory::first_taken(out, &[JOB, SWEEP])? {
+            Some(JOB) => return Err(directory::occupied(out, "a single run")),
+            Some(_) => own::read(&file).while_(format_args!("reading {}", file.display()))?,
+            None => {
+                return taken
+                    .map_or(Ok(()), |name| Err(directory::occupied(out, &format!("{name} from elsewhere"))));
+            }
+        };
+        let earlier: Value = serde_json::from_slice(&earlier).unwrap_or_default();
+        let what = match (&earlier["scenario"], earlier["command"].as_str().unwrap_or(SWEEP_COMMAND)) {
+            (name, _) if !(name.is_string() && earlier["runs"].is_array()) => {
+                format!("a {SWEEP} that is damaged, or is not a sweep's")
+            }
+            (name, _) if *name != self.scenario => format!("a sweep of {name}"),
+            (_, command) if command != self.command => format!("the results of `warpsim {command}`"),
+            _ => return Ok(()),
+        };
+        Err(directory::occupied(out, &what))
     }
 
     /// A run, as the manifest and the JSON lines name it.

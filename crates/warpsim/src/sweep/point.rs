@@ -1,19 +1,19 @@
 //! One run of a sweep: its values, its scenario and its folder.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use warpsim_engine::count_lps;
 use warpsim_model::Bytes;
 use warpsim_runtime::Job;
 
 use super::scheduler::useful_workers;
-use crate::display;
 use crate::failure::Failure;
 use crate::scenario::{Finding, IgnoredKey, ModelKind, Scenario, Source};
+use crate::{claim, directory, display};
 
 pub(super) const RUNS: &str = "runs";
-/// How much of a job's fingerprint ends its folder's name. The job itself is compared too.
+/// How much of a hash of the job and the build ends its folder's name. They are compared in full too.
 const HASH_LENGTH: usize = 12;
 const LONGEST_NAME: usize = 80;
 
@@ -71,8 +71,16 @@ impl Point {
             source,
         })
     }
+
+    /// Refuses a `folder` whose files would be taken for this run's, and are not.
+    pub fn require_folder(&self, folder: &Path) -> Result<(), Failure> {
+        if let (Some(runs), Some(name)) = (folder.parent(), folder.file_name()) {
+            directory::require_own(runs, &[&name.to_string_lossy()])?;
+        }
+        claim::require_claimable(folder, &self.job)
+    }
 }
 
 pub(super) fn short_hash(job: &Job) -> String {
-    job.fingerprint()[..HASH_LENGTH].to_owned()
+    blake3::hash(warpsim_cluster::saved_name(job).as_bytes()).to_hex()[..HASH_LENGTH].to_owned()
 }

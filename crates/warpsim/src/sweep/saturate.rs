@@ -11,7 +11,7 @@ use clap::Args;
 use miette::miette;
 use serde_json::json;
 
-use super::plan::Plan;
+use super::plan::{Plan, SATURATE};
 use super::point::Point;
 use super::probe::{LOAD, Probe, Stream};
 use super::scheduler::{self, Resources, Scheduler};
@@ -67,9 +67,9 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let Flags { source, json, .. } = flags;
     let stream = Stream::new(source, flags.messages, models)?;
     let out = flags.out.clone().unwrap_or_else(|| format!("{}-saturation", source.name()).into());
-    let plan = Plan::empty(source, out, vec![LOAD.into()]);
+    let plan = Plan { command: SATURATE, ..Plan::empty(source, out, vec![LOAD.into()]) };
     plan.publish()?;
-    let claim = status::claim(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
+    let claim = status::try_lock(&plan.out).while_(format_args!("writing in {}", plan.out.display()))?;
     let _claim =
         claim.ok_or_else(|| Failure::BadInput(miette!("another search is using {}", plan.out.display())))?;
     _ = std::fs::remove_file(plan.out.join(FILE));

@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 
 use serde_json::Value;
+use warpsim_store::own;
 
 use crate::directory::{self, read_json};
 use crate::failure::Failure;
@@ -33,7 +34,7 @@ impl Status {
             let text = |key: &str| bug[key].as_str().unwrap_or_default().to_owned();
             Self::Bug(format!("{}: {}", text("lp"), text("reason")))
         } else {
-            fs::read_to_string(folder.join(FAILURE)).map_or(Self::Unfinished, Self::Failed)
+            own::read_to_string(&folder.join(FAILURE)).map_or(Self::Unfinished, Self::Failed)
         }
     }
 
@@ -73,11 +74,12 @@ pub(super) fn record_failure(folder: &Path, why: &str) -> Result<(), Failure> {
 
 /// Takes a run for this process, until the file is dropped, unless another has it.
 pub(super) fn claim(folder: &Path) -> io::Result<Option<File>> {
-    warpsim_store::make_folder(folder)?;
-    let file = File::create(folder.join(CLAIM))?;
-    if let Err(TryLockError::WouldBlock) = file.try_lock() {
-        return Ok(None);
-    }
-    _ = fs::remove_file(folder.join(FAILURE));
-    Ok(Some(file))
+    folder.parent().into_iter().chain([folder]).try_for_each(own::make)?;
+    Ok(try_lock(folder)?.inspect(|_| _ = fs::remove_file(folder.join(FAILURE))))
+}
+
+/// Locks the folder of a run or a search, unless another process has.
+pub(super) fn try_lock(folder: &Path) -> io::Result<Option<File>> {
+    let file = own::lock_file(&folder.join(CLAIM))?;
+    Ok((!matches!(file.try_lock(), Err(TryLockError::WouldBlock))).then_some(file))
 }

@@ -1,0 +1,222 @@
+//! A run's folder belongs to one job and one build of the program, which `job.json` names.
+//!
+//! Whoever resumes, reuses or publishes anything in a folder asks here first. A folder that is another's is refused,
+//! and left untouched. Checkpoints say whose they are by themselves: see [`saved_name`].
+
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, thread};
+
+use miette::miette;
+use serde::{Deserialize, Serialize};
+use warpsim_cluster::{Folder, build_hash, saved_name, write_once};
+use warpsim_runtime::Job;
+use warpsim_store::own;
+
+use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
+use crate::failure::{Failure, While};
+use crate::scenario::settings;
+
+const DIFFERENCES_SHOWN: usize = 8;
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+const ANOTHER_BUILD: &str = "a run that another build of this program made, whose models may differ";
+
+/// `job.json`.
+#[derive(Serialize, Deserialize)]
+struct JobFile {
+    #[serde(flatten)]
+    job: Job,
+    /// Early versions of the program left it out.
+    #[serde(default)]
+    build: String,
+}
+
+/// A folder that has been made a job's.
+#[derive(Clone)]
+pub(crate) struct Claim {
+    pub out: PathBuf,
+    job: Job,
+}
+
+/// What a folder is to a job that may have it.
+enum Standing {
+    Claimed,
+    Free,
+    /// Its `job.json` is damaged, and its checkpoints are the job's.
+    Damaged,
+}
+
+impl Claim {
+    /// Makes the folder this job's, unless it is another's.
+    pub fn new(out: &Path, job: &Job) -> Result<Self, Failure> {
+        let standing = examine(out, job)?;
+        directory::make(out)?;
+        match standing {
+            Standing::Claimed => {}
+            Standing::Free => write_once(out, JOB, |file| print_job(job, file))
+                .while_(format_args!("writing {}", out.join(JOB).display()))?,
+            Standing::Damaged => {
+                let mut text = Vec::new();
+                print_job(job, &mut text).while_("naming this build")?;
+                directory::write(out, JOB, text)?;
+            }
+        }
+        // Another launch, or a sweep, may have claimed it at the same moment.
+        if !matches!(standing, Standing::Claimed) {
+            examine(out, job)?;
+            if out.join(SWEEP).exists() {
+                return Err(directory::occupied(out, "a sweep"));
+            }
+        }
+        Ok(Self { out: out.to_owned(), job: job.clone() })
+    }
+
+    /// Fails if the folder has been removed, and has become another's. If it has only been emptied, it is claimed again.
+    pub fn confirm(&self) -> Result<(), Failure> {
+        if has_job(&self.out, &self.job) { Ok(()) } else { Self::new(&self.out, &self.job).map(drop) }
+    }
+
+    /// Calls `on_loss`, on another thread, if the folder becomes another's. A host that went on would disturb that run's
+    /// hosts, whose folders have the same paths.
+    pub fn watch(&self, on_loss: impl FnOnce() + Send + 'static) {
+        let Self { out, job } = self.clone();
+        thread::spawn(move || {
+            let mut checked = None;
+            loop {
+                thread::sleep(WATCH_EVERY);
+                // The file may be large, so it is read only if it has changed.
+                let version = fs::metadata(out.join(JOB)).ok().map(|file| (file.ino(), file.modified().ok()));
+                let has_changed = version.is_some() && std::mem::replace(&mut checked, version) != version;
+                if has_changed && matches!(examine(&out, &job), Err(Failure::BadInput(_))) {
+                    return on_loss();
+                }
+            }
+        });
+    }
+
+    /// Locks the folder. An `exclusive` lock keeps every other process out, and a shared one only those that want it
+    /// exclusively.
+    pub fn lock(&self, exclusive: bool) -> Result<fs::File, Failure> {
+        Ok(warpsim_cluster::lock(&self.out, exclusive)?)
+    }
+}
+
+#[cfg(test)]
+impl Claim {
+    /// For tests that never touch the folder.
+    pub fn unused() -> Self {
+        let (files, compiled) = Default::default();
+        let job = Job { model: String::new(), version: 0, scenario: String::new(), files, compiled };
+        Self { out: "unused".into(), job }
+    }
+}
+
+/// Refuses a folder that the job could not claim. It writes nothing.
+pub(crate) fn require_claimable(out: &Path, job: &Job) -> Result<(), Failure> {
+    examine(out, job).map(drop)
+}
+
+fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
+    directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER], VERDICT, BY_PRODUCTS].concat())?;
+    if has_job(out, job) {
+        return Ok(Standing::Claimed);
+    }
+    // Another host may be claiming it now, so its files are looked at before the job is read.
+    let (hosts, name) = (Folder::all(out), saved_name(job));
+    let has_our_checkpoints = hosts.iter().any(|(_, host)| host.join(&name).exists());
+    // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
+    let names = if has_our_checkpoints { VERDICT.into() } else { [VERDICT, BY_PRODUCTS, ADDITIONS].concat() };
+    let taken =
+        directory::first_taken(out, &names).or_else(|failure| directory::make(out).and(Err(failure)))?;
+    let taken = taken.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS));
+
+    let (file, build) = (out.join(JOB), build_hash().while_("reading this program")?);
+    let found = match own::read(&file) {
+        Ok(text) => Some(serde_json::from_slice::<JobFile>(&text).ok()),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => None,
+        Err(error) if own::is_refusal(&error) => Some(None),
+        Err(error) => return Err(error).while_(format_args!("reading {}", file.display())),
+    };
+    let what = match (found, taken) {
+        (Some(Some(found)), _) if found.job == *job && found.build == build => return Ok(Standing::Claimed),
+        (Some(Some(found)), _) if found.job == *job => ANOTHER_BUILD.to_owned(),
+        (Some(Some(JobFile { job: found, .. })), _)
+            if found.model == job.model && found.version != job.version =>
+        {
+            format!("a run of version {} of the model, and this is {}", found.version, job.version)
+        }
+        (Some(Some(found)), _) => format!("the run of another scenario{}", list_differences(&found.job, job)),
+        _ if out.join(SWEEP).exists() => "a sweep".to_owned(),
+        (_, Some(name)) => format!("{name} from elsewhere, or a run whose {JOB} is missing or damaged"),
+        (Some(None), None) if has_our_checkpoints => return Ok(Standing::Damaged),
+        (Some(None), None) => format!("a {JOB} that is damaged, or is not a run's"),
+        (None, None) => return Ok(Standing::Free),
+    };
+    Err(directory::occupied(out, &what))
+}
+
+/// Writes the text of `job.json` a piece at a time, since it may hold a trace of many megabytes.
+fn print_job(job: &Job, to: impl Write) -> io::Result<()> {
+    let mut to = BufWriter::with_capacity(1 << 16, to);
+    serde_json::to_writer_pretty(&mut to, &JobFile { job: job.clone(), build: build_hash()?.to_owned() })?;
+    writeln!(to).and_then(|()| to.flush())
+}
+
+/// Whether `job.json` is just what this build would write for this job. It takes far less memory than reading the file
+/// does.
+pub(crate) fn has_job(out: &Path, job: &Job) -> bool {
+    let is_same = || {
+        let mut ours = blake3::Hasher::new();
+        let theirs = blake3::Hasher::new().update_reader(own::open(&out.join(JOB))?)?.finalize();
+        print_job(job, &mut ours).map(|()| ours.finalize() == theirs)
+    };
+    is_same().unwrap_or(false)
+}
+
+/// The first few keys in which the folder's job differs, a line each.
+fn list_differences(found: &Job, job: &Job) -> String {
+    let differences = settings::differences(found, job);
+    let mut lines = Vec::from_iter(differences.iter().take(DIFFERENCES_SHOWN).cloned());
+    if differences.len() > DIFFERENCES_SHOWN {
+        lines.push(format!("and {} more", differences.len() - DIFFERENCES_SHOWN));
+    }
+    lines
+        .iter()
+        .enumerate()
+        .map(|(at, line)| format!("{}\n  {line}", if at == 0 { ":" } else { "" }))
+        .collect()
+}
+
+/// The job that the folder belongs to.
+pub(crate) fn job_in(out: &Path) -> io::Result<Job> {
+    read_json(&out.join(JOB))
+}
+
+/// The same, for a folder that the user has named as a run's.
+pub(crate) fn require_job(out: &Path) -> Result<Job, Failure> {
+    job_in(out).map_err(|error| {
+        let help = match out.join(SWEEP).exists() {
+            true => format!("this is a sweep; give one of the folders in {}", out.join("runs").display()),
+            false => "give the folder that was a run's --out".to_owned(),
+        };
+        let problem = format!("{} holds no run: can't read its {JOB}: {error}", out.display());
+        Failure::BadInput(miette!(help = help, "{problem}"))
+    })
+}
+
+/// Refuses to go on from a run that another build made, or to replay it.
+pub(crate) fn require_this_build(out: &Path) -> Result<(), Failure> {
+    #[derive(Deserialize)]
+    struct Built {
+        build: Option<String>,
+    }
+    let file = out.join(JOB);
+    let Built { build } = read_json(&file).while_(format_args!("reading {}", file.display()))?;
+    if build.as_deref() == Some(build_hash().while_("reading this program")?) {
+        return Ok(());
+    }
+    let help = "use that build, or run the scenario again in another folder";
+    Err(Failure::BadInput(miette!(help = help, "{} holds {ANOTHER_BUILD}", out.display())))
+}
