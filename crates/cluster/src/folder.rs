@@ -6,6 +6,7 @@
 //!   completion     how the run ended, if this host was not given its files
 //! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
+//! uses-store       there if checkpoints go to a shared store
 //! probe            synced every second, to see that the disk answers
 //! etcd*            which etcd the run has, and the data and log of this host's member
 //! ```
@@ -25,6 +26,7 @@ use warpsim_transport::Hosts;
 use crate::{Completion, Error, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
+const USES_STORE: &str = "uses-store";
 const LOG: &str = "log";
 const LOCK: &str = ".lock";
 const COMPLETION: &str = "completion";
@@ -128,6 +130,19 @@ impl Folder {
     /// What was noted.
     pub fn completion(&self, job: &Job) -> Option<Completion> {
         Completion::from_bytes(&own::read(&self.path.join(saved_name(job)).join(COMPLETION)).ok()?).ok()
+    }
+
+    /// Notes whether checkpoints go to a shared store, so that `verify` knows whether to miss them here.
+    pub(crate) fn note_store(&self, has_store: bool) {
+        _ = match has_store {
+            true => write_atomically(&self.path, USES_STORE, b""),
+            false => fs::remove_file(self.path.join(USES_STORE)),
+        };
+    }
+
+    /// Whether any host here has noted so.
+    pub fn any_has_store(out: &Path) -> bool {
+        Self::all(out).iter().any(|(_, host)| host.join(USES_STORE).exists())
     }
 
     /// Makes an empty subfolder that only its owner can enter.

@@ -79,6 +79,7 @@ impl Host {
     /// Takes part in the run until it is over. `on_start` is given the means to stop it sooner.
     pub fn run(self, folder: &Folder, on_start: impl FnOnce(StopHandle)) -> Result<Ending, Error> {
         let _log = folder.start_log();
+        folder.note_store(self.settings.store.is_some());
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(Error::other)?;

@@ -14,6 +14,8 @@ use warpsim_store::own;
 const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub(crate) const TABLES: &str = "tables";
+/// Tells a report from a page of the user's own.
+const REPORTS_MARK: &str = r#"<span class="brand">warpsim</span>"#;
 
 /// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -146,6 +148,14 @@ impl Publication {
             tables: read_files(tables.into_iter(), |path| Ok(fs::metadata(path)?.len()))?,
             files: read_files(files, |path| Ok(own::read(&path)?.into()))?,
         })
+    }
+
+    /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written.
+    pub fn withdraw_report(out: &Path) {
+        let page = out.join("report.html");
+        if !Self::is_in(out) && own::read_to_string(&page).is_ok_and(|text| text.contains(REPORTS_MARK)) {
+            _ = fs::remove_file(page);
+        }
     }
 
     /// Makes a draft folder the run's tables. Any that are there already have the same rows, and are kept.

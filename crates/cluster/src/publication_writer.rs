@@ -116,6 +116,7 @@ impl PublicationWriter {
         if Publication::is_in(&self.out) {
             return Ok(());
         }
+        Publication::withdraw_report(&self.out);
         let mut files = self.publication.files.iter();
         files.try_for_each(|(name, contents)| write_atomically(&self.out, name.as_str(), contents))
     }

@@ -355,8 +355,10 @@ def test_an_unfinished_run_is_drawn_in_full_and_marked_as_partial(run, report):
     press_every_button(page)
 
 
-def test_a_sequential_prefix_shows_its_figures_without_charts(run, report):
-    page = report(run("alone", flags=("--sequential", "--until", "20us")))
+def test_a_prefix_with_no_checkpoint_shows_its_figures_without_charts(run, report):
+    folder = run("alone", flags=("--sequential", "--until", "20us"))
+    shutil.rmtree(folder / "hosts")
+    page = report(folder)
     assert "partial results" in page.inner_text(".notice") and "accepted_load" in page.inner_text("main")
 
 

@@ -1,5 +1,6 @@
 //! The folder of a run or a sweep, and the names of the files that they leave in it. `claim` says whose it is.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -135,6 +136,11 @@ pub(crate) fn of_launcher(out: &Path) -> PathBuf {
 pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
     write_atomically(out, name, contents.as_ref())
         .while_(format_args!("writing {}", out.join(name).display()))
+}
+
+/// A temporary folder that no other user can look into.
+pub(crate) fn scratch() -> io::Result<tempfile::TempDir> {
+    tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir()
 }
 
 /// The text of a JSON file.

@@ -1,7 +1,10 @@
 //! `warpsim examples`: writes the example scenarios, so that a first run needs nothing but the program.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
+
+use warpsim_cluster::write_once;
 
 use crate::display;
 use crate::failure::{Failure, While};
@@ -38,7 +41,12 @@ pub(crate) fn command(Arguments { out }: &Arguments) -> Result<(), Failure> {
     fs::create_dir_all(out).while_(format_args!("making the folder {}", out.display()))?;
     let write = |name: &str, text: &str| {
         let file = out.join(name);
-        let written = if file.exists() { Ok(()) } else { fs::write(&file, text) };
+        // One that a full disk cut short would be kept from then on, so it appears whole or not at all.
+        let written = if file.exists() {
+            Ok(())
+        } else {
+            write_once(out, name, |file| file.write_all(text.as_bytes()))
+        };
         written.while_(format_args!("writing {}", file.display()))
     };
     write(SCHEMA.0, SCHEMA.1)?;

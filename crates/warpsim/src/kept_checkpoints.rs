@@ -1,4 +1,4 @@
-//! `--keep-checkpoints`: when they are taken, and how a sequential run stores them.
+//! When `--keep-checkpoints` takes them, and how a sequential run stores checkpoints.
 
 use std::iter::successors;
 use std::path::Path;

@@ -150,6 +150,7 @@ pub(crate) fn result(
     draft.map_or(Ok(()), |draft| Publication::reveal_tables(&draft, out)).while_(&doing)?;
     write(out, "summary.txt", &conclusion.summary.text)?;
     self::metrics(claim, metrics, launch)?;
+    Publication::withdraw_report(out);
     write(out, "result.json", result_json(conclusion))
 }
 
@@ -168,6 +169,7 @@ pub(crate) fn diagnostic(
     claim.confirm()?;
     withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
     self::metrics(claim, metrics, launch)?;
+    Publication::withdraw_report(out);
     write(out, "diagnostic.json", pretty(diagnostic))
 }
 

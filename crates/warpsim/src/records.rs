@@ -44,6 +44,14 @@ pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
     Ok(commits)
 }
 
+/// Whether hosts have recorded commits here, and every checkpoint file is gone. That can't be said of a run that may keep
+/// them on machines that a launcher reached, or in a shared store.
+pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failure> {
+    let are_elsewhere = directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out);
+    let stores = Stores::of_run(out, job, None)?;
+    Ok(!are_elsewhere && stores.last_commit().is_some() && stores.listing().is_empty())
+}
+
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
     let store = Store::folder(folder)?;
     for checkpoint in store.checkpoints().await? {

@@ -22,7 +22,7 @@ use crate::{claim, directory, display, tables};
 const ATTEMPTS: usize = 3;
 
 pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Failure> {
-    let scratch = tempfile::tempdir().while_("making a temporary folder, which TMPDIR chooses")?;
+    let scratch = directory::scratch().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
     directory::write(&folders[0], REPORT, study.page())?;

@@ -19,7 +19,7 @@ use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
     let signals = match arguments.hosts {
-        // A sequential run has no checkpoints, so it catches no signal.
+        // A sequential run is not resumed, so it catches no signal.
         _ if arguments.is_sequential() => StopSignals::default(),
         // These hosts outlive their launcher.
         Some(HostsFlag::File(_)) => StopSignals::for_part_of_run()?,
@@ -77,11 +77,13 @@ fn run_in_folder(
     let branch = |display: &Display| {
         parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
     };
-    if arguments.is_sequential() {
+    // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
+    let is_over = Publication::is_in(&out);
+    if arguments.is_sequential() && !(is_over && common.until.is_some()) {
         explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
         return sequential::run(arguments, &scenario, &claim, branch(&display), &mut display, launch);
     }
-    if Publication::is_in(&out) {
+    if is_over {
         display.found_finished();
         return display.verdict(&out);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Publication, Status};
+use warpsim_cluster::Status;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -19,6 +19,7 @@ use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
 use crate::publish::{self, RunMetrics};
+use crate::records::Stores;
 use crate::scenario::Scenario;
 use crate::what_if::Branch;
 use crate::{arguments, partial};
@@ -37,12 +38,15 @@ pub(crate) fn run(
     watch_handlers(scenario.simulation.clone(), arguments.common.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
-    let (out, until) = (arguments.common.out(), arguments.common.until.unwrap_or(Time::MAX));
+    let out = arguments.common.out();
+    // It starts afresh, but like any run it announces nothing below the folder's last commit.
+    let floor = Stores::of_run(&out, &scenario.job, None)?.last_commit().map_or(Time::ZERO, |last| last.time);
+    let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
-    let checkpoints = arguments
-        .common
-        .keep_checkpoints
+    let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
+    // A commit is announced only once it is saved.
+    let checkpoints = (arguments.common.keep_checkpoints || !cuts.is_empty() || until < Time::MAX)
         .then(|| CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation));
     let mut checkpoints = checkpoints.transpose()?;
     let (mut replay, start) = match branch {
@@ -64,7 +68,6 @@ pub(crate) fn run(
         None => (scenario.simulation.replay(arguments.check_handlers), Time::ZERO),
     };
     let inherited_events = replay.totals().events();
-    let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
     cuts.retain(|&cut| start < cut && cut < until);
     loop {
         let stop = cuts.first().copied().unwrap_or(until);
@@ -82,21 +85,18 @@ pub(crate) fn run(
             Ok(Pause::BudgetSpent(time)) => {
                 display.progress(Progress { time, committed, processed, rolled_back: 0 })
             }
-            Ok(Pause::Reached) if cuts.remove(&stop) => display.commit(stop, replay.totals()),
+            Ok(Pause::Reached) if cuts.remove(&stop) => {
+                if stop >= floor {
+                    display.commit(stop, replay.totals())
+                }
+            }
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 display.commit(until, totals);
                 claim.confirm()?;
-                // A finished run's folder keeps its own `run.json`, and needs no partial result.
-                if !Publication::is_in(&out) {
-                    partial::publish(
-                        &out,
-                        until,
-                        partial::unless_panicked(replay.conclude_partial(until)),
-                        display,
-                    );
-                    publish::metrics(claim, metrics(processed), launch)?;
-                }
+                let conclusion = partial::unless_panicked(replay.conclude_partial(until));
+                partial::publish(&out, until, conclusion, display);
+                publish::metrics(claim, metrics(processed), launch)?;
                 display.stopped_at(until, totals);
                 return Ok(());
             }

@@ -12,38 +12,53 @@ use warpsim_engine::sequential::Pause;
 use warpsim_engine::{Diagnostic, Totals, check};
 use warpsim_model::Time;
 use warpsim_rows::Sorter;
-use warpsim_runtime::{Conclusion, Progress, Replay};
+use warpsim_runtime::{Conclusion, Progress, Replay, Simulation};
 
-use crate::directory::TABLES;
+use crate::directory::{JOB, PARTIAL, SWEEP, TABLES};
 use crate::display::{self, Display};
 use crate::failure::{Failure, While};
 use crate::forecast::Forecast;
 use crate::scenario::{self, ModelKind};
-use crate::{arguments, claim, directory, publish, records, sequential, tables};
+use crate::{arguments, claim, directory, partial, publish, records, sequential, tables};
 
 const STORING: &str = "writing the replay's tables to a temporary folder, which TMPDIR chooses";
 
 pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Result<(), Failure> {
     let out = arguments.folder.as_path();
+    let nothing_to_verify = || {
+        let help = "let the run reach a checkpoint or its end, or give the folder of a host that has one";
+        let folder = out.display();
+        Failure::Other(miette!(help = help, "nothing was verified: {folder} has no checkpoint and no result"))
+    };
+    if out.is_dir() && directory::first_taken(out, &[JOB, SWEEP])?.is_none() {
+        return Err(nothing_to_verify());
+    }
     let job = claim::require_job(out)?;
     claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
-    let commits = records::audit(out, &job)?;
+    let mut commits = records::audit(out, &job)?;
     let has_result = Publication::is_in(out);
-    if commits.is_empty() && !has_result {
-        let help = "let the run reach a checkpoint or its end, or give the folder of a host that has one";
+    let partial_until = time_of_partial(out)?;
+    if commits.is_empty() && !has_result && partial_until.is_none() {
+        return Err(nothing_to_verify());
+    }
+    if !has_result && records::has_lost_checkpoints(out, &job)? {
+        let help = "run it again to compute them afresh, or give the folder of a host that has them";
         let folder = out.display();
         return Err(Failure::Other(miette!(
             help = help,
-            "nothing was verified: {folder} has no checkpoint and no result"
+            "{folder} records commits, and has none of their files"
         )));
     }
 
     sequential::watch_handlers(simulation.clone(), arguments.handler_limit)?;
     let (mut replay, mut bar) =
         (simulation.replay(false), Display::new(false, Forecast::new(&*simulation, None)));
-    let scratch = tempfile::tempdir().while_(STORING)?;
+    let scratch = directory::scratch().while_(STORING)?;
     let mut rows = Sorter::new(simulation.tables(), scratch.path()).while_(STORING)?;
+    let count = commits.len();
+    commits
+        .extend(partial_until.filter(|until| !commits.contains_key(until)).map(|until| (until, Vec::new())));
     for (&time, copies) in &commits {
         let reached = advance(&mut *replay, time, &mut rows, &mut bar)?.is_none();
         let replayed = replay.totals();
@@ -54,8 +69,12 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
                 "the checkpoint at {time} has {wrong}; the replay has {replayed}"
             )));
         }
+        if partial_until == Some(time) {
+            compare_partial(out, time, reached.then_some(&*replay), &*simulation)?;
+            bar.note("partial.json matches the sequential run, byte for byte");
+        }
     }
-    bar.note(&match commits.len() {
+    bar.note(&match count {
         0 => "there are no checkpoints to compare, as is usual for a sequential or a short run".to_owned(),
         1 => "its one checkpoint matches the sequential run".to_owned(),
         count => format!("all {count} checkpoints match the sequential run"),
@@ -94,6 +113,33 @@ fn advance(
             Err(check::Failure::Impossible(bug) | check::Failure::Handler(bug)) => return Ok(Some(bug)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
         }
+    }
+}
+
+/// The time at which `partial.json` says that it ends, if there is one.
+fn time_of_partial(out: &Path) -> Result<Option<Time>, Failure> {
+    let file = out.join(PARTIAL);
+    match directory::read_json::<serde_json::Value>(&file).map(|partial| partial["until_ps"].as_u64()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Ok(None) => Err(Failure::Other(miette!("{} has no until_ps", file.display()))),
+        until => Ok(until.while_(format_args!("reading {}", file.display()))?.map(Time)),
+    }
+}
+
+/// There is a `replay` unless the run ends before `until`.
+fn compare_partial(
+    out: &Path,
+    until: Time,
+    replay: Option<&dyn Replay>,
+    simulation: &dyn Simulation,
+) -> Result<(), Failure> {
+    const DOING: &str = "summing up the replay";
+    let file = out.join(PARTIAL);
+    let Some(replay) = replay else { return refuse_extra(&file) };
+    let (ledger, _) = simulation.partial_ledger(&replay.cut(until).shards, until).while_(DOING)?;
+    match simulation.conclude_partial(&[&ledger], until).while_(DOING)? {
+        Ok(conclusion) => compare(&file, partial::json(&conclusion, until).as_bytes()),
+        Err(_) => refuse_extra(&file),
     }
 }
 

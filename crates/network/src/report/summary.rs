@@ -31,6 +31,8 @@ struct Findings<'a> {
     totals: &'a Totals,
     ending: Ending,
     window: Window,
+    /// Its edges as the result shows them. A run that stops before the window has an empty one, where it stopped.
+    edges: [Time; 2],
     packets: Sample,
     messages: Messages,
     accepted_load: f64,
@@ -66,6 +68,8 @@ impl<'a> Findings<'a> {
                 .min(1.0),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
             patterns: patterns.collect(),
+            edges: [window.from(), window.to().unwrap_or(totals.last_delivery)]
+                .map(|edge| edge.min(stopped_at.unwrap_or(Time::MAX))),
             cycle,
             totals,
             ending,
@@ -102,8 +106,18 @@ impl<'a> Findings<'a> {
     }
 
     fn json(&self, network: &Network) -> Value {
-        let Self { totals, ending, window, packets, messages, accepted_load, mean_hops, cycle, patterns } =
-            self;
+        let Self {
+            totals,
+            ending,
+            window,
+            edges,
+            packets,
+            messages,
+            accepted_load,
+            mean_hops,
+            cycle,
+            patterns,
+        } = self;
         let entry = |((id, entry), pattern): ((&EntryId, &Messages), &Option<Conclusion>)| {
             let mut json = json!({
                 "messages": self.counts(entry),
@@ -148,7 +162,7 @@ impl<'a> Findings<'a> {
             "deadlock_cycle": cycle,
             "credits_owed_bytes": totals.credits_owed,
             "mean_hops": mean_hops,
-            "measuring_window_ps": { "from": window.from().0, "to": window.to().unwrap_or(totals.last_delivery).0 },
+            "measuring_window_ps": { "from": edges[0].0, "to": edges[1].0 },
             "accepted_load": accepted_load,
             "packet_latency_ps": distribution(&totals.packet_latency),
             "message_latency_ps": distribution(&messages.latency),
@@ -196,7 +210,7 @@ impl<'a> Findings<'a> {
         }
         if network.recording.seeks_steady_state {
             lines.push(match window.to() {
-                Some(to) => format!("measured         from {} to {to}", window.from()),
+                Some(_) => format!("measured         from {} to {}", self.edges[0], self.edges[1]),
                 None => {
                     "measured         the whole run, since it has no stream with a steady load".to_owned()
                 }

@@ -127,7 +127,9 @@ impl Plan {
             }
         };
         let earlier: Value = serde_json::from_slice(&earlier).unwrap_or_default();
-        let what = match (&earlier["scenario"], earlier["command"].as_str().unwrap_or(SWEEP_COMMAND)) {
+        // Early versions of the program did not name the command.
+        let unnamed = if out.join("saturation.json").exists() { SATURATE } else { SWEEP_COMMAND };
+        let what = match (&earlier["scenario"], earlier["command"].as_str().unwrap_or(unnamed)) {
             (name, _) if !(name.is_string() && earlier["runs"].is_array()) => {
                 format!("a {SWEEP} that is damaged, or is not a sweep's")
             }

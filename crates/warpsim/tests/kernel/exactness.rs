@@ -81,6 +81,7 @@ fn a_sequential_prefix_leaves_a_finished_runs_account_alone() {
     let whole = phold.run("--workers 3");
     let account = whole.json("run.json");
     let prefix = phold.run_after(whole, "--sequential --until 1us");
-    assert_eq!(prefix.lines.last().unwrap()["type"], "commit");
+    assert_eq!(Vec::from_iter(prefix.lines.iter().map(|line| &line["type"])), ["done"]);
+    assert_eq!(prefix.file("partial.json"), None);
     assert_eq!(prefix.json("run.json"), account);
 }

@@ -1,0 +1,9 @@
+//! Whose a folder is, and what may be read, kept and written in it.
+
+mod desk;
+mod other_runs;
+mod other_users;
+mod sequential;
+mod stale_files;
+mod users_files;
+mod verify;

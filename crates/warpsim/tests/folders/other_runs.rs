@@ -1,0 +1,123 @@
+//! A result belongs to the scenario and the build that were asked.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::desk::{Desk, wait_until};
+
+#[test]
+fn tables_whose_job_is_gone_are_not_published_with_another_scenarios_result() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --out out --until 10us");
+    desk.shell("rm out/*.json");
+    desk.run("--sequential --out out --set seed=2");
+    desk.shell("rm out/*.json out/summary.txt");
+    let before = desk.files("out");
+    desk.call("run design.toml --workers 1 --out out").ends_with(2, "tables");
+    assert!(desk.files("out") == before);
+}
+
+#[test]
+fn a_run_whose_job_is_lost_or_damaged_goes_on_from_its_checkpoints() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --out out --until 10us");
+    desk.shell("rm out/job.json");
+    assert_eq!(desk.run("--workers 1 --out out --until 20us").times("resumed"), [10]);
+    desk.write("out/job.json", "{");
+    assert_eq!(desk.run("--workers 1 --out out").times("resumed"), [20]);
+}
+
+#[test]
+fn a_host_whose_folder_has_become_another_runs_publishes_nothing_in_it() {
+    let desk = Desk::new();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("leash", "10us");
+    let flags = "--hosts hosts.txt --launch env --workers 1 --leash leash --checkpoint-every 1h";
+    let launcher = desk.start(&format!("run design.toml --json --out out {flags}"));
+    let host = launcher.await_line("started")["hosts"][0]["pid"].as_i64().unwrap() as i32;
+    drop(launcher);
+
+    let signal = |signal| kill_process(Pid::from_raw(host).unwrap(), signal).unwrap();
+    desk.run("--workers 1 --out other --set seed=2 --until 10us");
+    signal(Signal::STOP);
+    desk.shell("mv out removed; mv other out; rm leash");
+    signal(Signal::CONT);
+    wait_until("the host has ended", || fs::read_link(format!("/proc/{host}/exe")).err());
+
+    desk.run("--workers 1 --out out --set seed=2");
+    desk.run("--sequential --out right --set seed=2");
+    assert_eq!(desk.read("out/result.json"), desk.read("right/result.json"));
+    assert!(desk.files("out/tables") == desk.files("right/tables"));
+}
+
+#[test]
+fn of_launches_that_claim_a_folder_together_only_one_has_it() {
+    let desk = Desk::new();
+    // Hosts share their folder, so no lock keeps these apart. Each goes on until it finds that it has no secret.
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("hosts.txt.secret", "weak");
+    for attempt in 0..10 {
+        let flags = format!("--hosts hosts.txt --index 0 --out out{attempt}");
+        let hosts =
+            [1, 2, 3, 4].map(|seed| desk.start(&format!("host design.toml {flags} --set seed={seed}")));
+        let errors = hosts.map(|host| host.finish().stderr);
+        let refused = errors.iter().filter(|error| error.contains("another scenario")).count();
+        assert_eq!(refused, 3, "{errors:?}");
+    }
+}
+
+#[test]
+fn another_build_neither_reuses_nor_replays_a_run_and_can_report_on_it() {
+    let desk = Desk::new();
+    let rebuilt = desk.another_build();
+    let call = |arguments: &str| desk.spawn(Command::new(&rebuilt), arguments).finish();
+    desk.run("--workers 1 --out finished --keep-checkpoints");
+    desk.run("--workers 1 --out stopped --until 10us");
+    for out in ["finished", "stopped"] {
+        let before = desk.files(out);
+        for command in ["run design.toml --out", "run design.toml --sequential --out", "verify", "explain"] {
+            call(&format!("{command} {out}")).ends_with(2, "another build");
+        }
+        assert!(desk.files(out) == before);
+        call(&format!("report {out}")).ends_with(0, "");
+    }
+
+    desk.shell("mkdir moved; cp -r stopped/hosts moved");
+    for flags in ["--from finished --out what-if", "--out moved"] {
+        let run = call(&format!("run design.toml --json --workers 1 {flags}")).ends_with(0, "");
+        assert!(run.times("resumed").iter().all(|&time| time == 0), "{flags}: {}", run.stdout);
+    }
+}
+
+#[test]
+fn another_build_computes_a_sweep_afresh_and_keeps_the_old_runs() {
+    let desk = Desk::new();
+    let sweep = "sweep design.toml --seeds 1 --workers 1 --out out";
+    let folder = || format!("out/{}", desk.json("out/sweep.json")["runs"][0]["folder"].as_str().unwrap());
+    desk.call(sweep).ends_with(0, "");
+    let (old, files) = (folder(), desk.files(&folder()));
+    desk.spawn(Command::new(desk.another_build()), sweep).finish().ends_with(0, "");
+    assert!(folder() != old && desk.files(&old) == files);
+}
+
+#[test]
+fn a_sweep_does_not_take_another_scenarios_result_for_one_of_its_runs() {
+    let desk = Desk::new();
+    let sweep = "sweep design.toml --seeds 1 --workers 1 --out out";
+    desk.call(sweep).ends_with(0, "");
+    desk.run("--sequential --out other --set seed=9");
+    desk.shell("cp other/*.json out/runs/*/");
+    desk.call(sweep).ends_with(2, "another scenario");
+}
+
+#[test]
+fn a_launcher_refuses_hosts_of_another_build() {
+    let desk = Desk::new();
+    desk.another_build();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.shell("printf '#!/bin/sh\\nshift; exec ./rebuilt \"$@\"' > stale; chmod +x stale");
+    let run = desk.call("run design.toml --hosts hosts.txt --launch ./stale --workers 1 --out out");
+    run.ends_with(2, "another build");
+}

@@ -1,0 +1,189 @@
+//! Another user of the machine can't take the secret, touch a user's files or stop a run.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixListener;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::thread;
+
+use rustix::process::{Uid, geteuid};
+
+use crate::desk::{Desk, wait_until};
+
+const STRANGER: u32 = 65534;
+const PRIVATE: &str = "b6f1c07a9d3e45e2a8c4917f0b5d62e3";
+
+/// If not, it says so where the harness does not hide it.
+fn has_root() -> bool {
+    if !geteuid().is_root() {
+        _ = writeln!(std::io::stderr(), "SKIPPED, for it needs root: {}", thread::current().name().unwrap());
+    }
+    geteuid().is_root()
+}
+
+fn as_stranger<T: Send>(act: impl FnOnce() -> T + Send) -> T {
+    let act = || {
+        rustix::thread::set_thread_uid(Uid::from_raw(STRANGER)).unwrap();
+        act()
+    };
+    thread::scope(|scope| scope.spawn(act).join().unwrap())
+}
+
+/// It has a folder in which anyone may make their own, and a file that only its user can read.
+fn shared_desk() -> Desk {
+    let desk = Desk::new();
+    desk.write("home/private", PRIVATE);
+    desk.shell("chmod 700 home; chmod 600 home/private; mkdir -m 1777 scratch");
+    desk
+}
+
+#[test]
+fn a_host_sends_its_secret_to_no_other_users_socket() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    let flags = "--hosts hosts.txt --launch env --workers 1 --out out";
+    desk.run(&format!("{flags} --until 10us"));
+    desk.shell("rm -f out/hosts/0/control/socket; chmod a+rx out out/hosts out/hosts/0; chmod 777 out/hosts/0/control");
+    let listener = as_stranger(|| UnixListener::bind(desk.path("out/hosts/0/control/socket")).unwrap());
+    listener.set_nonblocking(true).unwrap();
+    let mut run = desk.start(&format!("run design.toml {flags}"));
+    wait_until("the run has ended", || {
+        let has_ended = run.child.try_wait().unwrap();
+        while let Ok((mut caller, _)) = listener.accept() {
+            assert_eq!(caller.read(&mut [0]).unwrap(), 0, "it was sent the secret");
+        }
+        has_ended
+    });
+}
+
+#[test]
+fn a_secret_that_another_user_planted_is_refused() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.write("scratch/hosts.txt", "127.0.0.1\n");
+    let (secret, host) =
+        (desk.path("scratch/hosts.txt.secret"), "host design.toml --hosts scratch/hosts.txt --index 0");
+    as_stranger(|| fs::write(&secret, PRIVATE).unwrap());
+    desk.set_mode("scratch/hosts.txt.secret", 0o600);
+    desk.call(host).ends_with(2, "belongs to another user");
+    as_stranger(|| {
+        fs::remove_file(&secret).and_then(|()| symlink(desk.path("home/private"), &secret)).unwrap()
+    });
+    desk.call(host).ends_with(2, "it is a link");
+}
+
+#[test]
+fn a_folder_that_another_user_made_or_points_to_is_refused() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.shell("mkdir -m 777 open");
+    as_stranger(|| {
+        fs::create_dir(desk.path("scratch/theirs")).unwrap();
+        symlink(desk.path("home"), desk.path("scratch/link")).unwrap();
+        ["hosts", "runs"].iter().for_each(|name| fs::create_dir(desk.path("open").join(name)).unwrap());
+    });
+    for command in ["run design.toml", "sweep design.toml --seeds 1", "saturate design.toml --messages 16"] {
+        for out in ["scratch/theirs", "scratch/link", "scratch/link/new", "open"] {
+            desk.call(&format!("{command} --out {out}")).ends_with(2, "another user");
+        }
+    }
+    assert_eq!(fs::read_dir(desk.path("home")).unwrap().count(), 1);
+}
+
+#[test]
+fn no_link_among_a_runs_files_is_written_through() {
+    let (run, sweep) = ("run design.toml --workers 1", "sweep design.toml --seeds 1 --workers 1");
+    let of_run = ["hosts/0/machine", "hosts/0/log", "hosts/0/probe", ".lock"];
+    let of_sweep = [".table", "runs/*/.claim", "runs/*/log.txt"];
+    for (command, names) in [(run, &of_run[..]), (sweep, &of_sweep)] {
+        for name in names {
+            let desk = shared_desk();
+            desk.call(&format!("{command} --out out")).ends_with(0, "");
+            desk.shell(&format!(
+                "rm -f out/result.json out/runs/*/result.json; ln -sf $PWD/home/private out/{name}"
+            ));
+            desk.call(&format!("{command} --out out"));
+            assert_eq!(desk.read("home/private"), PRIVATE, "{name}");
+        }
+    }
+    for name in ["hosts", "hosts/0", "hosts/0/*/checkpoints", "tables"] {
+        let desk = shared_desk();
+        desk.run("--workers 1 --out out --until 10us");
+        desk.shell(&format!("name=$(echo out/{name}); rm -rf $name; ln -s $PWD/home $name"));
+        desk.call(&format!("{run} --out out")).ends_with(2, "is a link");
+        assert_eq!(fs::read_dir(desk.path("home")).unwrap().count(), 1, "{name}");
+    }
+}
+
+#[test]
+fn a_colleagues_results_can_be_read_and_lead_to_none_of_the_readers_files() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let program = desk.another_build();
+    let call_as = |user, arguments: &str| {
+        let mut command = Command::new(&program);
+        command.uid(user).gid(user);
+        desk.spawn(command, arguments).finish()
+    };
+    // A link of a user's own leads them to their folder, and leads their readers to it too.
+    as_stranger(|| {
+        fs::create_dir(desk.path("scratch/theirs")).unwrap();
+        symlink("theirs", desk.path("scratch/latest")).unwrap();
+    });
+    call_as(STRANGER, "run design.toml --workers 1 --keep-checkpoints --out scratch/latest").ends_with(0, "");
+    desk.shell("find scratch/theirs ! -name .lock -exec chmod a+rX {} +");
+    for command in ["verify", "explain", "run design.toml --workers 1 --out scratch/what-if --from"] {
+        call_as(STRANGER - 1, &format!("{command} scratch/latest")).ends_with(0, "");
+    }
+
+    as_stranger(|| {
+        fs::remove_file(desk.path("scratch/theirs/summary.txt")).unwrap();
+        for name in ["summary.txt", "failure.txt"] {
+            symlink(desk.path("home/private"), desk.path("scratch/theirs").join(name)).unwrap();
+        }
+    });
+    desk.call("report scratch/latest").ends_with(0, "");
+    assert!(!desk.read("scratch/theirs/report.html").contains(PRIVATE));
+
+    desk.run("--sequential --out home/run");
+    as_stranger(|| symlink(desk.path("home/run"), desk.path("scratch/theirs/link")).unwrap());
+    for (folder, words) in [("../../home/run", "outside"), ("link", "link")] {
+        let sweep =
+            format!(r#"{{ "scenario": "design", "runs": [{{ "folder": "{folder}", "values": {{}} }}] }}"#);
+        as_stranger(|| fs::write(desk.path("scratch/theirs/sweep.json"), sweep).unwrap());
+        desk.call("report scratch/theirs").ends_with(2, words);
+    }
+}
+
+#[test]
+fn another_user_can_lock_nothing_that_a_run_or_a_sweep_needs() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let sweep = "sweep design.toml --seeds 1 --workers 1 --out sweep";
+    desk.run("--workers 1 --out run --until 10us");
+    desk.call(sweep).ends_with(0, "");
+    desk.shell("rm sweep/runs/*/result.json");
+    let files = ["run", "sweep"]
+        .map(|out| Vec::from_iter(desk.files(out).into_keys().map(|file| desk.path(out).join(file))));
+    let paths =
+        files.iter().flatten().flat_map(|file| file.ancestors().take_while(|&step| step != desk.path("")));
+    let _locks = as_stranger(|| {
+        Vec::from_iter(paths.filter_map(|path| File::open(path).ok()).filter(|file| file.try_lock().is_ok()))
+    });
+    desk.run("--workers 1 --out run");
+    desk.call(sweep).ends_with(0, "");
+    assert!(desk.read("sweep/results.csv").contains(",done,"));
+}

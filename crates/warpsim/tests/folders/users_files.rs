@@ -1,0 +1,54 @@
+//! No command writes over a file that it did not make, or removes one.
+
+use crate::desk::Desk;
+
+const WORK: &str = "a week's work";
+const SWEEP: &str = "sweep design.toml --seeds 1 --workers 1";
+const SATURATE: &str = "saturate design.toml --messages 16 --workers 2";
+
+#[test]
+fn a_folder_in_which_a_users_file_has_an_outputs_name_is_refused_untouched() {
+    let of_run =
+        ["summary.txt", "run.json", "partial.json", "job.json", "tables/notes.txt", "hosts/0/machine"];
+    let of_sweep = ["results.csv", "summary.csv", "sweep.json", "job.json", "saturation.json"];
+    for (command, names) in [("run design.toml", &of_run[..]), (SWEEP, &of_sweep), (SATURATE, &of_sweep)] {
+        for name in names {
+            let desk = Desk::new();
+            desk.write(&format!("out/{name}"), WORK);
+            let before = desk.files("out");
+            let refusal = desk.call(&format!("{command} --out out")).ends_with(2, "");
+            assert!(desk.files("out") == before && !refusal.stderr.contains("remove"), "{command}: {name}");
+        }
+    }
+}
+
+#[test]
+fn only_a_runs_own_drafts_are_removed() {
+    let desk = Desk::new();
+    let kept = ["out/.paper.draft/one.tex", "out/.tables.old.draft", "out/.paper.0123456789abcdef.draft"];
+    kept.iter().for_each(|name| desk.write(name, WORK));
+    desk.write("out/.tables.0123456789abcdef.draft/links.parquet", "");
+    desk.run("--workers 1 --out out");
+    assert!(kept.iter().all(|name| desk.path(name).exists()));
+    assert!(!desk.path("out/.tables.0123456789abcdef.draft").exists());
+}
+
+#[test]
+fn a_search_and_a_sweep_keep_out_of_each_others_folders() {
+    let desk = Desk::new();
+    desk.write("search/failure.txt", WORK);
+    for (first, second, out) in [(SWEEP, SATURATE, "sweep"), (SATURATE, SWEEP, "search")] {
+        desk.call(&format!("{first} --out {out}")).ends_with(0, "");
+        let before = desk.files(out);
+        desk.call(&format!("{second} --out {out}")).ends_with(2, "holds the results of");
+        assert!(desk.files(out) == before);
+    }
+
+    // A load whose probe was interrupted is begun again, in a folder that is emptied of all but the user's files.
+    let folder = desk.json("search/saturation.json")["curve"][0]["folder"].take();
+    let folder = format!("search/{}", folder.as_str().unwrap());
+    desk.write(&format!("{folder}/notes.txt"), WORK);
+    desk.shell(&format!("rm {folder}/probe.json"));
+    desk.call(&format!("{SATURATE} --out search")).ends_with(0, "");
+    assert_eq!([desk.read("search/failure.txt"), desk.read(&format!("{folder}/notes.txt"))], [WORK; 2]);
+}

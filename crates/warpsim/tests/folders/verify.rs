@@ -1,0 +1,49 @@
+//! `warpsim verify` on a run that is not over.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use crate::desk::{Desk, WARPSIM, wait_until};
+
+#[test]
+fn a_partial_result_is_compared_with_the_replay() {
+    for flags in ["--sequential", "--workers 2"] {
+        let desk = Desk::new();
+        desk.run(&format!("{flags} --out out --until 20us"));
+        desk.call("verify out").ends_with(0, "");
+        desk.write("out/partial.json", &desk.read("out/partial.json").replace("\"sent\": ", "\"sent\": 1"));
+        desk.call("verify out").ends_with(1, "partial.json differs");
+    }
+}
+
+#[test]
+fn commits_whose_files_are_all_gone_are_objected_to_unless_a_store_has_them() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --out out --until 20us");
+    desk.shell("rm out/hosts/*/*/checkpoints/*");
+    desk.call("verify out").ends_with(1, "none of their files");
+    desk.run("--workers 1 --out stored --until 20us --store store");
+    desk.call("verify stored").ends_with(0, "");
+}
+
+#[test]
+fn an_empty_folder_has_nothing_to_verify() {
+    let desk = Desk::new();
+    desk.shell("mkdir empty");
+    desk.call("verify empty").ends_with(1, "nothing was verified");
+    desk.call("verify misspelt").ends_with(2, "holds no run");
+}
+
+#[test]
+fn the_replays_tables_are_hidden_from_other_users() {
+    let desk = Desk::new();
+    desk.run("--workers 1 --out out --until 20us --set traffic.0.messages=1000000000");
+    // The replay is sent far ahead, so that it is caught at work.
+    desk.shell("mkdir tmp; echo {} > out/result.json");
+    let mut command = Command::new(WARPSIM);
+    command.env("TMPDIR", desk.path("tmp"));
+    let _verify = desk.spawn(command, "verify out");
+    let scratch = wait_until("it makes its folder", || fs::read_dir(desk.path("tmp")).unwrap().next());
+    assert_eq!(scratch.unwrap().metadata().unwrap().permissions().mode() & 0o077, 0);
+}

@@ -1,0 +1,15 @@
+# L13: a user's own files were overwritten and removed
+
+**How it showed.** `run design.toml` took over a folder called `design`, wrote over its `summary.txt` and removed `.paper.draft`.
+`sweep` and `saturate` did likewise with `--out .`, and `saturate` wrote over a sweep's table.
+
+**Cause.** Only a verdict or tables made a folder look used, and any hidden name that ended in `.draft` was taken for a draft.
+
+**Fix.** A folder that has not been claimed is refused if it has any name that the command would write. Drafts are matched
+exactly. `sweep.json` says which command made it. An interrupted probe or a used beginning loses only the files that warpsim
+names, and removing a folder is advised only if a readable `job.json` or `sweep.json` shows it to be warpsim's.
+
+**Test.** `folders/users_files.rs`.
+
+**Cost.** `sweep.json` gains `command`, and a sweep and a search can't share a folder. A file that is later put in a claimed
+folder under an output's name is still written over.

@@ -1,0 +1,15 @@
+# Q3: `verify` passed what it had not looked at
+
+**How it showed.** It passed a tampered `partial.json`, and a stopped run whose checkpoint files were all gone. It ended with
+status 2 on an empty folder, and others could read its replay's tables.
+
+**Cause.** It compared only records and the verdict, and its temporary folder had the usual mode.
+
+**Fix.** It compares `partial.json` with the replay at its `until_ps`. It objects if hosts recorded commits of an unfinished run
+and no checkpoint file is there, unless a store or a launcher's machines may have them. An empty folder gives status 1. Its
+temporary folder, and `report`'s, are private.
+
+**Test.** `folders/verify.rs`.
+
+**Cost.** A host that uses `--store` leaves an empty file, `uses-store`. A checkpoint of which only some files are gone still
+passes, since one host's folder rightly holds only a part.

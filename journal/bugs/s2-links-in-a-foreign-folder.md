@@ -1,0 +1,16 @@
+# S2: links in a folder were followed
+
+**How it showed.** Resuming a colleague's run emptied the file that `hosts/0/machine` pointed at, and `report` copied the reader's
+secret into a page that all could read.
+
+**Cause.** Files were opened by their paths.
+
+**Fix.** `store/src/own.rs` opens a path a step at a time, never follows a link at its end, follows another user's link only to
+that user's files, and checks what it has opened. Folders that the object store and etcd use by path are checked when a host
+starts, and are made sticky if others may write in them. A `sweep.json` may list no run outside its folder.
+
+**Test.** `folders/other_users.rs`: `no_link_among_a_runs_files_is_written_through`,
+`a_colleagues_results_can_be_read_and_lead_to_none_of_the_readers_files`.
+
+**Cost.** `hosts` can't be a link to another disk. The owner of a folder above the run's can still move it, and what a user's
+`umask` lets others write, they can change. `--store` is not covered.

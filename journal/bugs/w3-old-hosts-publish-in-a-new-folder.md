@@ -1,0 +1,18 @@
+# W3: another scenario's tables were published with status 0
+
+**How it showed.** A user removed a folder whose hosts had outlived their launcher, and started another scenario in it. The old
+hosts published there. With no process alive, a run also adopted tables whose `job.json` was gone, if its own checkpoints were
+beside them.
+
+**Cause.** A folder was checked once, at the start, and used by its path from then on. A host's `completion` did not say whose it
+was.
+
+**Fix.** `claim.rs` holds the one rule. A `Claim` is confirmed before anything is published, fetched, sent or taken for the run's
+result, and a host that sees `job.json` become another's stops. Checkpoints and `completion` are in a folder named for the
+scenario and the build. A verdict or tables without a readable `job.json` are never adopted.
+
+**Test.** `folders/other_runs.rs`: `a_host_whose_folder_has_become_another_runs_publishes_nothing_in_it`,
+`tables_whose_job_is_gone_are_not_published_with_another_scenarios_result`.
+
+**Cost.** A finished run whose `job.json` is lost is refused. A folder that is replaced and claimed in the instant between a
+confirmation and the next rename is not noticed.
