@@ -76,12 +76,11 @@ fn run(input: &[u8]) {
         Ok(Pause::Ended) => drop(replay.conclude().expect("the model failed at its end")),
         Ok(_) => {}
         Err(Failure::Hook(panic)) => panic!("{panic}"),
+        // That is status 1, and no verdict. A scenario can ask for so many packets, but must meet no other limit.
+        Err(Failure::Impossible(bug)) if bug.is_limit() && bug.reason.ends_with("packets from one endpoint") => {}
         Err(Failure::Impossible(bug) | Failure::Handler(bug)) => {
             let is_planted = ["duplicate-", "stale-hello"].iter().any(|kind| text.contains(kind));
-            // How much a server sends depends on random choices, so only a run can find this limit.
-            let is_limit = bug.reason.contains("used up its");
-            let is_lawful = is_limit || is_planted && !bug.reason.contains("panicked");
-            assert!(is_lawful, "a sound design halted: {bug:?}");
+            assert!(is_planted && !bug.reason.contains("panicked"), "a sound design halted: {bug:?}");
         }
     }
 }

@@ -13,7 +13,7 @@ use warpsim_engine::{Diagnostic, Owners, Totals};
 use warpsim_model::Time;
 use warpsim_recovery::{Failure, Input, Pids, Plan, Stored, timeouts};
 use warpsim_runtime::{
-    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult, explain_end_of_time,
+    FrameInbox, PoolConfig, PoolEvent, ProcessFailure, Storing, WorkerPool, WorkerResult, explain_limit,
 };
 use warpsim_store::{DataFile, FileId};
 use warpsim_transport::{FrameSender, LinkFailure, Mesh};
@@ -275,7 +275,7 @@ impl Work {
                         let pause = so_far.saturating_sub(std::mem::replace(&mut paused, so_far));
                         _ = log.send(Entry::Marker(Marker::Checkpoint(checkpoint, pause, workers.begin_storing())));
                     }
-                    PoolEvent::Halted(bug) if bug.is_out_of_time() => return Err(Failure::Fatal(explain_end_of_time(&bug))),
+                    PoolEvent::Halted(bug) if bug.is_limit() => return Err(Failure::Fatal(explain_limit(&bug))),
                     PoolEvent::Halted(bug) => diagnostic = Some(bug),
                     PoolEvent::Done(worker_result) => _ = log.send(Entry::Ending(Marker::Done(Box::new((worker_result, diagnostic.take()))))),
                     PoolEvent::HookPanicked(why) => return Err(Failure::Fatal(why)),

@@ -28,9 +28,9 @@ pub struct Diagnostic {
 }
 
 impl Diagnostic {
-    /// Whether the run met a limit of the simulator, the end of virtual time, and not a bug of the design.
-    pub fn is_out_of_time(&self) -> bool {
-        self.reason == Time::OVERFLOW
+    /// Whether the run met a limit of the simulator, such as the end of virtual time, and not a bug of the design.
+    pub fn is_limit(&self) -> bool {
+        Impossible::is_limit(&self.reason)
     }
 
     pub(crate) fn is_outside_events(&self) -> bool {

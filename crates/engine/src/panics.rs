@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
-use warpsim_model::{Impossible, Time, impossible, kernel};
+use warpsim_model::{Impossible, impossible, kernel};
 
 thread_local! {
     static IN_MODEL: Cell<bool> = const { Cell::new(false) };
@@ -68,7 +68,7 @@ fn catch_quietly<T>(call: impl FnOnce() -> T) -> std::thread::Result<T> {
 fn reason_for_panic(name: &str) -> Impossible {
     let name = if kernel::has_tally_panicked() { "`tally`" } else { name };
     match LAST_PANIC.take() {
-        Some((_, message)) if message == Time::OVERFLOW => impossible!("{message}"),
+        Some((_, message)) if Impossible::is_limit(&message) => impossible!("{message}"),
         Some((place, message)) => impossible!("{name} panicked{place}: {message}"),
         None => impossible!("{name} panicked"),
     }

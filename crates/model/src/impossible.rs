@@ -2,6 +2,11 @@
 
 use std::fmt;
 
+use crate::{Bandwidth, Bytes, Time};
+
+/// How the reason begins if it is a [limit](Impossible::limit).
+const LIMIT: &str = "the run needs more than the simulator's ";
+
 /// A handler's verdict that this event can never reach this state in a correct design.
 ///
 /// The LP is suspended at the event. If the engine was running ahead on a wrong guess, it rolls the
@@ -15,6 +20,24 @@ impl Impossible {
     #[cold]
     pub fn new(reason: fmt::Arguments) -> Self {
         Self(reason.to_string().into())
+    }
+
+    /// No verdict on the design: the run needs more of something than the simulator has, which is `most`, such as
+    /// "65535 queues in a switch". It halts in the same way, but with status 1 and no diagnostic.
+    #[cold]
+    pub fn limit(most: fmt::Arguments) -> Self {
+        Self::new(format_args!("{LIMIT}{most}"))
+    }
+
+    /// Whether this reason, or this message of a panic, is that of a limit. Overflows of the units are limits too.
+    pub fn is_limit(reason: &str) -> bool {
+        reason.starts_with(LIMIT) || [Time::OVERFLOW, Bytes::OVERFLOW, Bandwidth::OVERFLOW].contains(&reason)
+    }
+
+    /// Leaves the handler from a place that can't return an error.
+    #[cold]
+    pub(crate) fn raise(self) -> ! {
+        panic!("{self}")
     }
 }
 

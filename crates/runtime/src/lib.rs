@@ -42,7 +42,7 @@ pub use memory::{
 pub use pause_point::PausePoint;
 pub use pool::{FrameInbox, PoolConfig, Storing, WorkerPool};
 pub use pool_event::{PoolEvent, Progress, RowBatch, WorkerResult};
-pub use process_failure::{ProcessFailure, explain_end_of_time};
+pub use process_failure::{ProcessFailure, explain_limit};
 pub use procfs::stolen_percent;
 pub use sequential_watchdog::watch_this_thread;
 pub use simulation::{Conclusion, Replay, Simulation, Verdict};

@@ -79,8 +79,8 @@ impl ProcessFailure {
     }
 }
 
-/// What the user is told of a diagnostic that [is out of time](Diagnostic::is_out_of_time).
-pub fn explain_end_of_time(Diagnostic { lp, time_ps, reason, .. }: &Diagnostic) -> String {
+/// What the user is told of a diagnostic that [is a limit](Diagnostic::is_limit).
+pub fn explain_limit(Diagnostic { lp, time_ps, reason, .. }: &Diagnostic) -> String {
     format!(
         "{reason} ({lp}, at {}). That is a limit of the simulator and no fault of the design, and nothing was \
          published. Shorten the workload or its longest delays, or look at the run up to here with --until",

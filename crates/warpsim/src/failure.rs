@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use warpsim_cluster::Error;
 use warpsim_engine::Diagnostic;
-use warpsim_runtime::explain_end_of_time;
+use warpsim_runtime::explain_limit;
 
 /// How much of an LP's state the terminal shows. The file has all of it.
 const STATE_SHOWN: usize = 1500;
@@ -26,8 +26,8 @@ pub(crate) enum Failure {
 impl Failure {
     /// The failure of a run that has halted with this diagnostic.
     pub fn halted(diagnostic: Diagnostic) -> Self {
-        if diagnostic.is_out_of_time() {
-            return Self::Other(miette::miette!("{}", explain_end_of_time(&diagnostic)));
+        if diagnostic.is_limit() {
+            return Self::Other(miette::miette!("{}", explain_limit(&diagnostic)));
         }
         Self::Impossible(Box::new(diagnostic))
     }

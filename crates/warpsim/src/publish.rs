@@ -154,7 +154,7 @@ pub(crate) fn diagnostic(
     metrics: RunMetrics,
     launch: Instant,
 ) -> Result<(), Failure> {
-    if diagnostic.is_out_of_time() {
+    if diagnostic.is_limit() {
         return Err(Failure::halted(diagnostic.clone()));
     }
     withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;

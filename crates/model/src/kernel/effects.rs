@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Neighbours, Quantum};
-use crate::{Envelope, Key, LpId, Model, Portable, Random, Time};
+use crate::{Envelope, Impossible, Key, LpId, Model, Portable, Random, Time};
 
 /// What a handler did besides changing its state.
 pub struct Effects<M: Model> {
@@ -61,7 +61,9 @@ impl Counters {
 
     /// The key of the next event that it plans.
     pub(crate) fn issue_planned_key(&mut self, cause: Key, delay: Time, sender: LpId) -> Key {
-        assert!(self.planned < 1 << 24, "an LP may plan 16 million events at most: schedule the rest");
+        if self.planned >= 1 << 24 {
+            Impossible::limit(format_args!("{} planned events at one LP", 1 << 24)).raise();
+        }
         self.planned += 1;
         cause.planned_successor(delay, sender, self.planned - 1)
     }

@@ -1,7 +1,7 @@
 //! A new message, as a traffic pattern hands it over.
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bytes, Impossible, Portable, Random, Time, impossible};
+use warpsim_model::{Bytes, Impossible, Portable, Random, Time};
 
 use super::outgoing::Outgoing;
 use super::transport::Transport;
@@ -26,7 +26,7 @@ impl Submission {
     pub fn numbered(self, next_sequence: &mut u32, transport: &Transport) -> Result<Outgoing, Impossible> {
         let (Self { destination, size, created, entry, tag, random }, first) = (self, *next_sequence);
         *next_sequence = u32::try_from(u64::from(first) + transport.packets(size))
-            .map_err(|_| impossible!("it has used up its {} sequence numbers", u32::MAX))?;
+            .map_err(|_| Impossible::limit(format_args!("{} packets from one endpoint", u32::MAX)))?;
         Ok(Outgoing {
             manifest: Manifest { first, size, created, entry, tag },
             destination,
