@@ -95,6 +95,17 @@ impl<M: Model> Context<'_, M> {
         self.send_over(self.link_to(to), delay, || event);
     }
 
+    /// The same `delay`, or a picosecond in place of none once 4,000 events in a row have taken no time. A run ends
+    /// with status 1 if more than 4,095 do, so use it where such a chain can be that long, and is sure to end.
+    #[inline(always)]
+    pub fn within_step_limit(&self, delay: Time) -> Time {
+        if delay == Time::ZERO && self.key.is_nearly_too_deep() {
+            std::hint::cold_path();
+            return Time(1);
+        }
+        delay
+    }
+
     /// Works out once what [`Self::send`] does each time, for an LP that is sent many events.
     #[inline(always)]
     pub fn link_to(&self, to: LpId) -> Link {

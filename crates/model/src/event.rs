@@ -7,7 +7,7 @@ use std::hash::Hash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Credit, Packed, Portable, Time};
+use crate::{Credit, Impossible, Packed, Portable, Time};
 
 /// A logical process's number. A model's LPs are numbered from 0, in the order of its layout.
 #[derive(
@@ -81,6 +81,7 @@ const SEND_BITS: u32 = COUNT_BITS - 1;
 const SENDER_BITS: u32 = 24;
 const DEPTH_SHIFT: u32 = COUNT_BITS + SENDER_BITS;
 const MAX_DEPTH: u64 = u64::MAX >> DEPTH_SHIFT;
+const NEARLY_MAX_DEPTH: u64 = 4000;
 
 /// An event's place in the order of all events, which no partition can change.
 ///
@@ -153,6 +154,12 @@ impl Key {
         Key { time, order: depth << DEPTH_SHIFT | rank << COUNT_BITS | number }
     }
 
+    /// Whether few more events can follow from this one in no time.
+    #[inline(always)]
+    pub(crate) fn is_nearly_too_deep(self) -> bool {
+        self.order >> DEPTH_SHIFT >= NEARLY_MAX_DEPTH
+    }
+
     /// When the event happens.
     #[inline]
     pub const fn time(self) -> Time {
@@ -198,8 +205,13 @@ impl Key {
 
 #[cold]
 fn too_deep(delay: Time) -> ! {
-    assert!(delay > Time::ZERO, "{MAX_DEPTH} events in a row took no time: a zero-delay loop");
-    panic!("one LP has sent {} events, which is the most that it may", (MAX_DEPTH + 1) << SEND_BITS)
+    if delay == Time::ZERO {
+        Impossible::limit(format_args!(
+            "{MAX_DEPTH} events in a row that take no time, as a zero-delay loop does"
+        ))
+        .raise()
+    }
+    Impossible::limit(format_args!("{} events from one LP", (MAX_DEPTH + 1) << SEND_BITS)).raise()
 }
 
 #[inline]

@@ -181,7 +181,7 @@ impl Port {
     #[inline(always)]
     pub fn send(&self, packet: &Packet, slot: Slot, hop: Hop, network: &Network, cx: &mut Context) {
         let due = select_unpredictable(self.far == Far::Router, slot.start + network.router.delay, slot.end);
-        cx.send_over(self.peer, due - cx.now() + slot.link.latency, || {
+        cx.send_over(self.peer, cx.within_step_limit(due - cx.now() + slot.link.latency), || {
             Event::Arrival(self.onward(packet, hop))
         });
     }

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Impossible, Portable, Time, impossible};
+use warpsim_model::{Impossible, Portable, Time, ensure, impossible};
 
+use super::host_view::HostInterface;
 use super::submission::Submission;
 use crate::capacity::ReleaseSpare;
 use crate::event::{Announcement, Event, Manifest};
@@ -71,14 +72,22 @@ impl Chassis {
         Ok(Some(first..self.next_sequence))
     }
 
-    /// The message that the NIC is now to have.
-    pub fn on_handover(&mut self, cx: &mut Context) -> Result<Submission, Impossible> {
-        let (_, message) = self.held.pop_front().ok_or_else(|| impossible!("its host holds no message"))?;
-        self.held.release_spare();
-        if let Some((ready, _)) = self.held.front() {
-            cx.schedule(ready.saturating_sub(cx.now()), Event::Handover);
+    /// Gives the NIC all the messages that are ready, and that wait behind none that is not.
+    pub fn on_handover(
+        &mut self,
+        nic: &mut impl HostInterface,
+        network: &Network,
+        cx: &mut Context,
+    ) -> Result<(), Impossible> {
+        ensure!(!self.held.is_empty(), "its host holds no message");
+        while let Some((_, message)) = self.held.pop_front_if(|(ready, _)| *ready <= cx.now()) {
+            nic.submit(message, network, cx)?;
         }
-        Ok(message)
+        self.held.release_spare();
+        if let Some(&(ready, _)) = self.held.front() {
+            cx.schedule(ready - cx.now(), Event::Handover);
+        }
+        Ok(())
     }
 
     pub fn on_scale_up_head(

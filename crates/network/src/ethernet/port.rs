@@ -148,7 +148,7 @@ impl Port {
             }
         }
         let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops));
-        cx.send_over(self.peer, due - cx.now(), || Event::Frame(onward));
+        cx.send_over(self.peer, cx.within_step_limit(due - cx.now()), || Event::Frame(onward));
     }
 
     /// Takes the next free stretch of the link, and returns its start.

@@ -18,6 +18,9 @@ use crate::key_set::{Both, KeySet};
 
 /// With fewer messages from each endpoint, a stream is a burst, and never settles at its load.
 const FEWEST_FOR_A_LOAD: u32 = 10;
+/// An endpoint creates up to so many messages in one event. The event stays short, and all that a stream can have fit
+/// into half of the steps that one instant may take.
+const MOST_AT_ONCE: u32 = 1 << 21;
 
 /// Where the messages of a [`Stream`] go.
 pub trait Destinations: Sized + Send + Sync {
@@ -191,7 +194,8 @@ impl<D: Destinations> Stream<D> {
     #[inline]
     fn gap(&self, link: Bandwidth, random: &mut Random) -> Time {
         let Some(bit_picoseconds) = self.bit_picoseconds else { return Time::ZERO };
-        random.exponential(Time((bit_picoseconds / link.0 as f64 + 0.5) as u64))
+        // With a mean of zero, time would never pass. No link sends a packet in less than a picosecond.
+        random.exponential(Time((bit_picoseconds / link.0 as f64 + 0.5) as u64).max(Time(1)))
     }
 
     /// The timer's tag is the endpoint's rank.
@@ -228,16 +232,23 @@ impl<D: Destinations> Pattern for Stream<D> {
     }
 
     fn on_timer(&self, source: &mut Source, rank: u32, host: &mut dyn Host) -> Result<(), Impossible> {
-        let (link, random) = (host.bandwidth(), host.random());
-        let before = *random;
-        source.messages_left -= 1;
-        let gap = (source.messages_left > 0).then(|| self.gap(link, random));
-        let (destination, size) =
-            (self.destinations.draw(rank, &self.members, random), self.sizes.draw(random));
-        if let Some(gap) = gap {
-            self.await_next(source, gap, rank, host);
+        let (link, mut created) = (host.bandwidth(), 0);
+        loop {
+            let random = host.random();
+            let before = *random;
+            (source.messages_left, created) = (source.messages_left - 1, created + 1);
+            let gap = (source.messages_left > 0).then(|| self.gap(link, random));
+            let (destination, size) =
+                (self.destinations.draw(rank, &self.members, random), self.sizes.draw(random));
+            let goes_on = gap == Some(Time::ZERO) && created < MOST_AT_ONCE;
+            if let Some(gap) = gap.filter(|_| !goes_on) {
+                self.await_next(source, gap, rank, host);
+            }
+            host.send_drawn(destination, size, 0, before)?;
+            if !goes_on {
+                return Ok(());
+            }
         }
-        host.send_drawn(destination, size, 0, before).map(drop)
     }
 
     fn change_length(&self, old: Length, _: EndpointId, source: &mut Source) -> bool {

@@ -1,20 +1,18 @@
-//! A NIC's flows, in the order of their keys. There are nearly always a few, but may be many thousands.
+//! A NIC's flows, in the order of their keys. There are nearly always a few, but may be millions.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Portable;
 
-use crate::capacity::ReleaseSpare;
-
 /// Flows are boxed, so that a search reads only keys, and a change in the middle moves little.
 #[derive(Serialize, Deserialize, Portable)]
-pub struct FlowTable<K, V>(VecDeque<(K, Box<V>)>);
+pub struct FlowTable<K: Ord, V>(BTreeMap<K, Box<V>>);
 
-impl<K, V> Default for FlowTable<K, V> {
+impl<K: Ord, V> Default for FlowTable<K, V> {
     fn default() -> Self {
-        Self(VecDeque::new())
+        Self(BTreeMap::new())
     }
 }
 
@@ -22,29 +20,22 @@ impl<K: Ord + Copy, V> FlowTable<K, V> {
     /// The flow with the greatest key that is not above `key`. If any has that packet, it is this one.
     #[inline(always)]
     pub fn at_or_before(&mut self, key: K) -> Option<(K, &mut V)> {
-        let place = self.0.partition_point(|(other, _)| *other <= key).checked_sub(1)?;
-        self.0.get_mut(place).map(|(key, flow)| (*key, &mut **flow))
+        self.0.range_mut(..=key).next_back().map(|(key, flow)| (*key, &mut **flow))
     }
 
     #[inline(always)]
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
-        self.at_or_before(key).filter(|(found, _)| *found == key).map(|(_, flow)| flow)
+        self.0.get_mut(&key).map(|flow| &mut **flow)
     }
 
     /// The flow at `key`, which is made first if there is none.
     #[inline]
     pub fn entry(&mut self, key: K, make: impl FnOnce() -> V) -> &mut V {
-        let place = self.place(key).unwrap_or_else(|place| {
-            self.0.insert(place, (key, Box::new(make())));
-            place
-        });
-        &mut self.0[place].1
+        self.0.entry(key).or_insert_with(|| Box::new(make()))
     }
 
     pub fn remove(&mut self, key: K) -> Option<Box<V>> {
-        let (_, flow) = self.0.remove(self.place(key).ok()?)?;
-        self.0.release_spare();
-        Some(flow)
+        self.0.remove(&key)
     }
 
     #[inline(always)]
@@ -55,12 +46,7 @@ impl<K: Ord + Copy, V> FlowTable<K, V> {
     /// The flows that are worth prefetching.
     #[inline(always)]
     pub fn first_few(&self) -> impl Iterator<Item = &V> {
-        self.0.as_slices().0.iter().take(2).map(|(_, flow)| &**flow)
-    }
-
-    #[inline(always)]
-    fn place(&self, key: K) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&key, |(key, _)| *key)
+        self.0.values().take(2).map(|flow| &**flow)
     }
 }
 

@@ -115,8 +115,7 @@ impl<P: Program> Turn<'_, P> {
                 Task::Compute(time) => {
                     running.since = self.rank.computing_until.max(now);
                     self.rank.computing_until = running.since + time;
-                    self.work_for(self.rank.computing_until - now, id, running);
-                    false
+                    self.is_done_at_once(self.rank.computing_until - now, id, running)
                 }
                 Task::Collective { collective, .. } => {
                     self.is_done_at_once(collective.preparation(self.costs), id, running)
