@@ -53,6 +53,11 @@ pub enum Event {
     ScaleUpHead(Announcement),
     /// All of it has.
     ScaleUpTail(Announcement),
+    /// A source has given up a message to this endpoint, and will not send this packet of it, or any later one.
+    Abandonment {
+        source: EndpointId,
+        sequence: u32,
+    },
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -99,7 +104,7 @@ impl Event {
             Self::HelloTimer => 7,
             Self::Greeting(_) => 8,
             Self::Fault(_) => 9,
-            Self::Loss { .. } => 10,
+            Self::Loss { .. } | Self::Abandonment { .. } => 10,
             Self::Frame(frame) => match frame.kind() {
                 Kind::Data => 0,
                 Kind::Ack => 1,
@@ -137,7 +142,9 @@ impl Hash for Event {
             Self::Arrival(_) | Self::Timeout | Self::HelloTimer | Self::Handover => {}
             Self::Greeting(greeting) => greeting.hash(hasher),
             Self::Fault(fault) => fault.hash(hasher),
-            Self::Loss { source, sequence } => (source, sequence).hash(hasher),
+            Self::Loss { source, sequence } | Self::Abandonment { source, sequence } => {
+                (source, sequence).hash(hasher)
+            }
             Self::Frame(frame) => hasher.write(frame.as_bytes()),
             Self::Signal(signal) => signal.hash(hasher),
         }
@@ -155,7 +162,14 @@ const CONTROL_FRAME: u8 = 8;
 impl warpsim_model::Event for Event {
     #[inline]
     fn is_maintenance(&self) -> bool {
-        matches!(self, Self::HelloTimer | Self::Greeting(_) | Self::Fault(_) | Self::Loss { .. })
+        matches!(
+            self,
+            Self::HelloTimer
+                | Self::Greeting(_)
+                | Self::Fault(_)
+                | Self::Loss { .. }
+                | Self::Abandonment { .. }
+        )
     }
 
     #[inline(always)]

@@ -155,6 +155,14 @@ impl Inbox {
         self.settle(source, sequence, true)?.then(|| self.close(source, sequence))?
     }
 
+    /// Notes that a message's packets from this one on will never be sent, so that it has failed.
+    pub fn cut_short(&mut self, source: EndpointId, sequence: u32) -> Option<Closed> {
+        let message = self.message_of(source, sequence)?;
+        message.missing -= message.packets - (sequence - message.manifest.first);
+        message.failed = true;
+        (message.missing == 0).then(|| self.close(source, sequence))?
+    }
+
     /// Notes that a packet has come, or is lost for good. Returns whether it was its message's last.
     fn settle(&mut self, source: EndpointId, sequence: u32, is_lost: bool) -> Option<bool> {
         let message = self.message_of(source, sequence)?;

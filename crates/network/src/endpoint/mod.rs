@@ -12,6 +12,7 @@ mod nic;
 mod outbox;
 mod outgoing;
 pub mod submission;
+pub mod timer;
 pub mod transport;
 mod unanswered;
 mod uplinks;
@@ -69,6 +70,11 @@ impl<N: AnyNic> Endpoint<N> {
             Event::Traffic { entry, tag } => self.host.on_timer((entry, tag), &mut self.nic, network, cx)?,
             Event::Loss { source, sequence } => {
                 if let Some(closed) = self.inbox.lose(source, sequence, &network.transport) {
+                    self.on_message(source, closed, network, cx)?;
+                }
+            }
+            Event::Abandonment { source, sequence } => {
+                if let Some(closed) = self.inbox.cut_short(source, sequence) {
                     self.on_message(source, closed, network, cx)?;
                 }
             }

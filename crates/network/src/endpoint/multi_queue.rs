@@ -15,6 +15,7 @@ use super::nic::send_out_of_band;
 use super::outbox::Outbox;
 use super::outgoing::{Outgoing, Piece};
 use super::submission::Submission;
+use super::timer::next_check;
 use super::uplinks::Uplinks;
 use crate::event::{Announcement, Event};
 use crate::ids::{Channel, EndpointId, PortId};
@@ -192,10 +193,11 @@ impl MultiQueueNic {
         let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload);
         self.schedulers[plane].data_gone_at = self.uplinks.transmit(plane, priority, &packet, network, cx);
         self.next_plane = (plane + 1) % self.schedulers.len();
-        self.set_timer(deadline, cx);
+        self.set_timer(deadline, start, cx);
     }
 
-    fn set_timer(&mut self, deadline: Option<Time>, cx: &mut Context) {
+    fn set_timer(&mut self, deadline: Option<Time>, last_sent: Time, cx: &mut Context) {
+        let deadline = deadline.map(|deadline| next_check(deadline, last_sent, cx.now()));
         if let Some(deadline) = deadline.filter(|&deadline| deadline < self.timeout_at) {
             self.timeout_at = deadline;
             cx.schedule(deadline - cx.now(), Event::Timeout);
@@ -329,10 +331,11 @@ impl AnyNic for MultiQueueNic {
             self.timeout_at = Time::MAX;
         }
         for SendQueue { outbox, in_flight, .. } in &mut self.queues {
-            in_flight.expire(cx.now(), transport, |piece| outbox.open_window(piece, transport));
+            in_flight.expire(cx.now(), transport, |piece| outbox.give_up(piece, self.id, network, cx));
         }
         let deadlines = self.queues.iter().filter_map(|queue| queue.in_flight.next_deadline(transport));
-        self.set_timer(deadlines.min(), cx);
+        let last_sent = self.schedulers.iter().map(|scheduler| scheduler.data_gone_at).max();
+        self.set_timer(deadlines.min(), last_sent.unwrap_or_default(), cx);
         let planes = if self.pins_flows { self.schedulers.len() } else { 1 };
         (0..planes).for_each(|plane| self.offer(plane, network, cx));
     }

@@ -9,6 +9,7 @@ use super::in_flight::InFlight;
 use super::outbox::Outbox;
 use super::outgoing::{Outgoing, Piece};
 use super::submission::Submission;
+use super::timer::next_check;
 use crate::event::{Announcement, Event};
 use crate::ids::{Channel, EndpointId, PortId};
 use crate::packet::Packet;
@@ -177,9 +178,9 @@ impl Nic {
         if self.timeout_at == cx.now() {
             self.timeout_at = Time::MAX;
         }
-        self.in_flight.expire(cx.now(), transport, |piece| self.outbox.open_window(piece, transport));
+        self.in_flight.expire(cx.now(), transport, |piece| self.outbox.give_up(piece, self.id, network, cx));
         if let Some(deadline) = self.in_flight.next_deadline(transport) {
-            self.set_timer(deadline, cx);
+            self.set_timer(next_check(deadline, self.data_gone_at, cx.now()), cx);
         }
         self.send_data(network, cx);
     }
@@ -224,7 +225,7 @@ impl Nic {
             })
         };
         if let Some(deadline) = deadline {
-            self.set_timer(deadline, cx);
+            self.set_timer(next_check(deadline, start, cx.now()), cx);
         }
         cx.observe(Observation::Sent { time: start, retry });
         let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload);

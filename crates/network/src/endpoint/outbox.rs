@@ -5,18 +5,24 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::Portable;
+use warpsim_model::{Portable, Time};
 
 use super::backlog::{Backlog, Flow};
 use super::in_flight::InFlight;
+use super::nic::send_out_of_band;
 use super::outgoing::{Outgoing, Piece};
 use super::transport::Transport;
 use super::windows::Windows;
-use crate::Network;
 use crate::capacity::ReleaseSpare;
-use crate::event::Manifest;
+use crate::event::{Event, Manifest};
 use crate::ids::EndpointId;
 use crate::portable_map::PortableMap;
+use crate::report::{Message, Observation};
+use crate::{Context, Network};
+
+/// A destination is unreachable once the packets that were given up with no acknowledgement in between would fill its
+/// window so often, counting each transmission. By default that is four windows, one after another.
+const UNANSWERED_WINDOWS: u128 = 32;
 
 /// The messages that have stepped aside.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -25,6 +31,8 @@ struct BlockedFlows {
     messages: PortableMap<EndpointId, Backlog>,
     /// The destinations whose first message has room again. They go first, being older.
     resumed: VecDeque<EndpointId>,
+    /// For some of those destinations, the payload that has been given up since the last acknowledgement.
+    given_up: PortableMap<EndpointId, u64>,
 }
 
 impl BlockedFlows {
@@ -100,6 +108,7 @@ impl Outbox {
         let manifest = advance(messages);
         if messages.is_empty() {
             blocked.messages.remove(destination);
+            blocked.given_up.remove(destination);
         } else if blocked.can_resume(destination, &self.windows, transport) {
             blocked.resumed.push_back(destination);
         }
@@ -107,10 +116,13 @@ impl Outbox {
         manifest
     }
 
-    /// Gives back the room of a piece that was acknowledged or given up.
+    /// Gives back the room of a piece that was acknowledged.
     #[inline]
     pub fn open_window(&mut self, piece: Piece, transport: &Transport) {
         let destination = piece.destination;
+        if let Some(blocked) = &mut self.blocked {
+            blocked.given_up.remove(destination);
+        }
         let waiting = self
             .blocked
             .as_mut()
@@ -121,6 +133,39 @@ impl Outbox {
         {
             blocked.resumed.push_back(destination);
         }
+    }
+
+    /// Gives back the room of a piece that has had all its retries, and sends no more of its message. If the
+    /// destination is unreachable, all the messages that wait for its window fail too.
+    #[cold]
+    pub fn give_up(&mut self, piece: Piece, source: EndpointId, network: &Network, cx: &mut Context) {
+        let (transport, destination) = (&network.transport, piece.destination);
+        let has_piece =
+            |message: &Outgoing| piece.sequence.wrapping_sub(message.manifest.first) < message.packets_sent;
+        let mut drop_front = |queue: &mut Backlog, all: bool| {
+            while queue.front().is_some_and(|message| all || has_piece(message))
+                && let Some(message) = queue.pop(network)
+            {
+                abandon(message, source, network, cx);
+            }
+        };
+        self.windows.open(piece);
+        drop_front(&mut self.queue, false);
+        let Some(blocked) = &mut self.blocked else { return };
+        let Some(messages) = blocked.messages.get_mut(destination) else { return };
+        let given_up = blocked.given_up.entry(destination, || 0);
+        *given_up += u64::from(piece.payload);
+        let unanswered = u128::from(*given_up) * (u128::from(transport.max_retries) + 1);
+        drop_front(messages, unanswered >= UNANSWERED_WINDOWS * u128::from(transport.window));
+        if messages.is_empty() {
+            blocked.messages.remove(destination);
+            blocked.given_up.remove(destination);
+        }
+        blocked.resumed.retain(|&other| other != destination);
+        if blocked.can_resume(destination, &self.windows, transport) {
+            blocked.resumed.push_back(destination);
+        }
+        self.blocked.take_if(|blocked| blocked.messages.is_empty());
     }
 
     /// Whether any message has stepped aside for its window.
@@ -135,5 +180,16 @@ impl Outbox {
             self.blocked.iter().flat_map(|blocked| blocked.messages.iter().map(|(_, queue)| queue));
         let queues = std::iter::once(&self.queue).chain(set_aside);
         queues.flat_map(|queue| queue.messages(network)).filter(|message| message.packets_sent == 0)
+    }
+}
+
+/// Has a message counted as failed: by its destination, if that knows of it.
+fn abandon(message: Outgoing, source: EndpointId, network: &Network, cx: &mut Context) {
+    let Outgoing { manifest, destination, packets_sent, .. } = message;
+    if packets_sent == 0 {
+        cx.observe(Observation::Failed(Message::new(source, destination, manifest, Time::MAX)));
+    } else {
+        let notice = Event::Abandonment { source, sequence: manifest.first + packets_sent };
+        send_out_of_band(source, destination, notice, network, cx);
     }
 }
