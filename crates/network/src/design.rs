@@ -96,6 +96,7 @@ impl FromScenario for Network {
         if is_ethernet {
             let fabric = ethernet::design::Fabric::new(&given, network.parts(), inputs)?;
             network.transport.retransmit_after = fabric.nic.timeout;
+            network.transport.window = fabric.nic.window.0;
             network.ethernet = Some(Box::new(fabric));
         }
         network.recording.fit_to(&network.traffic, &network.traffic_names);

@@ -113,7 +113,7 @@ impl Event {
                 Kind::Nack => 13,
                 Kind::Grant => 14,
             },
-            Self::Signal(Signal::Pace { .. } | Signal::NextGrant) => 3,
+            Self::Signal(Signal::Pace { .. } | Signal::NextGrant { .. } | Signal::AckDue { .. }) => 3,
             Self::Signal(Signal::Timeout { .. }) => 6,
             Self::Signal(Signal::Pause { .. }) => 15,
             Self::Signal(Signal::Resume { .. }) => 16,

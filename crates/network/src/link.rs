@@ -235,6 +235,11 @@ impl Links {
         &self.kinds
     }
 
+    /// The numbers of those kinds, in order.
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = LinkKind> {
+        (0..=u16::MAX).take(self.kinds.len()).map(LinkKind)
+    }
+
     pub(crate) fn shares(&self) -> &[f64] {
         &self.shares
     }

@@ -17,12 +17,12 @@ pub enum Protocol {
     Roce,
 }
 
-/// What the scenario says of the network. It is the same for every flow.
+/// What the scenario says of the network. Where endpoints' links differ, a control is built for each bandwidth.
 #[non_exhaustive]
 pub struct Blueprint {
     /// `transport.kind`.
     pub protocol: Protocol,
-    /// Of an endpoint's links together.
+    /// Of the links that one of an endpoint's flows can use: all together if it sprays, and otherwise one.
     pub bandwidth: Bandwidth,
     /// The round trip of a full packet and its acknowledgement on the longest path of an idle network.
     pub base_round_trip: Time,

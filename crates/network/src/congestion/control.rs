@@ -27,6 +27,12 @@ pub trait Control: Send + Sync {
     /// A packet is leaving, and `flow` counts it already. Returns whether it asks for an acknowledgement at once.
     fn on_send(&self, state: &mut Self::State, bytes: u32, flow: &Flow) -> bool;
 
+    /// After a packet has left: whether the flow has as much in flight as [`window`](super::Blueprint::window) lets it
+    /// have. If its link then stands idle, the result may warn of that.
+    fn is_at_largest_window(&self, _state: &Self::State, _flow: &Flow) -> bool {
+        false
+    }
+
     /// An acknowledgement has come, and `flow` counts it already.
     fn on_ack(&self, _state: &mut Self::State, _ack: Ack, _flow: &Flow) {}
 
@@ -106,6 +112,7 @@ pub trait AnyControl: Send + Sync {
     fn start(&self, now: Time) -> AnyState;
     fn may_send(&self, state: &AnyState, bytes: u32, flow: &Flow) -> Option<Time>;
     fn on_send(&self, state: &mut AnyState, bytes: u32, flow: &Flow) -> bool;
+    fn is_at_largest_window(&self, state: &AnyState, flow: &Flow) -> bool;
     fn on_ack(&self, state: &mut AnyState, ack: Ack, flow: &Flow);
     fn on_nack(&self, state: &mut AnyState, bytes: u32, round_trip: Option<Time>, flow: &Flow);
     fn on_timeout(&self, state: &mut AnyState, bytes: u64, flow: &Flow);
@@ -128,6 +135,10 @@ impl<C: Control> AnyControl for C {
 
     fn on_send(&self, state: &mut AnyState, bytes: u32, flow: &Flow) -> bool {
         Control::on_send(self, state.get_mut(), bytes, flow)
+    }
+
+    fn is_at_largest_window(&self, state: &AnyState, flow: &Flow) -> bool {
+        Control::is_at_largest_window(self, state.get(), flow)
     }
 
     fn on_ack(&self, state: &mut AnyState, ack: Ack, flow: &Flow) {

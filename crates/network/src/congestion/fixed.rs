@@ -29,4 +29,9 @@ impl Control for FixedWindow {
     fn on_send(&self, (): &mut (), bytes: u32, flow: &Flow) -> bool {
         flow.in_flight + u64::from(bytes) >= self.0
     }
+
+    /// It has no other reason to hold a flow back.
+    fn is_at_largest_window(&self, (): &(), _: &Flow) -> bool {
+        true
+    }
 }

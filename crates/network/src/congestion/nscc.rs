@@ -235,6 +235,10 @@ impl Control for Nscc {
         flow.in_flight + u64::from(bytes) >= window.size as u64
     }
 
+    fn is_at_largest_window(&self, window: &Window, flow: &Flow) -> bool {
+        flow.in_flight as f64 + self.packet > window.largest
+    }
+
     fn on_ack(&self, window: &mut Window, ack: Ack, flow: &Flow) {
         let mut delay = window.average_delay;
         if let Some(round_trip) = ack.round_trip {

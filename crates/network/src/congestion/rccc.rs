@@ -97,6 +97,10 @@ impl Control for Rccc {
         credit.bytes <= 0
     }
 
+    fn is_at_largest_window(&self, _: &Credit, flow: &Flow) -> bool {
+        flow.in_flight as i64 + self.packet > self.window
+    }
+
     fn on_ack(&self, credit: &mut Credit, _: Ack, _: &Flow) {
         credit.end_speculation();
     }

@@ -63,7 +63,7 @@ impl Fabric {
         let mut path = LongestPath::find(ack_bytes, given.router.forwarding == Forwarding::CutThrough, parts);
         path.round_trip = keys.period("base_rtt", given.transport.base_rtt.unwrap_or(path.round_trip))?;
         let mut nic = NicDesign::new(&given.transport, &path, parts, inputs)?;
-        let switch = SwitchDesign::new(&given.router, &path, nic.grants.is_some(), parts, inputs)?;
+        let switch = SwitchDesign::new(&given.router, &path, nic.needs.grants.is_some(), parts, inputs)?;
         nic.set_timeout(given.transport.retransmit_after, switch.longest_queue(), &path)?;
         let is_ecmp = matches!(parts.routing.name, "minimal" | "ecmp");
         let fabric =
@@ -93,7 +93,7 @@ impl Fabric {
     }
 
     fn warn_of_mismatches(&self, given: &Scenario, parts: Parts, inputs: &mut dyn Inputs) {
-        let (needs, name) = (self.nic.control.needs(), self.nic.control_name);
+        let (needs, name) = (self.nic.needs, self.nic.control_name);
         let (is_roce, is_lossless) = (self.nic.protocol == Protocol::Roce, self.switch.is_lossless());
         let reorders = "go-back-N takes a packet that is out of order for a loss, and this reorders packets";
         for (applies, key, problem, fix) in [

@@ -47,7 +47,8 @@ pub enum Kind {
     Data,
     /// The header of a data packet for which a switch had no room.
     Trimmed,
-    /// From a sender that may send no data. It draws an acknowledgement, and a grant.
+    /// From a sender that may send no data. It draws a grant in its turn; and at once, an acknowledgement if it asks for
+    /// one, or else the total of the grants so far.
     Request,
     Ack,
     /// The packet was trimmed; or under go-back-N, a later one came in its place.
@@ -62,7 +63,7 @@ pub enum Flag {
     AsksForAck = 2,
     Retransmitted = 4,
     TrimmedAtLastHop = 8,
-    /// It is a request, so its answer says nothing of a data packet's path.
+    /// It is a request or a delayed acknowledgement, so it says nothing of a data packet's path.
     Probe = 16,
 }
 
@@ -129,6 +130,12 @@ impl Frame {
     #[inline(always)]
     pub fn is_answer(&self) -> bool {
         matches!(self.kind(), Kind::Ack | Kind::Nack | Kind::Grant)
+    }
+
+    /// Whether it is a request from a flow that has nothing in flight.
+    #[inline(always)]
+    pub fn asks_only_for_grants(&self) -> bool {
+        self.kind() == Kind::Request && !self.has(Flag::AsksForAck)
     }
 
     /// Whether it began as a data packet, and so counts in the results.
@@ -292,8 +299,10 @@ pub enum Signal {
     Timeout { flow: u32 },
     /// A flow's congestion control lets its next packet go.
     Pace { flow: u32 },
-    /// A receiver may give its next grant.
-    NextGrant,
+    /// One of a receiver's pacers may give its next grant.
+    NextGrant { pacer: u16 },
+    /// What a receiver has not acknowledged of a flow may have waited long enough.
+    AckDue { source: EndpointId, flow: u32 },
     /// A sender has forgotten a flow, so its receiver can. It takes no bandwidth, like the manifest that opened it.
     Close { source: EndpointId, flow: u32, is_acknowledged: bool },
 }

@@ -24,7 +24,7 @@ use crate::{Context, Network};
 pub struct Port {
     /// When all that has been booked will have left, and when the last data packet will.
     pub free_at: Time,
-    data_gone_at: Time,
+    pub data_gone_at: Time,
     pub bytes_sent: u64,
     /// Those of them that are in the measuring window.
     measured: u64,

@@ -86,6 +86,9 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         ports.map(|(number, port)| measure((Node::Endpoint(id), number), port, network, output)).sum();
     let paused =
         sender.ports.iter().zip(&sender.counters).map(|(port, counters)| port.paused_for(counters, end).0);
+    if let Some(stalls) = &sender.window_stalls {
+        output.statistics.window_stalls.add_sender(stalls, network);
+    }
     output.statistics.trimmed_out += u64::from(sender.trimmed_out);
     output.statistics.capacity += u128::from(sender.bandwidth(network).0);
     let row = [

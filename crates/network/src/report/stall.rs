@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Portable, Time};
 
+use crate::ethernet::frame::Frame;
 use crate::ids::EndpointId;
 use crate::packet::Packet;
 
@@ -25,6 +26,11 @@ impl WindowStall {
             hops: ack.hops,
             flow: [ack.destination, ack.source],
         }
+    }
+
+    /// One of so long a `duration`, that an Ethernet `answer` has ended.
+    pub fn of_frame(answer: &Frame, duration: Time, round_trip: Time) -> Self {
+        Self { duration, round_trip, hops: answer.hops.into(), flow: [answer.destination(), answer.source()] }
     }
 }
 

@@ -2,12 +2,13 @@
 
 use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Time};
 
-use crate::congestion::{self, AnyControl, Grants, Protocol};
+use crate::congestion::{self, AnyControl, Grants, Needs, Protocol};
 use crate::ethernet::frame::Frame;
 use crate::ethernet::parts::Parts;
 use crate::ethernet::path::LongestPath;
 use crate::keys::{Keys, LONGEST_DELAY};
 use crate::kinds::Kinds;
+use crate::link::LinkKind;
 use crate::registry::KindChoice;
 use crate::scenario::{self, LoadBalancing, TransportKind};
 
@@ -25,15 +26,23 @@ const UET_TIMEOUT: (Time, u64) = (Time::from_ns(15_000), 6);
 
 pub struct NicDesign {
     pub protocol: Protocol,
-    pub control: Box<dyn AnyControl>,
+    /// One for each bandwidth that endpoints' links have; and for each kind of link, the place of its own.
+    profiles: Vec<Profile>,
+    profile_of_link: Vec<usize>,
     /// The congestion control's `kind`.
     pub control_name: &'static str,
-    pub grants: Option<Grants>,
+    /// What it needs, and the window, at the endpoints with the fastest links.
+    pub needs: Needs,
+    pub window: Bytes,
     pub load_balancing: LoadBalancing,
     pub entropies: u32,
     /// For how long REPS keeps to the entropies that it knows, after a timeout.
     pub freeze: Time,
     pub ack_every: u32,
+    /// A receiver acknowledges what it has once a flow has been silent for so long, and holds nothing for longer than
+    /// the second.
+    pub ack_delay: Time,
+    pub longest_ack_delay: Time,
     pub timeout: Time,
     pub max_retries: u16,
     pub max_trims: u32,
@@ -41,6 +50,12 @@ pub struct NicDesign {
     pub control_weight: u32,
     /// How far a flow may get past its first unacknowledged packet.
     pub span: u32,
+}
+
+/// What depends on the bandwidth of a NIC's own links.
+pub struct Profile {
+    pub control: Box<dyn AnyControl>,
+    pub grants: Option<Grants>,
 }
 
 impl NicDesign {
@@ -56,17 +71,22 @@ impl NicDesign {
         let default_balancing = if is_uet { LoadBalancing::Reps } else { LoadBalancing::Ecmp };
         let load_balancing = given.load_balancing.unwrap_or(default_balancing);
         let (packet, is_sprayed) = (parts.transport.largest_packet(), load_balancing != LoadBalancing::Ecmp);
-        let bandwidth = Bandwidth(path.bandwidth.0 * if is_sprayed { parts.planes.into() } else { 1 });
-        let held = u128::from(path.link_bytes()) * u128::from(bandwidth.0 / path.bandwidth.0);
-        let window = Bytes((held * 3 / 2).clamp(packet.into(), LARGEST_WINDOW.0.into()) as u64);
-        let window = KEYS.within("window", given.window.unwrap_or(window), Bytes(1)..=LARGEST_WINDOW)?;
-        let blueprint = congestion::Blueprint {
-            protocol,
-            bandwidth,
-            base_round_trip: path.round_trip,
-            window: window.max(Bytes(packet.into())),
-            packet,
-            mtu: parts.transport.mtu,
+        let links_of_flow = if is_sprayed { parts.planes.into() } else { 1 };
+        let given_window = given
+            .window
+            .map(|window| KEYS.within("window", window, Bytes(1)..=LARGEST_WINDOW))
+            .transpose()?;
+        let blueprint = |link: Bandwidth| {
+            let held = u128::from(path.bytes_on(link)) * u128::from(links_of_flow);
+            let window = Bytes((held * 3 / 2).min(LARGEST_WINDOW.0.into()) as u64);
+            congestion::Blueprint {
+                protocol,
+                bandwidth: link * links_of_flow,
+                base_round_trip: path.round_trip,
+                window: given_window.unwrap_or(window).max(Bytes(packet.into())),
+                packet,
+                mtu: parts.transport.mtu,
+            }
         };
         let table = given
             .congestion_control
@@ -74,10 +94,16 @@ impl NicDesign {
             .unwrap_or(KindChoice::named(if is_uet { "nscc" } else { "dcqcn" }))
             .table;
         let (kind, keys) = Kinds::installed().controls.select(&table, congestion::KEYS)?;
-        let control = (kind.build)(&keys, &blueprint)?;
-        if control.needs().grants.is_some() {
-            blueprint.require(Protocol::Uet, kind.name)?;
+        let profile = |&link| {
+            (kind.build)(&keys, &blueprint(link))
+                .map(|control| Profile { grants: control.needs().grants, control })
+        };
+        let profiles = path.bandwidths.iter().map(profile).collect::<Result<Vec<_>, _>>()?;
+        let (fastest, needs) = (blueprint(path.fastest_link()), profiles[profiles.len() - 1].control.needs());
+        if needs.grants.is_some() {
+            fastest.require(Protocol::Uet, kind.name)?;
         }
+        let place = |link| path.bandwidths.partition_point(|&other| other < parts.links.full_rate(link));
         if given.freeze_for.is_some() && load_balancing != LoadBalancing::Reps {
             inputs.ignore("transport.freeze_for", "the load balancing is not \"reps\"");
         }
@@ -92,13 +118,17 @@ impl NicDesign {
         let ack_every = given.ack_every.unwrap_or(DEFAULT_ACK_EVERY);
         Ok(Self {
             protocol,
-            grants: control.needs().grants,
-            control,
+            profiles,
+            profile_of_link: parts.links.numbers().map(place).collect(),
+            needs,
+            window: fastest.window,
             control_name: kind.name,
             load_balancing,
             entropies: entropies as u32,
             freeze: KEYS.delay("freeze_for", given.freeze_for.unwrap_or(DEFAULT_FREEZE))?,
             ack_every: KEYS.within("ack_every", ack_every, Bytes(1)..=LARGEST_WINDOW)?.0 as u32,
+            ack_delay: path.round_trip * 2,
+            longest_ack_delay: Time::MAX,
             timeout: Time::MAX,
             max_retries: KEYS.within("max_retries", max_retries, 0..=u64::from(u16::MAX) - 1)? as u16,
             max_trims: KEYS.within("max_trims", max_trims, 0..=u64::from(u32::MAX) - 1)? as u32,
@@ -115,12 +145,20 @@ impl NicDesign {
         path: &LongestPath,
     ) -> Result<(), Invalid> {
         let default = match self.protocol {
-            Protocol::Uet => UET_TIMEOUT.0 + path.bandwidth.time_for(Bytes(UET_TIMEOUT.1 * queue)),
+            Protocol::Uet => UET_TIMEOUT.0 + path.slowest_link().time_for(Bytes(UET_TIMEOUT.1 * queue)),
             Protocol::Roce => ROCE_TIMEOUT,
         };
         let default = default.max(path.round_trip * 2).min(LONGEST_DELAY);
         self.timeout = KEYS.period("retransmit_after", given.unwrap_or(default))?;
+        // The other half of what the timeout leaves is for queues.
+        self.longest_ack_delay = Time(self.timeout.saturating_sub(path.round_trip).0 / 2);
         Ok(())
+    }
+
+    /// For the NIC that has this `link` into the first plane.
+    #[inline(always)]
+    pub fn profile(&self, link: LinkKind) -> &Profile {
+        &self.profiles[self.profile_of_link[link.index()]]
     }
 
     /// How many acknowledgements a `packet` of so many bytes draws, when there is no congestion.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible, prefetch, touch};
 
+use super::design::NicDesign;
 use super::flow_table::FlowTable;
 use super::incoming::{IncomingFlow, Reception};
 use super::pacer::{FlowKey, Pacer};
@@ -19,8 +20,8 @@ pub struct Endpoint {
     pub sender: Sender,
     /// The flows that their senders have not closed.
     incoming: FlowTable<FlowKey, IncomingFlow>,
-    /// It exists once a flow has asked for a grant.
-    pacer: Option<Box<Pacer>>,
+    /// Once a flow has asked for a grant: one for all its links if flows spray, and otherwise one for each.
+    pacers: Vec<Pacer>,
     pub host: HostState,
 }
 
@@ -28,7 +29,7 @@ impl Endpoint {
     pub fn start(id: EndpointId, network: &Network, cx: &mut Context) -> Self {
         let mut sender = Sender::new(id, network, cx);
         let host = HostState::start(&mut sender, network, cx);
-        Self { sender, incoming: FlowTable::default(), pacer: None, host }
+        Self { sender, incoming: FlowTable::default(), pacers: Vec::new(), host }
     }
 
     #[inline(never)]
@@ -46,10 +47,11 @@ impl Endpoint {
             Event::Signal(Signal::Resume { port, class }) => sender.on_resume(port, class, network, cx)?,
             Event::Signal(Signal::Timeout { flow }) => sender.on_timeout(flow, network, cx)?,
             Event::Signal(Signal::Pace { flow }) => sender.on_pace(flow, network, cx),
-            Event::Signal(Signal::NextGrant) => {
-                self.pacer.get_or_insert_default().has_timer = false;
-                self.grant(network, cx);
+            Event::Signal(Signal::NextGrant { pacer }) => {
+                self.pacers[usize::from(pacer)].has_timer = false;
+                self.grant(pacer, network, cx);
             }
+            Event::Signal(Signal::AckDue { source, flow }) => self.on_ack_due((source, flow), network, cx),
             Event::Signal(Signal::Close { source, flow, is_acknowledged }) => {
                 self.close((source, flow), is_acknowledged, network, cx)?;
             }
@@ -98,14 +100,25 @@ impl Endpoint {
             }
             return Ok(());
         };
-        let ((reception, answer), manifest) = (flow.receive(frame, design), flow.manifest);
+        let ((reception, mut answer), manifest) = (flow.receive(frame, now, design), flow.manifest);
+        if !flow.has_timer {
+            set_ack_timer(key, flow, design, cx);
+        }
         let completes = reception == Reception::New && flow.is_complete();
         if completes {
             flow.delivered = now;
         }
-        if let Some(grants) = design.grants.as_ref().filter(|_| completes || !flow.is_complete()) {
-            let pacer = self.pacer.get_or_insert_default();
+        let (place, pacers) =
+            if design.is_sprayed() { (0, 1) } else { (frame.input.0, self.sender.ports.len()) };
+        if let Some(grants) =
+            self.sender.profile(network).grants.as_ref().filter(|_| completes || !flow.is_complete())
+        {
+            self.pacers.resize_with(pacers, Pacer::default);
+            let pacer = &mut self.pacers[usize::from(place)];
             pacer.on_packet(key, frame);
+            if frame.asks_only_for_grants() {
+                answer = pacer.repeat_grants(key, frame);
+            }
             if completes {
                 pacer.end(key, grants);
             }
@@ -113,7 +126,7 @@ impl Endpoint {
         if let Some(answer) = answer {
             self.sender.send_control(&answer, frame.input, network, cx);
         }
-        self.grant(network, cx);
+        self.grant(place, network, cx);
         match reception {
             Reception::New => {
                 self.host.bytes_received += u64::from(frame.payload());
@@ -136,14 +149,26 @@ impl Endpoint {
         Ok(())
     }
 
+    fn on_ack_due(&mut self, key: FlowKey, network: &Network, cx: &mut Context) {
+        let design = &network.ethernet().nic;
+        let Some(flow) = self.incoming.get_mut(key) else { return };
+        if flow.next_ack_check(cx.now(), design) == Some(cx.now())
+            && let Some((ack, plane)) = flow.release_ack()
+        {
+            self.sender.send_control(&ack, plane, network, cx);
+        }
+        set_ack_timer(key, flow, design, cx);
+    }
+
     /// Gives a grant if it is time for one, and arranges to be called when it is time for the next.
     #[inline(always)]
-    fn grant(&mut self, network: &Network, cx: &mut Context) {
-        let (Some(pacer), Some(grants)) = (&mut self.pacer, &network.ethernet().nic.grants) else { return };
+    fn grant(&mut self, place: u16, network: &Network, cx: &mut Context) {
+        let Some(pacer) = self.pacers.get_mut(usize::from(place)) else { return };
+        let Some(grants) = &self.sender.profile(network).grants else { return };
         while !pacer.has_timer && !pacer.is_empty() {
             if pacer.free_at > cx.now() {
                 pacer.has_timer = true;
-                cx.schedule(pacer.free_at - cx.now(), Event::Signal(Signal::NextGrant));
+                cx.schedule(pacer.free_at - cx.now(), Event::Signal(Signal::NextGrant { pacer: place }));
             } else if let Some((grant, plane)) = pacer.grant(self.sender.id, cx.now(), grants) {
                 self.sender.send_control(&grant, plane, network, cx);
             }
@@ -167,14 +192,17 @@ impl Endpoint {
                 "the sender takes a message for acknowledged, of which some has not arrived"
             );
             cx.observe(Observation::Failed(message));
-            if let (Some(pacer), Some(grants)) = (&mut self.pacer, &network.ethernet().nic.grants) {
-                pacer.end(key, grants);
+            if let Some(grants) = &self.sender.profile(network).grants {
+                self.pacers.iter_mut().for_each(|pacer| pacer.end(key, grants));
             }
         } else if is_acknowledged {
             let time = cx.now() - Sender::out_of_band_delay([source, me], network);
             cx.observe(Observation::Closed { message, acknowledged: time });
         } else {
             cx.observe(Observation::Closed { message, acknowledged: Time::MAX });
+        }
+        if self.incoming.is_empty() {
+            self.pacers.iter_mut().for_each(|pacer| pacer.on_last_close(cx.now()));
         }
         Ok(())
     }
@@ -206,5 +234,15 @@ impl Endpoint {
     #[inline(always)]
     fn prefetch_incoming(&self) {
         self.incoming.first_few().for_each(IncomingFlow::prefetch);
+    }
+}
+
+/// For a flow that has no timer: sets one if it holds an acknowledgement.
+#[inline(always)]
+fn set_ack_timer((source, first): FlowKey, flow: &mut IncomingFlow, design: &NicDesign, cx: &mut Context) {
+    let check = flow.next_ack_check(cx.now(), design);
+    flow.has_timer = check.is_some();
+    if let Some(time) = check {
+        cx.schedule(time - cx.now(), Event::Signal(Signal::AckDue { source, flow: first }));
     }
 }

@@ -9,12 +9,17 @@ use super::go_back_n::GoBackN;
 use super::scoreboard::Scoreboard;
 use super::segmentation::Segmentation;
 use crate::Network;
-use crate::congestion::{self, Ack, Protocol};
+use crate::congestion::{self, Ack, AnyControl, Protocol};
+use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Kind, serial_difference};
 use crate::event::Manifest;
 use crate::ids::EndpointId;
+use crate::keys::LONGEST_DELAY;
 use crate::scenario::LoadBalancing;
 use crate::state::AnyState;
+
+/// A flow that waits for its turn at the receiver doubles the time between its requests so often at most.
+const MOST_BACK_OFF: u8 = 10;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Flow {
@@ -30,6 +35,11 @@ pub struct Flow {
     /// The requests that have gone unanswered in a row, and when it last sent or heard anything.
     probes: u16,
     last_active: Time,
+    /// Its requests for grants since its last data packet, up to [`MOST_BACK_OFF`].
+    back_off: u8,
+    /// When its last data packet left, if that filled its largest window; and the latest round trip that it has seen.
+    filled_window_at: Option<Time>,
+    round_trip: Time,
     /// The total of its receiver's grants, as far as it has heard.
     granted: u32,
     recovery: Recovery,
@@ -69,6 +79,7 @@ struct SendPointers {
 #[derive(Clone, Copy)]
 pub struct NicContext<'a> {
     pub design: &'a NicDesign,
+    pub control: &'a dyn AnyControl,
     pub now: Time,
     pub waiting_flows: u32,
 }
@@ -81,8 +92,14 @@ pub enum Expiry {
 }
 
 impl Flow {
-    pub fn new(ends: [EndpointId; 2], manifest: Manifest, first_entropy: u16, network: &Network) -> Self {
-        let (design, planes) = (&network.ethernet().nic, network.planes().into());
+    pub fn new(
+        ends: [EndpointId; 2],
+        manifest: Manifest,
+        first_entropy: u16,
+        nic: NicContext,
+        network: &Network,
+    ) -> Self {
+        let (design, planes) = (nic.design, network.planes().into());
         Self {
             ends,
             first: manifest.first,
@@ -93,12 +110,15 @@ impl Flow {
             first_entropy,
             probes: 0,
             last_active: manifest.created,
+            back_off: 0,
+            filled_window_at: None,
+            round_trip: Time::ZERO,
             granted: 0,
             recovery: match design.protocol {
                 Protocol::Uet => Recovery::Selective(Scoreboard::default()),
                 Protocol::Roce => Recovery::GoBackN(GoBackN::default()),
             },
-            control: design.control.start(manifest.created),
+            control: nic.control.start(manifest.created),
             entropies: match design.load_balancing {
                 LoadBalancing::Ecmp => Vec::new(),
                 LoadBalancing::Oblivious => vec![Entropies::Oblivious(Permutation::default()); planes],
@@ -157,7 +177,7 @@ impl Flow {
         if next == self.segments.packets || next - unacknowledged >= nic.design.span {
             return None;
         }
-        nic.design.control.may_send(&self.control, self.segments.bytes(next), &self.view(nic))
+        nic.control.may_send(&self.control, self.segments.bytes(next), &self.view(nic))
     }
 
     /// Takes its next packet, which leaves into a `plane` at `start`.
@@ -169,7 +189,7 @@ impl Flow {
         random: &mut Random,
         nic: NicContext,
     ) -> Frame {
-        let (SendPointers { next: packet, unsent, .. }, control) = (self.pointers(), &nic.design.control);
+        let (SendPointers { next: packet, unsent, .. }, control) = (self.pointers(), nic.control);
         match &mut self.recovery {
             Recovery::Selective(board) => board.send(self.segments, start),
             Recovery::GoBackN(state) => state.send(start),
@@ -183,7 +203,8 @@ impl Flow {
             || packet + 1 - self.pointers().unacknowledged >= nic.design.span;
         frame.set(Flag::AsksForAck, asks || packet < unsent || is_at_limit);
         frame.set_running_total(self.target(&view, nic));
-        self.last_active = nic.now;
+        (self.last_active, self.back_off) = (nic.now, 0);
+        self.filled_window_at = control.is_at_largest_window(&self.control, &view).then_some(start);
         frame
     }
 
@@ -204,15 +225,15 @@ impl Flow {
 
     /// The total that it wants its receiver to grant.
     #[inline(always)]
-    fn target(&self, view: &congestion::Flow, NicContext { design, .. }: NicContext) -> u32 {
-        let demand = design.grants.map_or(0, |_| design.control.demand(&self.control, view));
+    fn target(&self, view: &congestion::Flow, NicContext { design, control, .. }: NicContext) -> u32 {
+        let demand = design.needs.grants.map_or(0, |_| control.demand(&self.control, view));
         self.granted.wrapping_add(demand as u32)
     }
 
     /// Takes what its receiver has sent back.
     #[inline]
     pub fn on_answer(&mut self, answer: &Frame, nic: NicContext) -> Result<(), Impossible> {
-        let (NicContext { design, now, .. }, first, segments) = (nic, self.first, self.segments);
+        let (NicContext { design, control, now, .. }, first, segments) = (nic, self.first, self.segments);
         ensure!(answer.source() == self.ends[1], "the answer is for a flow to {:?}", self.ends[1]);
         (self.probes, self.last_active) = (0, now);
         let packet = answer.sequence - first;
@@ -230,7 +251,8 @@ impl Flow {
                     round_trip: feedback.round_trip,
                 };
                 let view = self.view(nic);
-                design.control.on_ack(&mut self.control, ack, &view);
+                self.round_trip = feedback.round_trip.unwrap_or(self.round_trip);
+                control.on_ack(&mut self.control, ack, &view);
             }
             Kind::Nack => {
                 let feedback = match &mut self.recovery {
@@ -238,13 +260,13 @@ impl Flow {
                     Recovery::GoBackN(state) => state.on_nack(packet, segments),
                 };
                 let (Some(feedback), view) = (feedback, self.view(nic)) else { return Ok(()) };
-                design.control.on_nack(&mut self.control, feedback.bytes as u32, feedback.round_trip, &view);
+                control.on_nack(&mut self.control, feedback.bytes as u32, feedback.round_trip, &view);
             }
             _ => {
                 let (bytes, view) =
                     (serial_difference(answer.running_total(), self.granted).max(0) as u32, self.view(nic));
                 self.granted = self.granted.wrapping_add(bytes);
-                design.control.on_grant(&mut self.control, bytes, &view);
+                control.on_grant(&mut self.control, bytes, &view);
                 return Ok(());
             }
         }
@@ -259,12 +281,26 @@ impl Flow {
         Ok(())
     }
 
-    /// When its timer must next go off, if it must. A flow with nothing in flight still needs one while it waits for
-    /// a grant, which may have been lost.
-    pub fn deadline(&self, design: &NicDesign) -> Option<Time> {
-        let since =
-            self.waiting_since().or((self.waits_for == WaitsFor::Answer).then_some(self.last_active))?;
-        Some(since + design.timeout)
+    /// If its last packet filled its largest window: the round trip that has kept it waiting until `now`.
+    #[inline]
+    pub fn window_round_trip(&self, now: Time) -> Option<Time> {
+        Some(self.round_trip.max(now.saturating_sub(self.filled_window_at?)))
+    }
+
+    /// When its timer is next to go off, if at all. That is within a timeout, since it may send in the meantime.
+    pub fn next_check(&self, NicContext { design, now, .. }: NicContext) -> Option<Time> {
+        Some(next_check(self.deadline(design)?.min(now + design.timeout), self.last_active, now))
+    }
+
+    /// When something is overdue. A flow with nothing in flight may wait for a grant, which may have been lost. If its
+    /// last request was answered, it only waits for its turn, and asks less and less often, or else the requests of a
+    /// large flood would fill the link.
+    fn deadline(&self, design: &NicDesign) -> Option<Time> {
+        if let Some(since) = self.waiting_since() {
+            return Some(since + design.timeout);
+        }
+        let wait = design.timeout * if self.probes == 0 { 1 << self.back_off } else { 1 };
+        (self.waits_for == WaitsFor::Answer).then(|| self.last_active + wait.min(LONGEST_DELAY))
     }
 
     fn waiting_since(&self) -> Option<Time> {
@@ -289,13 +325,13 @@ impl Flow {
             Recovery::Selective(board) => board.expire(now - design.timeout, self.segments),
             Recovery::GoBackN(state) => state.expire(now - design.timeout, self.segments),
         };
-        let (view, mut target) = (self.view(nic), self.granted);
+        let view = self.view(nic);
         if overdue.bytes > 0 {
-            design.control.on_timeout(&mut self.control, overdue.bytes, &view);
-            (self.frozen_until, target) = (now + design.freeze, self.target(&view, nic));
+            nic.control.on_timeout(&mut self.control, overdue.bytes, &view);
+            self.frozen_until = now + design.freeze;
         } else {
             ensure!(
-                design.grants.is_some(),
+                design.needs.grants.is_some(),
                 "the congestion control holds back a flow that has nothing in flight"
             );
         }
@@ -306,11 +342,12 @@ impl Flow {
             return Ok(Expiry::Nothing);
         }
         (self.probes, self.last_active) = (self.probes + u16::from(overdue.bytes == 0), now);
+        self.back_off = (self.back_off + u8::from(overdue.bytes == 0)).min(MOST_BACK_OFF);
         let packet = self.pointers().next.min(self.pointers().unsent.saturating_sub(1));
         let mut request = self.frame(Kind::Request, packet, plane, random, nic);
-        request.set(Flag::AsksForAck, true);
+        request.set(Flag::AsksForAck, overdue.bytes > 0);
         request.set(Flag::Probe, true);
-        request.set_running_total(target);
+        request.set_running_total(self.target(&view, nic));
         Ok(Expiry::Request(request))
     }
 

@@ -38,6 +38,10 @@ impl<K: Ord + Copy, V> FlowTable<K, V> {
         self.0.remove(&key)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = (K, &V)> {
         self.0.iter().map(|(key, flow)| (*key, &**flow))

@@ -7,9 +7,11 @@ use super::design::NicDesign;
 use super::receive_bitmap::ReceiveBitmap;
 use super::segmentation::Segmentation;
 use crate::congestion::Protocol;
+use crate::endpoint::timer::next_check;
 use crate::endpoint::transport::Transport;
 use crate::ethernet::frame::{Flag, Frame, Kind};
 use crate::event::Manifest;
+use crate::ids::PortId;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct IncomingFlow {
@@ -20,11 +22,23 @@ pub struct IncomingFlow {
     bytes: u32,
     unacknowledged: u32,
     has_begun: bool,
+    /// Unless all that has come is acknowledged; and whether a timer is set for it.
+    held: Option<HeldAck>,
+    pub has_timer: bool,
     /// Under selective acknowledgement: whether a packet has asked for one since there was last no gap. Under
     /// go-back-N: whether the sender has been told of the gap.
     has_noted_gap: bool,
     /// When the last of it came, or [`Time::MAX`].
     pub delivered: Time,
+}
+
+/// An acknowledgement that waits for more packets to cover.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+struct HeldAck {
+    /// The latest packet, and when the first and the latest came.
+    packet: Frame,
+    first: Time,
+    latest: Time,
 }
 
 /// What a packet was to its receiver.
@@ -47,6 +61,8 @@ impl IncomingFlow {
             bytes: 0,
             unacknowledged: 0,
             has_begun: false,
+            held: None,
+            has_timer: false,
             has_noted_gap: false,
             delivered: Time::MAX,
         }
@@ -59,7 +75,7 @@ impl IncomingFlow {
 
     /// Takes a packet from the sender, and gives the answer, if it draws one.
     #[inline]
-    pub fn receive(&mut self, frame: &Frame, design: &NicDesign) -> (Reception, Option<Frame>) {
+    pub fn receive(&mut self, frame: &Frame, now: Time, design: &NicDesign) -> (Reception, Option<Frame>) {
         let packet = frame.sequence - self.manifest.first;
         let reception = match frame.kind() {
             Kind::Data if self.received.contains(packet) => Reception::Copy,
@@ -77,11 +93,18 @@ impl IncomingFlow {
         let is_missing = frame.kind() != Kind::Request && !self.received.contains(packet);
         let answer = match design.protocol {
             Protocol::Uet if is_missing => Some(frame.answer(Kind::Nack)),
-            Protocol::Uet => self.is_ack_due(frame, reception, design).then(|| {
-                let mut ack = self.acknowledge(frame);
-                ack.set_map(self.received.map(ack.map_start() - self.manifest.first));
-                ack
-            }),
+            Protocol::Uet if frame.asks_only_for_grants() && !self.is_complete() => None,
+            Protocol::Uet if self.is_ack_due(frame, reception, design) => {
+                Some(self.acknowledge_selectively(frame))
+            }
+            Protocol::Uet => {
+                self.held = Some(HeldAck {
+                    packet: *frame,
+                    first: self.held.map_or(now, |held| held.first),
+                    latest: now,
+                });
+                None
+            }
             Protocol::Roce if is_missing => (!std::mem::replace(&mut self.has_noted_gap, true)).then(|| {
                 let mut nack = frame.answer(Kind::Nack);
                 nack.sequence = self.manifest.first + self.received.cumulative;
@@ -93,6 +116,20 @@ impl IncomingFlow {
             }
         };
         (reception, answer)
+    }
+
+    /// When to look again at the acknowledgement that it holds, if it holds one. That is `now` if it is due.
+    #[inline]
+    pub fn next_ack_check(&self, now: Time, design: &NicDesign) -> Option<Time> {
+        let HeldAck { first, latest, .. } = self.held?;
+        Some(next_check((latest + design.ack_delay).min(first + design.longest_ack_delay), latest, now))
+    }
+
+    /// The acknowledgement that it holds, and its plane.
+    pub fn release_ack(&mut self) -> Option<(Frame, PortId)> {
+        let HeldAck { mut packet, .. } = self.held?;
+        packet.set(Flag::Probe, true);
+        Some((self.acknowledge_selectively(&packet), packet.input))
     }
 
     #[inline(always)]
@@ -115,8 +152,15 @@ impl IncomingFlow {
     }
 
     #[inline(always)]
+    fn acknowledge_selectively(&mut self, frame: &Frame) -> Frame {
+        let mut ack = self.acknowledge(frame);
+        ack.set_map(self.received.map(ack.map_start() - self.manifest.first));
+        ack
+    }
+
+    #[inline(always)]
     fn acknowledge(&mut self, frame: &Frame) -> Frame {
-        self.unacknowledged = 0;
+        (self.unacknowledged, self.held) = (0, None);
         let mut ack = frame.answer(Kind::Ack);
         ack.set_acknowledged(self.manifest.first + self.received.cumulative, self.bytes);
         ack

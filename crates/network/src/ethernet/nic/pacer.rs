@@ -13,6 +13,8 @@ use crate::ids::{EndpointId, PortId};
 
 /// A flow's grants go round so many entropies.
 const ENTROPIES: u16 = 128;
+/// A pacer that has no flow left goes on for so long. Its line can be as long as the run, and would keep that going.
+const LINGER: Time = Time::from_ns(500_000);
 
 /// A flow's source, and the sequence number of its first packet.
 pub type FlowKey = (EndpointId, u32);
@@ -41,12 +43,15 @@ pub struct Pacer {
     /// When it may give the next grant, and whether a timer is set for then.
     pub free_at: Time,
     pub has_timer: bool,
+    /// Since when it has had only the places of flows that are closed.
+    unused_since: Option<Time>,
 }
 
 impl Pacer {
     /// Takes note of what a flow's packet asks for.
     #[inline]
     pub fn on_packet(&mut self, key: FlowKey, frame: &Frame) {
+        self.unused_since = None;
         let demand = self.demands.entry(key, || Demand { first_entropy: frame.entropy, ..Demand::default() });
         let asks_more = serial_difference(frame.running_total(), demand.target) > 0;
         if asks_more {
@@ -56,6 +61,18 @@ impl Pacer {
         if (asks_more || frame.kind() != Kind::Data) && !std::mem::replace(&mut demand.is_active, true) {
             self.active.push_back(key);
         }
+    }
+
+    /// The answer to a `request` that asks for no acknowledgement. It makes up for any grants that were lost.
+    pub fn repeat_grants(&mut self, key: FlowKey, request: &Frame) -> Option<Frame> {
+        let mut grant = request.answer(Kind::Grant);
+        grant.set_running_total(self.demands.get_mut(key)?.granted);
+        Some(grant)
+    }
+
+    /// Notes that its endpoint has no flow left.
+    pub fn on_last_close(&mut self, now: Time) {
+        self.unused_since.get_or_insert(now);
     }
 
     /// Notes that a flow is complete, or has been given up.
@@ -76,6 +93,9 @@ impl Pacer {
     /// The grant from the endpoint `me` to the flow whose turn it is, unless that is forgotten; and its plane.
     #[inline]
     pub fn grant(&mut self, me: EndpointId, now: Time, grants: &Grants) -> Option<(Frame, PortId)> {
+        if self.unused_since.is_some_and(|since| now - since >= LINGER) {
+            *self = Self::default();
+        }
         let has_asked = !self.active.is_empty();
         let queue = if has_asked { &mut self.active } else { &mut self.idle };
         let key = queue.pop_front()?;

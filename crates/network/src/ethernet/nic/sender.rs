@@ -6,17 +6,19 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Bandwidth, Impossible, Portable, Random, Time, impossible, prefetch_one};
 
+use super::design::Profile;
 use super::flow::{Expiry, Flow, NicContext, WaitsFor};
 use super::flow_table::FlowTable;
 use crate::capacity::ReleaseSpare;
 use crate::endpoint::HostInterface;
 use crate::endpoint::submission::Submission;
+use crate::endpoint::timer::next_check;
 use crate::ethernet::frame::{Flag, Frame, Signal};
 use crate::ethernet::port::{Port, PortCounters};
 use crate::event::{Announcement, Event};
 use crate::ids::{EndpointId, PortId};
 use crate::port::Far;
-use crate::report::Observation;
+use crate::report::{Observation, SenderStalls, WindowStall};
 use crate::{Context, Network};
 
 /// The first of the seed's streams from which NICs draw entropies. With the endpoints' own, a change of transport
@@ -46,6 +48,8 @@ pub struct Sender {
     pub trimmed_out: u32,
     /// For each port, once any has been paused.
     pub counters: Vec<PortCounters>,
+    /// Few endpoints have any.
+    pub window_stalls: Option<Box<SenderStalls>>,
 }
 
 impl Sender {
@@ -70,6 +74,7 @@ impl Sender {
             retransmitted: 0,
             trimmed_out: 0,
             counters: Vec::new(),
+            window_stalls: None,
         }
     }
 
@@ -120,10 +125,31 @@ impl Sender {
             self.trimmed_out += 1;
             self.close(first, false, network, cx);
         } else if flow.waits_for == WaitsFor::Answer {
+            let round_trip = flow.window_round_trip(nic.now);
             self.schedule_flow(first, network, cx);
-            self.serve(network, cx);
+            match round_trip.filter(|_| network.recording.window.contains(nic.now)) {
+                Some(round_trip) => self.serve_after_stall(answer, round_trip, network, cx),
+                None => self.serve(network, cx),
+            }
         }
         Ok(0..0)
+    }
+
+    /// Sends what an `answer` has made room for in a full window, and records how long links stood idle for want of it.
+    fn serve_after_stall(&mut self, answer: &Frame, round_trip: Time, network: &Network, cx: &mut Context) {
+        let now = cx.now();
+        let idle = |ports: &[Port]| -> u64 {
+            ports.iter().map(|port| now.saturating_sub(port.data_gone_at).min(round_trip).0).sum()
+        };
+        let before = idle(&self.ports);
+        self.serve(network, cx);
+        // One idle port is only its share of an idle NIC.
+        let duration = Time((before - idle(&self.ports)) / self.ports.len() as u64);
+        if duration > Time::ZERO {
+            let stall = WindowStall::of_frame(answer, duration, round_trip);
+            self.window_stalls.get_or_insert_default().add(stall);
+            cx.observe(Observation::WindowStall(stall));
+        }
     }
 
     #[inline]
@@ -172,13 +198,10 @@ impl Sender {
             Expiry::Nothing => {}
         }
         if let Some(flow) = self.flows.get_mut(first) {
-            let deadline = flow.deadline(nic.design);
-            flow.has_timer = deadline.is_some();
-            if let Some(deadline) = deadline {
-                cx.schedule(
-                    deadline.saturating_sub(cx.now()),
-                    Event::Signal(Signal::Timeout { flow: first }),
-                );
+            let check = flow.next_check(nic);
+            flow.has_timer = check.is_some();
+            if let Some(time) = check {
+                cx.schedule(time - cx.now(), Event::Signal(Signal::Timeout { flow: first }));
             }
         }
         self.serve(network, cx);
@@ -193,7 +216,13 @@ impl Sender {
 
     #[inline(always)]
     fn nic<'a>(&self, network: &'a Network, cx: &Context) -> NicContext<'a> {
-        NicContext { design: &network.ethernet().nic, now: cx.now(), waiting_flows: self.waiting_flows }
+        let (design, control) = (&network.ethernet().nic, &*self.profile(network).control);
+        NicContext { design, control, now: cx.now(), waiting_flows: self.waiting_flows }
+    }
+
+    #[inline(always)]
+    pub fn profile<'a>(&self, network: &'a Network) -> &'a Profile {
+        network.ethernet().nic.profile(self.ports[0].link)
     }
 
     /// The place in [`Self::ready_flows`] of a plane's lowest class.
@@ -321,7 +350,8 @@ impl HostInterface for Sender {
         let (to, first) = (message.destination, manifest.first);
         self.messages_sent += 1;
         self.send_out_of_band(to, Event::Manifest(Announcement { source: self.id, manifest }), network, cx);
-        let flow = Flow::new([self.id, to], manifest, self.random.bits() as u16, network);
+        let flow =
+            Flow::new([self.id, to], manifest, self.random.bits() as u16, self.nic(network, cx), network);
         self.flows.entry(first, || flow);
         self.schedule_flow(first, network, cx);
         self.serve(network, cx);
@@ -337,6 +367,7 @@ impl HostInterface for Sender {
 #[inline(always)]
 fn set_timer(flow: &mut Flow, nic: NicContext, cx: &mut Context) {
     if !std::mem::replace(&mut flow.has_timer, true) {
-        cx.schedule(nic.design.timeout, Event::Signal(Signal::Timeout { flow: flow.first }));
+        let time = next_check(nic.now + nic.design.timeout, nic.now, nic.now);
+        cx.schedule(time - nic.now, Event::Signal(Signal::Timeout { flow: flow.first }));
     }
 }

@@ -268,7 +268,13 @@ fn buffer_size(given: &scenario::Router, path: &LongestPath, packet: u64) -> Res
         }
         (None, Some(size)) => ("shared_buffer", size, LARGEST_BUFFER),
         (Some(size), None) => ("queue", size, LARGEST_QUEUE),
-        (None, None) => return Ok(path.link_bytes().max(1).next_multiple_of(packet).min(LARGEST_QUEUE.0)),
+        (None, None) => {
+            return Ok(path
+                .bytes_on(path.fastest_link())
+                .max(1)
+                .next_multiple_of(packet)
+                .min(LARGEST_QUEUE.0));
+        }
     };
     if size.0 < packet {
         let fix = format!("make it at least `mtu` + `header`, which is {}", Bytes(packet));

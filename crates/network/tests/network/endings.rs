@@ -1,0 +1,86 @@
+//! A run ends soon after its last packet has been delivered or given up.
+
+use crate::study::*;
+
+const MICROSECOND: u64 = 1_000_000;
+const PLANES: &str = "topology.planes = 2";
+const UET: &str = "router = { kind = 'ethernet', ecn = true, trimming = true }\ntransport.kind = 'uet'";
+const ROCE: &str =
+    "router = { kind = 'ethernet', ecn = true, pfc = true, shared_buffer = '4MiB' }\ntransport.kind = 'roce'";
+
+/// For how long a run went on after its last delivery.
+fn idle_tail(outcome: &Outcome) -> u64 {
+    outcome.totals.end.0 - outcome.count("completion_time_ps")
+}
+
+#[test]
+fn a_timer_that_guards_nothing_does_not_keep_a_run_going() {
+    for nic in ["", PLANES, UET, ROCE] {
+        let study = mesh("[3]").with(nic).with("transport.retransmit_after = '3600s'");
+        let outcome = study.uniform(20, 0.5).check();
+        assert!(outcome.delivered_everything() && idle_tail(&outcome) <= 100 * MICROSECOND, "{nic}");
+    }
+}
+
+#[test]
+fn a_long_timeout_is_kept_exactly_and_the_run_ends_soon_after_the_retry() {
+    for nic in ["", PLANES, UET, ROCE] {
+        let study = mesh("[2]").with(nic).with("transport.retransmit_after = '10s'");
+        let cuts = [0, 2].map(|first| {
+            format!("{{ kind = 'router-down', router = {first}, at = '0us', repair_at = '1ms' }}")
+        });
+        let study = study.with(&format!("faults = [{}]", cuts[..1 + usize::from(nic == PLANES)].join(", ")));
+        let outcome =
+            study.flow(0, 1, "start = '1us', arrivals = 'together', messages = 1, size = '1B'").run();
+        assert_eq!(outcome.count("message_latency_ps/max") / MICROSECOND, 10_000_000, "{nic}");
+        assert!(idle_tail(&outcome) <= 100 * MICROSECOND && outcome.totals.events() < 100, "{nic}");
+    }
+}
+
+/// A line of three routers, of which the last is cut off. A packet is given up after 511 µs.
+fn cut_off() -> Study {
+    let study = mesh("[3]").with("transport = { retransmit_after = '1us', window = '12000B' }");
+    study.fault("kind = 'link-down', at = '0us', routers = [1, 2]").with("output.records = ['messages']")
+}
+
+#[test]
+fn a_message_is_given_up_with_its_first_packet() {
+    let outcome = cut_off().flow(0, 2, "arrivals = 'together', messages = 1, size = '1200kB'").check();
+    assert_eq!([outcome.count("messages/failed"), outcome.count("packets/sent")], [1, 10]);
+    assert!(outcome.totals.end.0 < 520 * MICROSECOND);
+}
+
+#[test]
+fn the_backlog_for_an_unreachable_endpoint_is_given_up_and_no_other() {
+    let entry = |to, class| {
+        format!(
+            "{{ kind = 'incast', endpoints.count = 1, to = [{to}], class = {class}, arrivals = 'together', \
+             messages = 3000, size = '2400B' }}"
+        )
+    };
+    for class in [0, 1] {
+        let outcome = cut_off().with(&format!("traffic = [{}, {}]", entry(2, 0), entry(1, class))).run();
+        assert_eq!(
+            [outcome.count("traffic/0/messages/failed"), outcome.count("messages/delivered")],
+            [3000; 2]
+        );
+        assert_eq!(outcome.rows("messages", ["created_ps"]).len(), 6000);
+        assert!(outcome.totals.end.0 < 3200 * MICROSECOND, "{}", outcome.totals.end);
+    }
+}
+
+#[test]
+fn a_backlog_outlasts_an_outage_that_costs_only_a_few_windows() {
+    let study = cut_off().fault("kind = 'link-down', at = '0us', repair_at = '1400us', routers = [1, 2]");
+    let outcome = study.flow(0, 2, "arrivals = 'together', messages = 1000, size = '1200B'").run();
+    assert_eq!(outcome.count("messages/failed"), 30);
+}
+
+#[test]
+fn a_message_that_is_given_up_halfway_is_counted_once() {
+    let study = switch(4).with("links.loss = 0.05\noutput.records = ['messages']");
+    let study = study.with("transport = { retransmit_after = '2us', max_retries = 0, window = '2400B' }");
+    let outcome = study.traffic("kind = 'uniform', messages = 100, size = '12kB', load = 0.1").check();
+    assert!(outcome.count("messages/delivered") > 0 && outcome.count("packets/sent") < 400 * 10);
+    assert_eq!(outcome.rows("messages", ["created_ps"]).len(), 400);
+}
