@@ -191,3 +191,17 @@ fn what_does_not_fit_is_refused_by_key() {
         assert_eq!(study.build().err().map(|invalid| invalid.key).as_deref(), Some(key), "{study}");
     }
 }
+
+#[test]
+fn a_schedules_sends_inside_a_server_wait_only_for_its_switch() {
+    // The first send leaves the server, and holds the NIC for 833 µs.
+    let sends = String::from_iter([4, 1, 2, 3].map(|to| format!("send 10000000b to {to}\n")));
+    let receives =
+        String::from_iter((1..5).map(|rank| format!("rank {rank} {{\nrecv 10000000b from 0\n}}\n")));
+    let study = switch(8)
+        .with("servers = { endpoints = 4, scale_up = { bandwidth = '4000Gbps', latency = '500ns' } }");
+    let study = study.with("output.records = ['messages']").traffic("kind = 'trace', file = 'run.goal'");
+    let outcome = study.file(&format!("num_ranks 5\nrank 0 {{\n{sends}}}\n{receives}")).run();
+    let delivered = outcome.rows("messages", ["delivered_ps", "destination"]);
+    assert_eq!(delivered[..3], [[20_500_000, 1], [40_500_000, 2], [60_500_000, 3]]);
+}

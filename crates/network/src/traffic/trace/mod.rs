@@ -310,6 +310,11 @@ impl Surroundings for Simulated<'_> {
         self.host.bandwidth().time_for(Bytes(bytes)).min(LONGEST)
     }
 
+    fn scale_up_time(&self, to: u32, size: Bytes) -> Option<Time> {
+        let switch = self.trace.servers.switch_between(self.host.me(), self.trace.members.at(to))?;
+        Some(switch.bandwidth.time_for(size).min(LONGEST))
+    }
+
     fn acknowledges(&self, peer: u32) -> bool {
         let Trace { acknowledges, servers, members, .. } = self.trace;
         *acknowledges && servers.switch_between(self.host.me(), members.at(peer)).is_none()

@@ -27,6 +27,11 @@ pub trait Surroundings {
     /// How long a message takes to leave.
     fn wire_time(&self, size: Bytes) -> Time;
 
+    /// How long it takes to leave through a scale-up switch, if that is its way `to` a rank.
+    fn scale_up_time(&self, _to: u32, _size: Bytes) -> Option<Time> {
+        None
+    }
+
     /// Whether what it and another rank send each other is acknowledged.
     fn acknowledges(&self, peer: u32) -> bool;
 
@@ -230,7 +235,14 @@ impl<W: Surroundings> Turn<'_, W> {
 
     fn grant(&mut self, resource: Resource, op: OpId) -> Result<(), Impossible> {
         let held_for = match (self.schedule.action(op), resource) {
-            (Action::Send { nic, .. }, Resource::Cpu(_)) => return self.request(Resource::Nic(nic), op),
+            (Action::Send { nic, to, size, .. }, Resource::Cpu(_)) => {
+                let port =
+                    self.world.scale_up_time(to, size).map_or(Resource::Nic(nic), |_| Resource::ScaleUp);
+                return self.request(port, op);
+            }
+            (Action::Send { to, size, .. }, Resource::ScaleUp) => {
+                self.world.scale_up_time(to, size).unwrap_or_default()
+            }
             (Action::Send { size, .. }, Resource::Nic(_)) => self.world.wire_time(size),
             (Action::Compute { time, .. }, _) => time,
             _ => Time::ZERO,

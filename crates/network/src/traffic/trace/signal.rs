@@ -10,6 +10,8 @@ use super::operation::OpId;
 pub enum Resource {
     Cpu(u16),
     Nic(u16),
+    /// The port on its server's scale-up switch.
+    ScaleUp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +37,7 @@ impl Signal {
             Self::Finish(op) => (3, op.0),
             Self::Input(op) => (4, op.0),
             Self::Sent(op) => (5, op.0),
+            Self::Free(Resource::ScaleUp) => (6, 0),
         };
         kind << OpId::BITS | number
     }
@@ -47,7 +50,8 @@ impl Signal {
             2 => Self::Free(Resource::Nic(tag as u16)),
             3 => Self::Finish(op),
             4 => Self::Input(op),
-            _ => Self::Sent(op),
+            5 => Self::Sent(op),
+            _ => Self::Free(Resource::ScaleUp),
         }
     }
 }
