@@ -96,7 +96,7 @@ fn pfc(dice: &mut Dice, packet: u64, scenario: &mut Scenario) -> Value {
     })
 }
 
-/// Timeouts are short, since hellos go on for as long as any timer does.
+/// Timeouts are short, since hellos go on for as long as a lost packet waits.
 fn transport(dice: &mut Dice, is_roce: bool, packet: u64) -> Value {
     let is_sprayed = dice.chance(if is_roce { 0.15 } else { 0.8 });
     let load_balancing = is_sprayed.then(|| dice.pick(&["oblivious", "reps"]));

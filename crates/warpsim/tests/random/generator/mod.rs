@@ -4,6 +4,7 @@
 //! that file's `KINDS`. Kinds of routing, router and transport are in `fabric.rs` and `ethernet.rs`. A test fails for as
 //! long as the schema has a key or a kind that is never generated.
 
+mod crowds;
 mod ethernet;
 mod fabric;
 mod faults;
@@ -25,6 +26,9 @@ pub const ETHERNET_SEEDS: Range<u64> = 400..550;
 
 /// From the first of these seeds on, the traffic of credit routers has priority classes.
 pub const PRIORITY_SEEDS: Range<u64> = 1_100_000..1_100_100;
+
+/// From the first of these seeds on, an endpoint takes thousands of steps at one instant. Half of them are Ethernet's.
+pub const CROWDED_SEEDS: Range<u64> = 2_200_385..2_200_415;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
@@ -82,6 +86,9 @@ pub fn generate(seed: u64) -> Scenario {
     jobs::add(&mut dice("jobs"), &mut keys, &mut scenario);
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
         fabric::add_classes(&mut dice("classes"), &mut keys, &mut scenario);
+    }
+    if seed >= CROWDED_SEEDS.start {
+        crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
     }
     remove_nulls(&mut keys);
     Scenario { keys, ..scenario }
