@@ -1,5 +1,6 @@
 //! The network model through the command line: any parallel run leaves the sequential run's files.
 
+mod deadline;
 #[path = "kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]
 mod program;

@@ -23,6 +23,9 @@ impl Run {
         command.args(["run", "lock.toml", "--out"]).arg(out.path()).args(flags.split(' '));
         let output = command.output().unwrap();
         let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        // A host that looks for one that has yet to start may find another run's on its ports, and rightly says so.
+        let is_ours = |line: &&str| !line.contains(", in whose place a stranger answers at 127.0.0.1:");
+        let stderr = stderr.split_inclusive('\n').filter(is_ours).collect();
         Self { status: output.status.code(), stdout, stderr, out }
     }
 

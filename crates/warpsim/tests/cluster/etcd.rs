@@ -11,8 +11,7 @@ use crate::wiring::{Wiring, shell};
 
 /// Stops these processes until the run has said why it announces nothing, and has recorded more checkpoints.
 fn assert_no_commit_while_stopped(site: &mut Site, etcd: &[Value]) {
-    etcd.iter().for_each(|pid| signal(pid, Signal::STOP));
-    site.wait_until("the run says why", |site| site.stderr().contains("until etcd answers").then_some(()));
+    site.await_notice("until etcd answers", |_| etcd.iter().for_each(|pid| signal(pid, Signal::STOP)));
     let records = |site: &Site| records_in(&site.disk(site.leader())).len();
     let (committed, recorded) = (site.committed(), records(site));
     site.wait_until("checkpoints go on", |site| (records(site) >= recorded + 3).then_some(()));
@@ -89,8 +88,7 @@ fn if_every_member_is_lost_for_good_the_same_command_resumes_with_a_new_etcd() {
 fn if_the_machines_of_all_members_never_return_the_rest_finish_without_commits() {
     let mut site = Site::under_way(Wiring::loopback(8));
     let members = await_voters(&mut site, 5, &[]);
-    members.into_iter().for_each(|host| site.destroy(host));
-    site.wait_until("the run says why", |site| site.stderr().contains("members is in reach").then_some(()));
+    site.await_notice("members is in reach", |site| members.into_iter().for_each(|host| site.destroy(host)));
     let before = site.committed();
     site.finish();
     assert_eq!(site.committed(), before);
@@ -144,8 +142,8 @@ fn the_sites_etcd_holds_each_commit_before_it_is_announced_and_no_member_is_star
 fn half_of_the_hosts_announce_nothing_though_they_have_most_of_etcd() {
     let mut site = Site::under_way(Wiring::loopback(6));
     let voters = await_voters(&mut site, 5, &[]);
-    site.wiring.all_but(&voters[..3]).into_iter().for_each(|host| site.kill(host));
-    site.wait_until("the run says why", |site| site.stderr().contains("most of the hosts").then_some(()));
+    let others = site.wiring.all_but(&voters[..3]);
+    site.await_notice("most of the hosts", |site| others.into_iter().for_each(|host| site.kill(host)));
     let before = site.committed();
     site.finish();
     assert_eq!(site.committed(), before);

@@ -4,6 +4,8 @@
 //! published to the promises. No test measures time: they wait for what the run says.
 
 mod crashes;
+#[path = "../deadline/mod.rs"]
+mod deadline;
 mod disks;
 mod endings;
 mod etcd;

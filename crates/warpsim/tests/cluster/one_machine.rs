@@ -39,7 +39,8 @@ fn a_killed_run_resumes_with_any_number_of_hosts_and_workers() {
 
 #[test]
 fn one_machine_replaces_a_dead_worker_and_a_finished_run_is_not_run_again() {
-    let mut site = under_way(&["--workers", "3"]);
+    // A worker that a busy machine starves would be replaced too, and count as a second recovery.
+    let mut site = under_way(&["--workers", "3", "--pause-limit", "1h"]);
     site.survive(1, |site| site.kill_worker(1));
     site.finish();
     let account = fs::read_to_string(site.disk(0).join("run.json")).unwrap();

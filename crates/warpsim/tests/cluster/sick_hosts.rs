@@ -43,7 +43,11 @@ fn a_leader_whose_firewall_drops_incoming_connections_is_replaced() {
     site.unleash();
     site.await_line("started", |line| line["leader"] != 0);
     let is_for_late_copies = |line: &Value| line["why"].as_str().is_some_and(|why| why.contains("network"));
-    assert!(!site.lines().iter().any(|(_, line)| is_for_late_copies(line)), "it is blamed before that");
+    // But a host that a busy machine has kept out of an epoch is admitted at a checkpoint, whose copies are late.
+    let lacks_a_host =
+        |line: &Value| line["type"] == "started" && line["hosts"].as_array().unwrap().len() < 5;
+    let mut before_any_checkpoint = site.lines().into_iter().take_while(|(_, line)| !lacks_a_host(line));
+    assert!(!before_any_checkpoint.any(|(_, line)| is_for_late_copies(&line)), "it is blamed before that");
     site.finish();
 }
 

@@ -62,6 +62,7 @@ pub fn signal(pid: &Value, signal: Signal) {
 
 impl Site {
     pub fn new(wiring: Wiring) -> Self {
+        crate::deadline::arm();
         let root = TempDir::new().unwrap();
         let site = Self {
             processes: Vec::new(),
@@ -292,6 +293,15 @@ impl Site {
         self.await_line("commit", |line| line["time_ps"].as_u64() > Some(before));
     }
 
+    /// Does a fault, and waits until the run says these words of it. A slow start may have printed the same words, and a
+    /// notice is not repeated until its cause has passed. So the fault comes right after a commit.
+    pub fn await_notice(&mut self, words: &str, fault: impl FnOnce(&mut Self)) {
+        self.await_commit();
+        let earlier = self.stderr().len();
+        fault(self);
+        self.wait_until("the run says why", |site| site.stderr()[earlier..].contains(words).then_some(()));
+    }
+
     /// The latest `started` line.
     pub fn roster(&self) -> Value {
         self.lines().into_iter().rfind(|(_, line)| line["type"] == "started").unwrap().1
@@ -399,6 +409,7 @@ impl Drop for Site {
 /// Whether the test may go on. If not, it says so where the harness does not hide it.
 pub fn has_root() -> bool {
     let is_root = rustix::process::geteuid().is_root();
+    assert!(is_root || std::env::var_os("CI").is_none(), "it needs root, and CI may skip no test");
     if !is_root {
         _ = writeln!(
             std::io::stderr(),

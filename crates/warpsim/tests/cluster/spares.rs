@@ -43,6 +43,7 @@ struct ThinRun {
 
 impl ThinRun {
     fn start(flags: &[&str]) -> Self {
+        crate::deadline::arm();
         let (folder, mut command) = (TempDir::new().unwrap(), Command::new(WARPSIM));
         command.args([
             "run",

@@ -33,6 +33,7 @@ const UNDECIDED: Ending = Ending { status: Some(1), result: None, diagnostic: No
 
 impl Race {
     fn new(bug: &'static str) -> Self {
+        crate::deadline::arm();
         Self { bug, out: TempDir::new().unwrap(), memory: "hard" }
     }
 

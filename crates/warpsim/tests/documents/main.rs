@@ -1,6 +1,8 @@
 //! What a newcomer reads is true: the guides, the examples, the schemas, the reference and the tutorials.
 
 mod commands;
+#[path = "../deadline/mod.rs"]
+mod deadline;
 mod examples;
 mod extension;
 mod imports;

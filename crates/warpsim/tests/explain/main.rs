@@ -1,5 +1,7 @@
 //! `warpsim explain`, through the command line.
 
+#[path = "../deadline/mod.rs"]
+mod deadline;
 #[path = "../random/dice.rs"]
 #[expect(dead_code, reason = "the random scenarios use the rest")]
 mod dice;

@@ -1,6 +1,8 @@
 //! The Time Warp kernel, through the command line and on real processes.
 
 mod bad_input;
+#[path = "../deadline/mod.rs"]
+mod deadline;
 mod exactness;
 mod habits;
 mod memory_estimate;

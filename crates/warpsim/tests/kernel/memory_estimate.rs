@@ -9,6 +9,7 @@ use crate::program::Program;
 const SCENARIO: &str = "../../scenarios/corvane-1k.toml";
 
 fn check(settings: &str) -> Value {
+    crate::deadline::arm();
     let mut command = Command::new(env!("CARGO_BIN_EXE_warpsim"));
     let output = command.args(["check", "--json", SCENARIO]).args(settings.split_whitespace()).output();
     serde_json::from_slice(&output.unwrap().stdout).unwrap()

@@ -20,6 +20,7 @@ traffic = [{ kind = "shift", by = 6, messages = 50, size = "4KiB", load = 1.0 }]
 
 impl Terminal {
     fn new() -> Self {
+        crate::deadline::arm();
         let terminal = Self(TempDir::new().unwrap());
         terminal.write("design.toml", DESIGN);
         terminal

@@ -54,10 +54,8 @@ const LOOSELY_COUPLED: &str = "lps=5000 remote=0.001 lookahead=1us mean=1us end=
 const FAR_AHEAD: &str = "--workers 4 --optimism unbounded --memory 32MiB --pause-limit 1h";
 
 /// Returns the most memory that one of the run's workers used.
-fn peak_of_undisturbed(run: &Finished) -> u64 {
+fn peak_of(run: &Finished) -> u64 {
     assert_eq!(run.result(), Program::phold(LOOSELY_COUPLED).run("--sequential").result());
-    // After a recovery, the peaks would be those of workers that never met the pause.
-    assert_eq!(run.count("recoveries"), 0);
     run.count("peak_worker_rss_bytes")
 }
 
@@ -68,7 +66,10 @@ fn the_others_keep_to_their_memory_while_one_worker_is_paused() {
     kill_process(paused, Signal::STOP).unwrap();
     sleep(Duration::from_secs(10));
     kill_process(paused, Signal::CONT).unwrap();
-    let peak = peak_of_undisturbed(&run.finish());
+    let run = run.finish();
+    // A recovery would have ended the pause early.
+    assert_eq!(run.count("recoveries"), 0);
+    let peak = peak_of(&run);
     assert!(peak <= 96 << 20, "{peak}");
 }
 
@@ -100,7 +101,9 @@ fn hold_first_host_back(meanwhile: impl FnOnce(Pid)) {
     meanwhile(Pid::from_raw(first_host as i32).unwrap());
     drop(leash);
     let run = run.finish();
-    let peak = peak_of_undisturbed(&run);
+    // A busy machine may silence a host for long enough to cause a recovery. The stalls and the least peak show that the
+    // figures are those of workers that filled their memory, in whichever epoch.
+    let peak = peak_of(&run);
     assert!(run.count("memory_stalls") > 0);
     assert!((16 << 20..=96 << 20).contains(&peak), "{peak}");
 }

@@ -48,6 +48,7 @@ impl Program {
     }
 
     fn command_in(&self, out: TempDir, flags: &str) -> (Command, TempDir) {
+        crate::deadline::arm();
         let mut command = Command::new(&self.path);
         command.arg("run").arg(&self.scenario).arg("--json").arg("--out").arg(out.path());
         command.args(self.flags.split_whitespace()).args(flags.split_whitespace());

@@ -22,6 +22,7 @@ pub struct Session {
 
 impl Workdir {
     pub fn new() -> Self {
+        crate::deadline::arm();
         Self(TempDir::new().unwrap())
     }
 
