@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy
@@ -37,10 +38,38 @@ def test_a_run_has_the_programs_result_and_its_tables_as_frames(design):
         run.events
 
 
-def test_each_scenario_has_a_folder_of_its_own_in_which_it_goes_on(design):
+def test_each_scenario_has_a_folder_of_its_own(design):
     assert warpsim.run(design, until="5us", workers=1).result["until_ps"] == 5_000_000
     one, other = (warpsim.run(scenario, workers=1) for scenario in (design, design.set({"seed": 2})))
     assert "until_ps" not in one.result and one.result["digest"] != other.result["digest"]
+
+
+@pytest.mark.parametrize("early", [{"until": "2us"}, {"flags": ["--until", "2us"]}, {"flags": ["--until=2us"]}])
+def test_until_gives_its_own_time_although_the_scenario_has_been_further(design, early):
+    late = warpsim.run(design, until="5us", workers=1)
+    assert warpsim.run(design, **early, workers=1).result["until_ps"] == 2_000_000
+    warpsim.run(design, workers=1)
+    assert warpsim.run(design, **early, workers=1).result["until_ps"] == 2_000_000
+    assert late.result["until_ps"] == 5_000_000
+
+
+def test_a_sweeps_report_draws_that_sweep_or_is_refused(design):
+    loads, buffers = {"traffic.0.load": [0.1, 0.2]}, {"router.buffer": ["16KiB", "64KiB"]}
+    with ThreadPoolExecutor() as threads:
+        tables = list(threads.map(lambda vary: warpsim.sweep(design, vary, workers=1), [loads, buffers]))
+    assert [table.columns[0] for table in tables] == ["traffic.0.load", "router.buffer"]
+    page = warpsim.report(tables[0]).read_text()
+    drawn = json.loads(re.search(r'type="application/json">(.*?)</script>', page, re.DOTALL)[1])["runs"]
+    assert [run["values"] for run in drawn] == [{"traffic.0.load": "0.1"}, {"traffic.0.load": "0.2"}]
+    replaced, _ = (warpsim.sweep(design, vary, out="both", workers=2) for vary in (loads, buffers))
+    with pytest.raises(warpsim.BadInput, match="another sweep"):
+        warpsim.report(replaced)
+
+
+@pytest.mark.parametrize("names", [["1.1", "1.10"], ["NA", "=1+1"]])
+def test_a_designs_name_stays_as_it_is_in_the_summary(design, names):
+    designs = {name: {"router.delay": f"{delay}00ns"} for delay, name in enumerate(names, 1)}
+    assert list(warpsim.sweep(design, designs=designs, seeds=2, summary=True, workers=2).design) == names
 
 
 def test_a_what_if_starts_from_a_kept_checkpoint_or_warns_that_it_cannot(design):

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import shutil
 import tempfile
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
@@ -10,8 +11,8 @@ from typing import Any
 
 import pandas
 
-from .errors import ImpossibleState
-from .program import execute
+from .errors import BadInput, Error, ImpossibleState
+from .program import execute, locate
 from .scenario import Scenario, StrPath, to_toml
 
 
@@ -72,7 +73,7 @@ def run(
     flags: Sequence[str] = (),
     progress: bool | None = None,
 ) -> Run:
-    """Runs a scenario, or resumes it. By default each scenario has a folder of its own, in NAME-runs.
+    """Runs a scenario, or resumes it. By default each scenario and `until` has a folder of its own, in NAME-runs.
 
     A what-if can `start_from` an earlier run that was told to `keep_checkpoints`, and has the result of a run from zero.
     """
@@ -81,8 +82,7 @@ def run(
     if start_from is not None:
         flags = [f"--from={Path(start_from)}", *flags]
     if out is None:
-        digest = hashlib.sha256(scenario.path.read_bytes() + repr(scenario).encode()).hexdigest()
-        out = Path(f"{scenario.path.stem}-runs", digest[:12])
+        out = _own_folder(scenario, "runs", _options(until=until) + _deciding(flags))
     try:
         done = execute(
             "run", [*_arguments(scenario, out=out, workers=workers, until=until), *flags], progress
@@ -112,7 +112,7 @@ def sweep(
     """Runs every combination, and returns a row for each run; or with `summary`, each point's means and intervals.
 
     A key's values are a list, or text as for `--vary`, such as "0.1:0.9:0.1". `designs` are overrides by name, or
-    a file of them. The frame's `attrs["folder"]` is the sweep's folder.
+    a file of them. The frame's `attrs["folder"]` is the sweep's folder, which by default is its own, in NAME-sweeps.
     """
     scenario = scenario.without(vary or {})  # The program refuses a key that is both set and varied.
     axes = [
@@ -126,10 +126,22 @@ def sweep(
                 file.writelines(f"{to_toml(key)} = {to_toml(value)}\n" for key, value in values.items())
             file.flush()
             designs = file.name
+        if out is None:
+            named = None if designs is None else Path(designs).read_bytes()
+            out = _own_folder(scenario, "sweeps", [axes, seeds, named, _deciding(flags)])
         arguments = _arguments(scenario, out=out, workers=workers, seeds=seeds, designs=designs)
         table = execute("sweep", [*arguments, *axes, *flags], progress)
-    frame = pandas.read_csv(table["summary"]) if summary else pandas.read_parquet(table["parquet"])
-    frame.attrs["folder"] = str(Path(table["parquet"]).resolve().parent)
+    # The summary is written last, so it is this sweep's if the runs that are read after it are.
+    frame = pandas.read_csv(table["summary"]) if summary else None
+    runs, folders = pandas.read_parquet(table["parquet"]), [row["folder"] for row in table["rows"]]
+    if list(runs["folder"]) != folders:
+        raise Error(f"another sweep has replaced the table in {out}; give each its own `out`")
+    if frame is None:
+        frame = runs
+    elif keys := list(frame.columns[: list(frame.columns).index("seeds")]):
+        # A CSV file has no types, so a design named "1.10" or "NA" would be read as a number or a gap.
+        frame[keys] = runs[keys].drop_duplicates(ignore_index=True)
+    frame.attrs.update(folder=str(Path(table["parquet"]).resolve().parent), runs=" ".join(folders))
     return frame
 
 
@@ -141,6 +153,8 @@ def saturate(
     workers: int | None = None,
 ) -> dict[str, Any]:
     """Finds the `load` at which the first traffic entry saturates. It returns saturation.json, with `curve` as a frame."""
+    if out is None:
+        out = _own_folder(scenario, "saturations", [messages])
     answer = execute("saturate", _arguments(scenario, out=out, messages=messages, workers=workers))
     return {key: answer[key] for key in ("load", "low", "high")} | {
         "curve": pandas.json_normalize(answer["curve"])
@@ -160,9 +174,30 @@ def explain(run: StrPath, *, slowest: int | None = None, since: str | None = Non
 
 def report(*studies: StrPath | pandas.DataFrame) -> Path:
     """Draws runs, sweeps or their folders on one page, and returns its path."""
-    folders = [Path(one.attrs["folder"] if isinstance(one, pandas.DataFrame) else one) for one in studies]
+    folders = [_folder_of(one) if isinstance(one, pandas.DataFrame) else Path(one) for one in studies]
     execute("report", ["--", *map(str, folders)])
     return folders[0] / "report.html"
+
+
+def _folder_of(table: pandas.DataFrame) -> Path:
+    folder = Path(table.attrs["folder"])
+    if " ".join(run["folder"] for run in _read(folder / "sweep.json")["runs"]) != table.attrs["runs"]:
+        raise BadInput(f"{folder} now holds another sweep than this table's; give each its own `out`")
+    return folder
+
+
+def _own_folder(scenario: Scenario, kind: str, question: Sequence[object]) -> Path:
+    """A folder that only calls with the same program, scenario and question share, so that none gets another's answer."""
+    digest = hashlib.sha256(repr((scenario, question)).encode())
+    for file in shutil.which(locate()) or locate(), scenario.path:
+        digest.update(Path(file).read_bytes())
+    return Path(f"{scenario.path.stem}-{kind}", digest.hexdigest()[:12])
+
+
+def _deciding(flags: Sequence[str]) -> list[str]:
+    """The flags that decide the answer, with their values. The others only say how it is computed."""
+    joined = (f"{flag}={value}" if "=" not in str(flag) else flag for flag, value in zip(flags, [*flags[1:], ""]))
+    return [flag for flag in joined if flag.split("=")[0] in ("--until", "--set", "--vary", "--seeds", "--designs")]
 
 
 def _arguments(scenario: Scenario, **options: object) -> list[str]:

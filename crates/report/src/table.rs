@@ -1,7 +1,10 @@
 //! Reading a Parquet table, a column at a time.
 
+use std::cell::Cell;
 use std::fs::File;
+use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
@@ -20,7 +23,7 @@ pub struct Table {
 impl Table {
     pub fn open(folder: &Path, name: &str) -> Result<Self, Unreadable> {
         let path = folder.join(format!("{name}.parquet"));
-        let file = path.exists().then(|| SerializedFileReader::try_from(path.as_path())).transpose();
+        let file = path.exists().then(|| decode(|| open_file(&path))).transpose();
         Ok(Self { file: file.map_err(|error| Unreadable::new(&path, error))?, path })
     }
 
@@ -50,12 +53,41 @@ impl Table {
         let Some((file, place)) = self.file.as_ref().zip(place) else {
             return Ok(vec![f64::NAN; self.rows()]);
         };
-        match read_column(file, place, words) {
+        match decode(|| read_column(file, place, words)) {
             Ok(cells) if cells.len() == self.rows() => Ok(cells),
             Ok(_) => Err(Unreadable::new(&self.path, format!("its column {name} is of the wrong length"))),
             Err(error) => Err(Unreadable::new(&self.path, error)),
         }
     }
+}
+
+/// The Parquet library panics on some damaged files. This turns that into an error, and keeps it off the terminal.
+fn decode<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+    thread_local!(static IS_DECODING: Cell<bool> = const { Cell::new(false) });
+    static SILENCE: Once = Once::new();
+    SILENCE.call_once(|| {
+        let previous = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            if !IS_DECODING.get() {
+                previous(info);
+            }
+        }));
+    });
+    IS_DECODING.set(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(read));
+    IS_DECODING.set(false);
+    outcome.unwrap_or_else(|_| Err(damaged()))
+}
+
+fn damaged() -> ParquetError {
+    ParquetError::General("it is damaged".into())
+}
+
+/// Room is made for as many rows as the file claims to have, so its two counts of them must agree.
+fn open_file(path: &Path) -> Result<SerializedFileReader<File>> {
+    let file = SerializedFileReader::try_from(path)?;
+    let in_groups: i128 = file.metadata().row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
+    if in_groups == file.metadata().file_metadata().num_rows().into() { Ok(file) } else { Err(damaged()) }
 }
 
 fn read_column(file: &SerializedFileReader<File>, place: usize, words: &[&str]) -> Result<Vec<f64>> {

@@ -65,7 +65,8 @@ function numbersIn(value, name) {
 /** Draws `measure` of the result `name` against the varied `key`, with a line for each value of the other keys. */
 function drawSweep(box, runs, key, name, measure, scale) {
   const isOwn = ([part]) => part === key || part.startsWith(`${key}.`);
-  const isNumeric = runs.every((run) => Number.isFinite(Number(run.values[key])));
+  // A design's name is text, even if it reads as a number.
+  const isNumeric = key !== "design" && runs.every((run) => Number.isFinite(Number(run.values[key])));
   const place = (run) => {
     const own = run.varied.filter(isOwn);
     return isNumeric ? Number(run.values[key]) : plain(own.length === 1 ? own[0][1] : describeSettings(own));
@@ -77,7 +78,7 @@ function drawSweep(box, runs, key, name, measure, scale) {
   const unit = isTime && scale === "linear" ? unitFor(largest, TIME_UNITS) : { size: 1 };
   const format = (value) => (isTime ? time(value * unit.size) : figure(value));
   // Names have no order, so no line joins them.
-  const mode = runs.every((run) => /^\d/.test(run.values[key])) ? "lines+markers" : "markers";
+  const mode = key !== "design" && runs.every((run) => /^\d/.test(run.values[key])) ? "lines+markers" : "markers";
   const groups = groupBy(pointsOf(runs), ([run]) => [run.name, others(run)]);
   const lines = groups.map((group, number) => {
     const points = group.map((samples) => [place(samples[0]), samples]);

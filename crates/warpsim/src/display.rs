@@ -30,7 +30,15 @@ pub(crate) fn print(line: &str) {
     let _ = writeln!(io::stdout(), "{line}");
 }
 
-/// Prints a line on standard error, likewise.
+/// Prints what a command was asked for, which it leaves nowhere else. A reader that has gone wanted no more of it.
+pub(crate) fn answer(text: &str) -> Result<(), Failure> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.while_("writing to standard output"),
+    }
+}
+
+/// Prints a line on standard error, and ignores errors.
 pub(crate) fn warn(line: &str) {
     let _ = writeln!(io::stderr(), "{line}");
 }

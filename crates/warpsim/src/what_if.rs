@@ -47,9 +47,9 @@ pub(crate) fn converter<'a>(
     (old_job, old): (&Job, &'a dyn Simulation),
     (new_job, new): (&Job, &'a dyn Simulation),
 ) -> Result<Box<dyn Converter + 'a>, Divergence> {
-    let has_changed =
-        |name: &&String| new_job.files.get(*name).is_some_and(|text| *text != old_job.files[*name]);
-    match old_job.files.keys().find(has_changed) {
+    // A file that only one job has counts too: no key shows how many files a trace has, or an optional one.
+    let has_changed = |name: &&String| new_job.files.get(*name) != old_job.files.get(*name);
+    match old_job.files.keys().chain(new_job.files.keys()).find(has_changed) {
         Some(name) => Err(Divergence { time: Time::ZERO, reason: format!("the file {name} has changed") }),
         None => new.converter(old, &changed_keys(old_job, new_job)),
     }

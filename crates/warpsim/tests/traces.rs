@@ -1,5 +1,9 @@
 //! Traffic from files through the command line: any parallel run leaves the sequential run's result.
 
+#[path = "../../network/tests/network/chakra_writer.rs"]
+#[expect(dead_code, reason = "the network's tests use the rest")]
+mod chakra_writer;
+mod deadline;
 #[path = "kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]
 mod program;
@@ -177,4 +181,29 @@ fn reading_a_file_holds_its_text_and_its_operations_only_once() {
     assert!(check.wait().unwrap().success());
     // An operation takes about twice the bytes of its two lines, and the program itself takes some.
     assert!(peak < goal.len() * 9 / 2, "{peak} bytes, for a file of {}", goal.len());
+}
+
+#[test]
+fn a_what_if_notices_that_files_of_a_trace_have_come_or_gone() {
+    let (program, folder) = workload(1);
+    let flags = "--set traffic=[{kind='trace',file='job.0.et'}] --workers 2";
+    let allreduce = || chakra_writer::Node::collective(0, 64 << 10, "");
+    let nodes = Vec::from_iter([allreduce()].into_iter().chain((0..9).map(|last| allreduce().after(last))));
+    let set_ranks = |ranks| {
+        for (rank, file) in (0..8).map(|rank| (rank, folder.path().join(format!("job.{rank}.et")))) {
+            _ = if rank < ranks {
+                fs::write(file, chakra_writer::file(&nodes))
+            } else {
+                fs::remove_file(file)
+            };
+        }
+    };
+    for (before, after) in [(4, 8), (8, 4)] {
+        set_ranks(before);
+        let parent = program.run(&format!("{flags} --keep-checkpoints"));
+        set_ranks(after);
+        let what_if = program.run(&format!("{flags} --from {}", parent.folder().display()));
+        assert_eq!(what_if.result(), program.run(flags).result());
+        assert_ne!(what_if.result(), parent.result());
+    }
 }

@@ -216,7 +216,12 @@ impl<'a> Findings<'a> {
 
 fn distribution(latency: &Histogram) -> Value {
     let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| latency.quantile(share));
-    json!({ "min": latency.min(), "mean": latency.mean(), "p50": p50, "p99": p99, "p999": p999, "max": latency.max() })
+    let mut figures = json!({ "min": latency.min(), "mean": latency.mean(), "p50": p50, "p99": p99, "p999": p999, "max": latency.max() });
+    // A zero would be taken for a measurement, and averaged with those of other seeds.
+    if latency.count() == 0 {
+        figures.as_object_mut().into_iter().flatten().for_each(|(_, figure)| *figure = Value::Null);
+    }
+    figures
 }
 
 fn spread(latency: &Histogram) -> String {

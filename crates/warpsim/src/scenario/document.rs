@@ -13,7 +13,7 @@ use crate::failure::Failure;
 /// A scenario as the user wrote it.
 pub(super) struct Document {
     name: String,
-    text: String,
+    pub text: String,
     overrides: Vec<Override>,
 }
 

@@ -7,6 +7,9 @@ use miette::{Diagnostic, LabeledSpan, NamedSource, Severity, SourceCode};
 use serde_json::{Value, json};
 use warpsim_model::Invalid;
 
+/// No place is shown in a longer line. It would help nobody, and the renderer panics on some.
+const LONGEST_LINE: usize = 10_000;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Finding {
     pub severity: Severity,
@@ -22,7 +25,6 @@ pub(crate) struct Finding {
 impl Finding {
     pub fn json(&self) -> Value {
         let Invalid { key, problem, fix } = &self.invalid;
-        let before = self.span.as_ref().and_then(|span| self.source.inner().get(..span.start));
         json!({
             "code": self.code,
             "text": self.to_string(),
@@ -30,8 +32,24 @@ impl Finding {
             "problem": problem,
             "fix": fix,
             "source": self.source.name(),
-            "line": before.map(|text| text.matches('\n').count() + 1),
+            "line": self.line(),
         })
+    }
+
+    fn line(&self) -> Option<usize> {
+        Some(self.source.inner().get(..self.span.as_ref()?.start)?.matches('\n').count() + 1)
+    }
+
+    /// The span, unless a line that it touches is too long to be shown.
+    fn shown_span(&self) -> Option<Range<usize>> {
+        let (span, mut start) = (self.span.clone()?, 0);
+        for line in self.source.inner().split_inclusive('\n') {
+            if line.len() > LONGEST_LINE && start <= span.end && span.start <= start + line.len() {
+                return None;
+            }
+            start += line.len();
+        }
+        Some(span)
     }
 
     /// As a terminal shows it.
@@ -43,10 +61,12 @@ impl Finding {
 impl Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Invalid { key, problem, .. } = &self.invalid;
-        if self.span.is_none() {
+        let is_shown = self.shown_span().is_some();
+        if !is_shown {
             write!(f, "{}: ", self.source.name())?;
         }
-        if key.is_empty() { f.write_str(problem) } else { write!(f, "{key}: {problem}") }
+        if key.is_empty() { f.write_str(problem) } else { write!(f, "{key}: {problem}") }?;
+        self.line().filter(|_| !is_shown).map_or(Ok(()), |line| write!(f, " (line {line})"))
     }
 }
 
@@ -66,6 +86,6 @@ impl Diagnostic for Finding {
     }
 
     fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan>>> {
-        Some(Box::new(self.span.clone().map(LabeledSpan::underline).into_iter()))
+        Some(Box::new(self.shown_span().map(LabeledSpan::underline).into_iter()))
     }
 }

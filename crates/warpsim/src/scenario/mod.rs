@@ -202,6 +202,11 @@ impl Scenario {
         self.document.name()
     }
 
+    /// What that file held, before any override.
+    pub fn text(&self) -> &str {
+        &self.document.text
+    }
+
     /// About how much memory it needs.
     pub fn footprint(&self) -> Bytes {
         self.memory.model

@@ -44,6 +44,9 @@ fn expand(text: &str) -> Result<Vec<String>, &'static str> {
 
     // Counting in units of the last decimal keeps 0.3 from becoming 0.30000000000000004.
     let decimals = numbers.iter().flatten().map(|(_, fraction)| fraction.len()).max().unwrap_or(0);
+    if decimals > u64::MAX.ilog10() as usize {
+        return Err("a range can't have so many decimals");
+    }
     let count = |(whole, fraction)| format!("{whole}{fraction:0<decimals$}").parse::<u64>().ok();
     let [Some(first), Some(last), Some(step @ 1..)] = numbers.map(|number| number.and_then(count)) else {
         return Err(FORM);
@@ -112,6 +115,11 @@ mod tests {
         for range in ["1:2", "2:1:1", "1:2:0", "0:8:x2", "1:8:x1", "1KiB:1MiB:x2", "1:2ns:1", "1:2:-1"] {
             assert!(format!("a={range}").parse::<Axis>().is_err(), "{range}");
         }
+    }
+
+    #[test]
+    fn a_range_with_countless_decimals_is_refused() {
+        assert!(format!("a=0.{}:1:1", "0".repeat(70_000)).parse::<Axis>().is_err());
     }
 
     #[test]

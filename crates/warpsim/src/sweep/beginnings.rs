@@ -17,7 +17,6 @@ use super::point::Point;
 use super::progress::Progress;
 use super::scheduler::Scheduler;
 use super::status::{self, Status};
-use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::{self, ModelKind};
 use crate::{directory, kept_checkpoints, what_if};
@@ -79,7 +78,7 @@ impl<'a> Beginnings<'a> {
         flags: &[OsString],
         signals: &StopSignals,
         progress: &Progress,
-    ) -> Result<(), Failure> {
+    ) {
         let (mut waiting, mut running) = (VecDeque::from_iter(&self.all), Vec::<(ChildRun, fs::File)>::new());
         let mut is_preempted = false;
         while !(signals.is_urgent() || waiting.is_empty() && running.is_empty()) {
@@ -95,9 +94,12 @@ impl<'a> Beginnings<'a> {
                     scheduler.fit(point.useful_workers, point.footprint, waiting.len(), &taken)
                 {
                     waiting.pop_front();
-                    match status::claim(folder).while_(format_args!("writing in {}", folder.display()))? {
-                        None => waiting.push_back(beginning),
-                        Some(claim) => {
+                    match status::claim(folder) {
+                        // Another process that has finished its runs may be removing it.
+                        Err(_) => {}
+                        Ok(None) => waiting.push_back(beginning),
+                        Ok(Some(_)) if self.is_used_up(beginning) => {}
+                        Ok(Some(claim)) => {
                             progress.sharing(beginning.runs.len(), beginning.until());
                             let flags = [flags, &beginning.flags()].concat();
                             let run = ChildRun::start(beginning.trunk, point, folder, resources, &flags);
@@ -108,7 +110,6 @@ impl<'a> Beginnings<'a> {
             }
             thread::sleep(TICK);
         }
-        Ok(())
     }
 
     /// The folder that the run at a place in the plan starts from, if any.
@@ -120,11 +121,17 @@ impl<'a> Beginnings<'a> {
 
     /// Removes those whose runs are all over, since checkpoints are large.
     pub fn remove_used(&self) {
-        let is_over = |&run: &usize| Status::of(&self.plan.path(&self.plan.points[run])).is_final();
-        for beginning in self.all.iter().filter(|beginning| beginning.runs.iter().all(is_over)) {
-            _ = fs::remove_dir_all(&beginning.folder);
+        for beginning in self.all.iter().filter(|beginning| self.is_used_up(beginning)) {
+            // A process that has it claimed removes it in its turn.
+            if let Ok(Some(_claim)) = status::claim(&beginning.folder) {
+                _ = fs::remove_dir_all(&beginning.folder);
+            }
         }
         _ = fs::remove_dir(self.plan.out.join(FOLDER));
+    }
+
+    fn is_used_up(&self, beginning: &Beginning) -> bool {
+        beginning.runs.iter().all(|&run| Status::of(&self.plan.path(&self.plan.points[run])).is_final())
     }
 }
 

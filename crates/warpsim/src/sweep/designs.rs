@@ -33,7 +33,7 @@ impl Designs {
         let mut designs = Vec::new();
         for (name, table) in tables.into_iter().map(|(name, table)| (name.get_ref(), table.get_ref())) {
             let DeValue::Table(table) = table else { return Err(format!("`{name}` is not a table")) };
-            let settings = flatten("", table, &values[&**name], text);
+            let settings = flatten("", table, &values[&**name], text)?;
             let overrides = settings.iter().map(|setting| setting.parse::<Override>());
             designs.push((name.to_string(), overrides.collect::<Result<_, _>>()?));
         }
@@ -56,15 +56,23 @@ impl Designs {
 }
 
 /// Each `KEY=VALUE` in a table. A table in braces is one value, as for `--set`, and only the text can tell which are.
-fn flatten(prefix: &str, places: &DeTable, values: &toml::Value, text: &str) -> Vec<String> {
-    let settings = places.iter().flat_map(|(name, place)| {
+fn flatten(prefix: &str, places: &DeTable, values: &toml::Value, text: &str) -> Result<Vec<String>, String> {
+    let (mut places, mut settings) = (Vec::from_iter(places), Vec::new());
+    // A list grows only at its end, so entry 2 must be set before entry 10.
+    places.sort_by_key(|(name, _)| name.get_ref().parse::<usize>().ok());
+    for (name, place) in places {
         let (key, value) = (format!("{prefix}{}", name.get_ref()), &values[&**name.get_ref()]);
         match place.get_ref() {
             DeValue::Table(inner) if !text[place.span()].starts_with('{') => {
-                flatten(&format!("{key}."), inner, value, text)
+                if inner.is_empty() {
+                    return Err(format!(
+                        "`{key}` sets no key; leave it out, or write {key} = {{}} for its defaults"
+                    ));
+                }
+                settings.extend(flatten(&format!("{key}."), inner, value, text)?);
             }
-            _ => vec![format!("{key}={value}")],
+            _ => settings.push(format!("{key}={value}")),
         }
-    });
-    settings.collect()
+    }
+    Ok(settings)
 }

@@ -10,6 +10,7 @@ use warpsim_model::Bytes;
 
 use super::axis::Axis;
 use crate::arguments::Run;
+use crate::directory;
 use crate::failure::Failure;
 use crate::scenario::Source;
 
@@ -86,6 +87,12 @@ impl Flags {
                     && run.common.until.is_none()
                     && run.hosts.is_none() =>
             {
+                // The runs would do without it in silence, as they must if it is removed after the sweep has begun.
+                if let Some(parent) =
+                    run.from.as_deref().filter(|_| !self.out().join(directory::SWEEP).exists())
+                {
+                    directory::require_job(parent)?;
+                }
                 // In a store or an etcd, a beginning would be taken for the run that it is the first part of.
                 let is_apart = run.common.store.is_none() && run.common.etcd.is_empty();
                 let begins_its_own_way =

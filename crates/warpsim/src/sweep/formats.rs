@@ -45,11 +45,19 @@ pub(super) fn text(value: &Value) -> String {
     }
 }
 
+/// A spreadsheet would run a cell that begins like a formula, unless an apostrophe marks it as text.
+fn csv_cell(value: &Value) -> String {
+    match value {
+        Value::String(text) if text.starts_with(['=', '+', '-', '@', '\t', '\r']) => format!("'{text}"),
+        other => text(other),
+    }
+}
+
 fn csv(table: &Table) -> csv::Result<Vec<u8>> {
     let (names, mut writer) = (table.columns(), csv::Writer::from_writer(Vec::new()));
     writer.write_record(&names)?;
     for row in &table.rows {
-        writer.write_record(names.iter().map(|&name| row.get(name).map(text).unwrap_or_default()))?;
+        writer.write_record(names.iter().map(|&name| row.get(name).map(csv_cell).unwrap_or_default()))?;
     }
     Ok(writer.into_inner().map_err(|error| error.into_error())?)
 }

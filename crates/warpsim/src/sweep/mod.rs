@@ -9,6 +9,7 @@ mod child;
 mod designs;
 mod flags;
 mod formats;
+mod inputs;
 mod overview;
 mod plan;
 mod point;
@@ -43,7 +44,7 @@ use table::Table;
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::ModelKind;
-use crate::slurm;
+use crate::{display, slurm};
 
 struct Sweep<'a> {
     plan: &'a Plan,
@@ -93,8 +94,8 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
         abandoned: 0,
         is_preempted: false,
     };
-    sweep.beginnings.compute(&sweep.scheduler, &sweep.run_flags, &signals, &sweep.progress)?;
-    while !signals.is_urgent() && sweep.step(&signals)? {
+    sweep.beginnings.compute(&sweep.scheduler, &sweep.run_flags, &signals, &sweep.progress);
+    while !signals.is_urgent() && sweep.step(&signals) {
         thread::sleep(TICK);
     }
     let left = sweep.abandoned + sweep.waiting.len() + sweep.running.drain(..).count();
@@ -107,25 +108,24 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
 
 impl Sweep<'_> {
     /// Returns whether any run goes on.
-    fn step(&mut self, signals: &StopSignals) -> Result<bool, Failure> {
+    fn step(&mut self, signals: &StopSignals) -> bool {
         if signals.strongest().is_some() {
             self.preempt();
         }
-        self.reap()?;
-        self.fill()?;
+        self.reap();
+        self.fill();
         self.progress.update(&Vec::from_iter(self.running.iter().map(|(run, _)| run)), self.waiting.len());
-        Ok(!self.running.is_empty())
+        !self.running.is_empty()
     }
 
-    fn reap(&mut self) -> Result<(), Failure> {
+    fn reap(&mut self) {
         for (mut run, _claim) in Vec::from_iter(self.running.extract_if(.., |(run, _)| run.has_ended())) {
-            self.close(&self.plan.points[run.index], run.failure())?;
+            self.close(&self.plan.points[run.index], run.failure());
         }
-        Ok(())
     }
 
     /// Starts runs for as long as there is room.
-    fn fill(&mut self) -> Result<(), Failure> {
+    fn fill(&mut self) {
         while let Some(&index) = self.waiting.front() {
             let (point, taken) =
                 (&self.plan.points[index], self.running.iter().map(|(run, _)| run.resources));
@@ -138,28 +138,33 @@ impl Sweep<'_> {
             let Some(resources) = resources else { break };
             self.waiting.pop_front();
             let folder = self.plan.path(point);
-            let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()))?;
+            let claim = status::claim(&folder).while_(format_args!("writing in {}", folder.display()));
+            let Ok(claim) = claim.inspect_err(|failure| self.leave(failure)) else { continue };
             let Some(claim) = claim.filter(|_| !Status::of(&folder).is_final()) else { continue };
             self.progress.started(point, resources.cores);
             let from = self.beginnings.of_run(index).map(|parent| ["--from".into(), parent.into()]);
             let flags = Vec::from_iter(self.run_flags.iter().cloned().chain(from.into_iter().flatten()));
             match ChildRun::start(index, point, &folder, resources, &flags) {
                 Ok(run) => self.running.push((run, claim)),
-                Err(failure) => self.close(point, Some(failure.to_string()))?,
+                Err(failure) => self.close(point, Some(failure.to_string())),
             }
         }
-        Ok(())
     }
 
-    fn close(&mut self, point: &Point, failure: Option<String>) -> Result<(), Failure> {
+    /// Leaves a run for the next command, since its folder can't be written. The others may yet have room.
+    fn leave(&mut self, failure: &Failure) {
+        display::warn(&format!("A run is left undone: {failure}"));
+        self.abandoned += 1;
+    }
+
+    fn close(&mut self, point: &Point, failure: Option<String>) {
         let folder = self.plan.path(point);
         match failure {
             _ if Status::of(&folder).is_final() => {}
-            Some(why) => status::record_failure(&folder, &why)?,
+            Some(why) => status::record_failure(&folder, &why).unwrap_or_else(|failure| self.leave(&failure)),
             None => self.abandoned += 1,
         }
         self.progress.ended(point);
-        Ok(())
     }
 
     /// Starts no more runs, and has the others stop at a checkpoint.

@@ -10,6 +10,7 @@ use serde_json::{Map, Value, json};
 use super::axis::{Axis, MOST_RUNS, combinations};
 use super::designs::Designs;
 use super::flags::Flags;
+use super::inputs::Inputs;
 use super::point::{Point, RUNS, short_hash};
 use super::validation;
 use crate::directory;
@@ -25,6 +26,8 @@ pub(super) struct Plan {
     pub keys: Vec<String>,
     /// With `--seeds`, how many each point has. The seed is then the last key.
     pub seeds: Option<u16>,
+    /// Whether the first key's values are the names of designs.
+    pub has_designs: bool,
     pub points: Vec<Point>,
 }
 
@@ -50,10 +53,15 @@ impl Plan {
         }
 
         let keys = axes.iter().map(|axis| axis.key.clone()).collect();
-        let mut plan = Self { seeds: flags.seeds, ..Self::empty(&flags.source, flags.out(), keys) };
+        let mut plan = Self {
+            seeds: flags.seeds,
+            has_designs: flags.designs.is_some(),
+            ..Self::empty(&flags.source, flags.out(), keys)
+        };
+        let mut inputs = Inputs::default();
         for values in combinations(&axes) {
             let varied = plan.keys.iter().zip(&values).flat_map(|(key, value)| designs.overrides(key, value));
-            plan.points.push(Point::new(flags.source.with(varied), &plan.keys, values, models)?);
+            plan.points.push(Point::new(flags.source.with(varied), &plan.keys, values, models, &mut inputs)?);
         }
         validation::refuse_axes_without_effect(&plan.keys, &plan.points)?;
         let (mut earlier, mut labels) = (plan.earlier_folders(), HashMap::new());
@@ -72,7 +80,7 @@ impl Plan {
 
     /// One that has no runs yet.
     pub fn empty(source: &Source, out: PathBuf, keys: Vec<String>) -> Self {
-        Self { out, scenario: source.name(), keys, seeds: None, points: Vec::new() }
+        Self { out, scenario: source.name(), keys, seeds: None, has_designs: false, points: Vec::new() }
     }
 
     /// The runs that are there already, by their hashes, whichever flags led to them.

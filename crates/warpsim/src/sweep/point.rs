@@ -7,6 +7,7 @@ use warpsim_engine::count_lps;
 use warpsim_model::Bytes;
 use warpsim_runtime::Job;
 
+use super::inputs::Inputs;
 use super::scheduler::useful_workers;
 use crate::display;
 use crate::failure::Failure;
@@ -43,12 +44,14 @@ impl Point {
         keys: &[String],
         values: Vec<String>,
         models: &[ModelKind],
+        inputs: &mut Inputs,
     ) -> Result<Self, Failure> {
         let settings = Vec::from_iter(keys.iter().zip(&values).map(|(key, value)| format!("{key}={value}")));
         let label = settings.join(" ");
-        let scenario = Scenario::read(&source, models)
+        let mut scenario = Scenario::read(&source, models)
             .and_then(|scenario| scenario.require_memory(1).map(|()| scenario))
             .inspect_err(|_| display::warn(&format!("Nothing was run, because of {label}:")))?;
+        inputs.admit(&mut scenario)?;
 
         let is_plain = |character: char| character.is_ascii_alphanumeric() || character == '.';
         let words = values.iter().flat_map(|value| value.split(|character| !is_plain(character)));

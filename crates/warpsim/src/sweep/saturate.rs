@@ -79,17 +79,18 @@ pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure
     let mut search = Search { stream, scheduler, plan, tried: Vec::new(), json: *json };
 
     let (mut low, mut high) = (0.0, 1.0);
-    while let Some(middle) = next_load(low, high) {
-        search.run_ahead(&loads_to_come(low, high))?;
-        *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
+    loop {
+        while let Some(middle) = next_load(low, high) {
+            search.run_ahead(&loads_to_come(low, high))?;
+            *if search.is_saturated(middle)? { &mut high } else { &mut low } = middle;
+        }
+        search.try_light_loads(low)?;
+        // If even a lighter load was too much, the limit lies below that one.
+        match search.bounds() {
+            bounds if bounds == (low, high) => return search.conclude(low, high),
+            bounds => (low, high) = bounds,
+        }
     }
-    let light = LIGHT_LOADS.map(|share| rounded(share * low)).into_iter().filter(|&load| load >= LEAST_LOAD);
-    let light = Vec::from_iter(light);
-    for (place, &load) in light.iter().enumerate() {
-        search.run_ahead(&light[place..])?;
-        search.is_saturated(load)?;
-    }
-    search.conclude(low, high)
 }
 
 /// The load to try between two bounds, unless they are close enough.
@@ -129,6 +130,23 @@ impl Search<'_> {
             }
         });
         Ok(())
+    }
+
+    fn try_light_loads(&mut self, carried: f64) -> Result<(), Failure> {
+        let light = LIGHT_LOADS.map(|share| rounded(share * carried));
+        let light = Vec::from_iter(light.into_iter().filter(|&load| load >= LEAST_LOAD));
+        for (place, &load) in light.iter().enumerate() {
+            self.run_ahead(&light[place..])?;
+            self.is_saturated(load)?;
+        }
+        Ok(())
+    }
+
+    /// The lowest load that was not carried, after the highest that was tried below it.
+    fn bounds(&self) -> (f64, f64) {
+        let probes = || self.tried.iter().map(|(probe, _)| probe);
+        let high = probes().filter(|probe| probe.saturated).map(|probe| probe.load).fold(1.0, f64::min);
+        (probes().map(|probe| probe.load).filter(|&load| load < high).fold(0.0, f64::max), high)
     }
 
     fn resources_of(&self, point: &Point) -> Resources {
@@ -184,8 +202,9 @@ fn describe(probe: &Probe) -> String {
             stop as f64 / 1e6
         ),
         None if probe.saturated => {
-            "saturated  at least one link is overloaded, or the network deadlocked".into()
+            "saturated  a link is overloaded, messages failed, or the network deadlocked".into()
         }
+        None if probe.message_latency_ps["mean"].is_null() => "carried    no latency was measured".into(),
         None => {
             format!("carried    latency {:.3} µs, p99 {:.3} µs", microseconds("mean"), microseconds("p99"))
         }

@@ -12,7 +12,8 @@ pub(super) type Row = Map<String, Value>;
 /// Follows a column's name, for half the width of its mean's interval.
 pub(super) const INTERVAL: &str = ".ci95";
 
-/// Pools the rows that differ only in their seed. Runs that did not complete are counted, and not averaged.
+/// Pools the rows that differ only in their seed. Runs that did not complete are counted, and not averaged, and a
+/// figure that a run did not measure is left out of its mean.
 pub(super) fn summarise(rows: &[Row], varied: &[String]) -> Vec<Row> {
     let keys = Vec::from_iter(varied.iter().filter(|&key| key != SEED));
     let (mut places, mut points) = (HashMap::new(), Vec::<Vec<&Row>>::new());

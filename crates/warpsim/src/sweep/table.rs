@@ -48,11 +48,12 @@ impl Table {
 }
 
 fn row(plan: &Plan, point: &Point, status: &Status) -> Row {
-    let typed = |text: &String| match serde_json::from_str(text) {
-        Ok(value @ (Value::Number(_) | Value::String(_))) => value,
+    let is_name = |axis| plan.has_designs && axis == 0;
+    let typed = |(axis, text): (usize, &String)| match serde_json::from_str(text) {
+        Ok(value @ (Value::Number(_) | Value::String(_))) if !is_name(axis) => value,
         _ => json!(text),
     };
-    let mut row = Map::from_iter(plan.keys.iter().cloned().zip(point.values.iter().map(typed)));
+    let mut row = Map::from_iter(plan.keys.iter().cloned().zip(point.values.iter().enumerate().map(typed)));
     row.insert("status".into(), json!(status.word()));
     row.insert("reason".into(), json!(status.reason()));
     row.insert("folder".into(), json!(point.folder.to_string_lossy()));

@@ -108,3 +108,20 @@ fn a_bad_flag_or_a_missing_file_is_refused() {
     assert_refused(&phold.run("--delay-messages 5"), &["--delay-messages", "500ms"]);
     assert_refused(&Program::warpsim("nowhere.toml".as_ref()).run(""), &["nowhere.toml"]);
 }
+
+#[test]
+fn a_mistake_far_along_a_line_is_refused_like_any_other() {
+    let list = format!("remote = [{}1000 1000]", "1000, ".repeat(12_000));
+    assert_refused(&run_edited("remote = 1.0", &list), &["s.toml", "8)", "not valid TOML"]);
+}
+
+#[test]
+fn a_command_whose_answer_cannot_be_written_fails() {
+    let scenario = "../../examples/torus.toml";
+    for words in [&["schema"][..], &["check", scenario], &["check", scenario, "--json"]] {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_warpsim"));
+        let output =
+            command.args(words).stdout(std::fs::File::create("/dev/full").unwrap()).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{words:?}");
+    }
+}

@@ -28,3 +28,20 @@ fn a_run_that_is_repeated_replaces_a_table_that_was_removed() {
         assert!(program.run_after(first, flags).file("tables/links.parquet") == links, "{flags}");
     }
 }
+
+#[test]
+fn a_report_refuses_a_damaged_table_without_a_panic() {
+    let run =
+        Program::warpsim("../../examples/torus.toml".as_ref()).run("--workers 1 --set traffic.0.messages=1");
+    let (file, intact) =
+        (run.folder().join("tables/outages.parquet"), run.file("tables/outages.parquet").unwrap());
+    for at in 0..intact.len() {
+        let mut damaged = intact.clone();
+        damaged[at] = 0x7f;
+        std::fs::write(&file, damaged).unwrap();
+        let mut report = std::process::Command::new(env!("CARGO_BIN_EXE_warpsim"));
+        let output = report.arg("report").arg(run.folder()).output().unwrap();
+        let has_panicked = String::from_utf8_lossy(&output.stderr).contains("panicked");
+        assert!(matches!(output.status.code(), Some(0 | 2)) && !has_panicked, "byte {at}: {output:?}");
+    }
+}

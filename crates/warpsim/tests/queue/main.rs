@@ -1,8 +1,11 @@
 //! Sweeps, signals and Slurm, through the command line and on real processes.
 
+#[path = "../deadline/mod.rs"]
+mod deadline;
 mod jobs;
 mod saturation;
 mod session;
 mod signals;
 mod slurm;
+mod studies;
 mod sweeps;

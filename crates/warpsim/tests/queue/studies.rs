@@ -1,0 +1,183 @@
+//! A study's figures are those of the design that it was asked about, and of that one alone.
+
+use std::collections::HashMap;
+use std::fs;
+use std::io::Write;
+use std::process::{Command, Output, Stdio};
+
+use serde_json::Value;
+
+use crate::session::{WARPSIM, Workdir, eventually};
+
+const SMALL: &str = r#"
+topology = { kind = "hyperx", dimensions = [2, 2], endpoints_per_router = 2 }
+links = { bandwidth = "100Gbps", latency = { endpoint = "25ns", local = "100ns" } }
+router = { delay = "100ns", buffer = "32KiB" }
+traffic = [{ kind = "uniform", messages = 100, size = "4KiB", load = 0.4 }]
+"#;
+/// Fifteen endpoints send to one, through a switch that drops what it has no room for.
+const INCAST: &str = r#"
+topology = { kind = "mesh", dimensions = [1], endpoints_per_router = 16 }
+links = { bandwidth = "100Gbps", latency = { endpoint = "25ns" } }
+router = { kind = "ethernet", delay = "100ns", ecn = true }
+transport = { kind = "uet", max_retries = 3 }
+traffic = [{ kind = "incast", to = [0], messages = 100, size = "4KiB", load = 0.5 }]
+"#;
+
+fn study_of(scenario: &str) -> Workdir {
+    let workdir = Workdir::new();
+    fs::write(workdir.path("s.toml"), scenario).unwrap();
+    workdir
+}
+
+fn command(workdir: &Workdir, verb: &str, flags: &str) -> Command {
+    let mut command = Command::new(WARPSIM);
+    command.args([verb, "s.toml", "--out=out", "--workers=1"]).args(flags.split_whitespace());
+    command.current_dir(workdir.path("")).env_remove("SLURM_JOB_ID");
+    command
+}
+
+#[track_caller]
+fn expect(status: i32, workdir: &Workdir, verb: &str, flags: &str) -> Output {
+    let output = command(workdir, verb, flags).output().unwrap();
+    assert_eq!(output.status.code(), Some(status), "{output:?}");
+    output
+}
+
+fn column(workdir: &Workdir, file: &str, name: &str) -> Vec<String> {
+    let mut csv = csv::Reader::from_path(workdir.path("out").join(file)).unwrap();
+    csv.deserialize::<HashMap<String, String>>().map(|row| row.unwrap().remove(name).unwrap()).collect()
+}
+
+fn json(workdir: &Workdir, file: &str) -> Value {
+    serde_json::from_str(&workdir.read(&format!("out/{file}"))).unwrap()
+}
+
+#[test]
+fn messages_that_fail_are_not_carried_load() {
+    // Among so many endpoints, the failures at one link are too few to show in the backlog.
+    let hot_spot = "--set topology.endpoints_per_router=512 --set traffic.0={kind='zipf',exponent=0.5,size='4KiB',load=0.5,messages=1}";
+    let hottest_share = 1.0 / (1..=512).map(|rank| f64::from(rank).powf(-0.5)).sum::<f64>();
+    for (flags, limit) in [
+        ("--messages 2000", 1.0 / 15.0),
+        ("--messages 2000 --set links.loss=0.0001", 1.0 / 15.0),
+        (&format!("--messages 200 {hot_spot}"), 1.0 / (512.0 * hottest_share)),
+    ] {
+        let workdir = study_of(INCAST);
+        expect(0, &workdir, "saturate", flags);
+        let low = json(&workdir, "saturation.json")["low"].as_f64().unwrap();
+        // Bursts overflow the switch a little before the link is full.
+        assert!((0.75..1.1).contains(&(low / limit)), "{flags}: {low}, not {limit}");
+    }
+}
+
+#[test]
+fn a_search_whose_scenario_is_edited_between_two_loads_gives_no_answer() {
+    let workdir = study_of(SMALL);
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    // Its first line waits for room in the pipe, after the first load has been run.
+    writer.write_all(&vec![b'\n'; rustix::pipe::fcntl_getpipe_size(&writer).unwrap()]).unwrap();
+    let mut search = command(&workdir, "saturate", "--messages 100").stdout(writer).spawn().unwrap();
+    let runs = || workdir.path("out/runs").read_dir().into_iter().flatten().flatten();
+    eventually(|| runs().any(|run| run.path().join("probe.json").exists()));
+    fs::write(workdir.path("s.toml"), SMALL.replace("32KiB", "8KiB")).unwrap();
+    std::io::read_to_string(reader).unwrap();
+    assert_eq!(search.wait().unwrap().code(), Some(2));
+    assert!(!workdir.path("out/saturation.json").exists());
+}
+
+#[test]
+fn a_search_ends_below_every_load_that_was_not_carried() {
+    let workdir = study_of(SMALL);
+    expect(0, &workdir, "saturate", "--messages 100");
+    let lightest = json(&workdir, "saturation.json")["curve"][0].take();
+    let mut saturated = lightest.clone();
+    saturated["saturated"] = true.into();
+    let file = format!("out/{}/probe.json", lightest["folder"].as_str().unwrap());
+    fs::write(workdir.path(&file), saturated.to_string()).unwrap();
+    expect(0, &workdir, "saturate", "--messages 100");
+    let answer = json(&workdir, "saturation.json");
+    let [low, high] = ["low", "high"].map(|bound| answer[bound].as_f64().unwrap());
+    assert!(answer["high"] == lightest["load"] && low < high && high - low <= 0.01, "{answer}");
+}
+
+#[test]
+fn a_latency_that_a_seed_did_not_measure_is_left_out_of_the_mean() {
+    let workdir = study_of(SMALL);
+    let rare = "traffic.1={kind='uniform',endpoints={list=[0,7]},size='4KiB',load=0.001,duration='200us'}";
+    expect(
+        0,
+        &workdir,
+        "sweep",
+        &format!("--set {rare} --set output.measure={{from='50us',to='150us'}} --seeds 10"),
+    );
+    let name = "network.traffic.1.message_latency_ps.mean";
+    let cells = column(&workdir, "results.csv", name);
+    let measured = Vec::from_iter(cells.iter().filter_map(|cell| cell.parse::<f64>().ok()));
+    assert!((1..10).contains(&measured.len()) && !measured.contains(&0.0), "{cells:?}");
+    let mean: f64 = column(&workdir, "summary.csv", name)[0].parse().unwrap();
+    assert!((mean - measured.iter().sum::<f64>() / measured.len() as f64).abs() < 1.0);
+}
+
+#[test]
+fn a_designs_name_is_text_and_never_a_formula() {
+    let workdir = study_of(SMALL);
+    let names = ["1.1", "1.10", "\"1.1\"", "=1+1"];
+    let designs = (1..).zip(names).map(|(delay, name)| format!("['{name}']\nrouter.delay = '{delay}us'\n"));
+    fs::write(workdir.path("designs"), designs.collect::<String>()).unwrap();
+    expect(0, &workdir, "sweep", "--designs designs --seeds 2");
+    assert_eq!(column(&workdir, "summary.csv", "design"), ["1.1", "1.10", "\"1.1\"", "'=1+1"]);
+    assert_eq!(column(&workdir, "summary.csv", "seeds"), ["2"; 4]);
+    assert_eq!(column(&workdir, "results.csv", "design")[7], "'=1+1");
+}
+
+#[test]
+fn a_design_adds_to_a_list_in_the_order_of_its_numbers_and_has_no_table_that_is_dropped() {
+    let workdir = study_of(SMALL);
+    let fault =
+        |n| format!("faults.{n} = {{ kind = 'link-down', random = 1, at = '{n}us', repair_at = '20us' }}\n");
+    fs::write(workdir.path("designs"), format!("[many]\n{}", String::from_iter((0..11).map(fault)))).unwrap();
+    expect(0, &workdir, "sweep", "--designs designs");
+    fs::write(workdir.path("designs"), "[greeting.hello]\n").unwrap();
+    let said = expect(2, &workdir, "sweep", "--designs designs").stderr;
+    assert!(String::from_utf8(said).unwrap().contains("`hello`"));
+}
+
+#[test]
+fn a_sweep_from_a_folder_that_holds_no_run_is_refused() {
+    let workdir = study_of(SMALL);
+    expect(2, &workdir, "sweep", "--seeds 2 -- --from typo");
+    assert!(!workdir.path("out").exists());
+}
+
+#[test]
+fn a_folder_that_cannot_be_written_stops_only_what_it_is_for() {
+    let workdir = study_of(SMALL);
+    let flags =
+        "--set faults=[{kind='router-down',router=1,at='1us',repair_at='80us'}] --vary faults.0.at=50us,60us";
+    expect(0, &workdir, "sweep", flags);
+    let first = workdir.path("out").join(&column(&workdir, "results.csv", "folder")[0]);
+    fs::remove_dir_all(workdir.path("out/runs")).unwrap();
+    fs::create_dir(workdir.path("out/runs")).unwrap();
+    for blocked in [&first, &workdir.path("out/beginnings")] {
+        fs::write(blocked, "").unwrap();
+    }
+    expect(1, &workdir, "sweep", flags);
+    assert_eq!(column(&workdir, "results.csv", "status"), ["unfinished", "done"]);
+    fs::remove_file(first).unwrap();
+    expect(0, &workdir, "sweep", flags);
+}
+
+#[test]
+fn a_sweep_holds_a_trace_once_for_all_its_runs() {
+    let workdir = study_of(SMALL);
+    let comments = format!("#{}\n", "x".repeat(998)).repeat(4000);
+    fs::write(workdir.path("messages.csv"), format!("0,0,1,4096\n{comments}")).unwrap();
+    let flags = "--set traffic=[{kind='trace',file='messages.csv'}] --seeds 100 --json";
+    let mut sweep = command(&workdir, "sweep", flags).stdout(Stdio::piped()).spawn().unwrap();
+    eventually(|| workdir.path("out/sweep.json").exists());
+    let status = fs::read_to_string(format!("/proc/{}/status", sweep.id())).unwrap();
+    sweep.kill().and(sweep.wait()).unwrap();
+    let held = status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap();
+    assert!(held.parse::<u64>().unwrap() < 150_000, "{held} kB");
+}

@@ -1,0 +1,12 @@
+# T: tests that failed now and then
+
+| test | what it assumed | what it demands now |
+| --- | --- | --- |
+| `cluster/sick_hosts.rs`, the firewalled leader | No checkpoint under `1h`. But a host that drops out is admitted again at one. | No blame for late copies before the first epoch that lacks a host. |
+| three in `cluster/etcd.rs` | A notice anywhere in stderr is about the fault. A slow start prints the same one. | The notice comes after the fault, which follows a commit (`Site::await_notice`). |
+| `kernel/processes.rs`, a host that is held back | No recovery, though a stop of 0.7 s causes one. | That memory was filled, and no further, in whichever epoch. A paused worker must still cause no recovery. |
+| `queue-lock/tests/tutorial.rs` | No other run is on its ports. | All of stderr but the notice that another run answers there. |
+| `cluster/one_machine.rs`, one recovery | No worker is starved for a second. | The same count, with starved workers left alone. |
+
+Each test of real processes now has a deadline (`crates/warpsim/tests/deadline`), and so has each step of `scripts/test`. Under `CI`, a cluster
+test that lacks root fails.
