@@ -9,8 +9,8 @@ sends (28).
 - Hashing sender *and* count together would be fairer still, but two events that one LP sends for the same instant would
   then arrive in random order, which every modeller would trip over. With the hash of the time alone, each of two senders
   wins half their ties (a test checks it), and one sender's events stay in order.
-- The limits are 16.7 million LPs, and 4,095 events in a row that take no time. The second is a feature: a zero-delay loop
-  becomes a diagnostic and not a hang.
+- The limits are 16.7 million LPs, and 4,095 events in a row that take no time. With the second, a zero-delay loop
+  ends the run and does not hang it. That was a diagnostic, and [is now exit status 1](bugs/w1-steps-at-one-instant.md).
 - The count wraps. Two events collide only if one LP aims both at the same picosecond with 268 million of its own sends
   between them. That was documented and not checked, and is [now impossible](verdicts.md).
 

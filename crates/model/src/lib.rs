@@ -85,6 +85,9 @@
 //! `finish` or `conclude`. A panic in any other code of the model's, such as `anticipate` or an event's `Hash`, is no
 //! verdict on the design: the run names that code, and ends with exit status 1.
 //!
+//! At most 4,095 events in a row may take no time, so do all that is due at once in one handler. A run that passes that,
+//! or another [limit](Impossible::limit), also ends with status 1.
+//!
 //! A handler may be shown a state that could never arise, because it is running ahead on a guess.
 //! It need not cope: it returns [`Impossible`], or panics, and the engine works out whether the
 //! guess or the design was wrong. `docs/tutorial-model.md` shows both, in a crate of its own.

@@ -117,7 +117,7 @@ pub struct Router {
     /// For `ethernet`: when a packet may go on. Default: `"store-and-forward"`.
     #[serde(default)]
     pub forwarding: Forwarding,
-    /// For `ethernet`: each output's own data queue, for each class. Default: what an endpoint's link carries in
+    /// For `ethernet`: each output's own data queue, for each class. Default: what the fastest endpoint link carries in
     /// `transport.base_rtt`, in whole packets.
     pub queue: Option<Bytes>,
     /// A pool that the channels of each input of a credit router share, beside `buffer`; or that all queues of an
@@ -242,8 +242,8 @@ pub struct Transport {
     /// For `reliable`, `uet`, `roce`: how long a packet may go unanswered. Under `reliable` it doubles at each retry.
     /// Default: 100us; under `uet`, 15us and the time to drain six queues; under `roce`, 4ms.
     pub retransmit_after: Option<Time>,
-    /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up. Under `uet` and `roce` only
-    /// timeouts count, and it gives the whole message up. Default: 8, or 100 under `uet`.
+    /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up, and its message with it
+    /// (under `reliable`, from 8 retries on). Under `uet` and `roce` only timeouts count. Default: 8, or 100 under `uet`.
     pub max_retries: Option<u64>,
     /// For `uet`: a sender gives a message up when its oldest missing packet has been trimmed more often than this.
     /// Default: `1000`.

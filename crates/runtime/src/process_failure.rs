@@ -83,7 +83,7 @@ impl ProcessFailure {
 pub fn explain_limit(Diagnostic { lp, time_ps, reason, .. }: &Diagnostic) -> String {
     format!(
         "{reason} ({lp}, at {}). That is a limit of the simulator and no fault of the design, and nothing was \
-         published. Shorten the workload or its longest delays, or look at the run up to here with --until",
+         published. Change the workload or its delays, or look at the run up to here with --until",
         Time(*time_ps)
     )
 }

@@ -153,6 +153,7 @@ impl Nic {
         network: &Network,
         cx: &mut Context,
     ) -> Result<Option<u32>, Impossible> {
+        self.outbox.note_answer(ack.source);
         let Some(piece) = self.in_flight.acknowledge(ack.transmission)? else { return Ok(None) };
         self.outbox.open_window(piece, &network.transport);
         if self.status == Status::Stalled || self.outbox.awaits_room() {

@@ -116,13 +116,18 @@ impl Outbox {
         manifest
     }
 
+    /// Notes that a destination has answered, even if too late.
+    #[inline]
+    pub fn note_answer(&mut self, destination: EndpointId) {
+        if let Some(blocked) = &mut self.blocked {
+            blocked.given_up.remove(destination);
+        }
+    }
+
     /// Gives back the room of a piece that was acknowledged.
     #[inline]
     pub fn open_window(&mut self, piece: Piece, transport: &Transport) {
         let destination = piece.destination;
-        if let Some(blocked) = &mut self.blocked {
-            blocked.given_up.remove(destination);
-        }
         let waiting = self
             .blocked
             .as_mut()
@@ -135,15 +140,18 @@ impl Outbox {
         }
     }
 
-    /// Gives back the room of a piece that has had all its retries, and sends no more of its message. If the
-    /// destination is unreachable, all the messages that wait for its window fail too.
+    /// Gives back the room of a piece that has had all its retries, and sends no more of its message, unless
+    /// retries are so few that it may well be only late. If the destination is unreachable, all the messages that wait
+    /// for its window fail.
     #[cold]
     pub fn give_up(&mut self, piece: Piece, source: EndpointId, network: &Network, cx: &mut Context) {
         let (transport, destination) = (&network.transport, piece.destination);
-        let has_piece =
-            |message: &Outgoing| piece.sequence.wrapping_sub(message.manifest.first) < message.packets_sent;
+        let has_failed = |message: &Outgoing| {
+            !transport.has_few_retries()
+                && piece.sequence.wrapping_sub(message.manifest.first) < message.packets_sent
+        };
         let mut drop_front = |queue: &mut Backlog, all: bool| {
-            while queue.front().is_some_and(|message| all || has_piece(message))
+            while queue.front().is_some_and(|message| all || has_failed(message))
                 && let Some(message) = queue.pop(network)
             {
                 abandon(message, source, network, cx);

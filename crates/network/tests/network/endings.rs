@@ -77,10 +77,12 @@ fn a_backlog_outlasts_an_outage_that_costs_only_a_few_windows() {
 }
 
 #[test]
-fn a_message_that_is_given_up_halfway_is_counted_once() {
-    let study = switch(4).with("links.loss = 0.05\noutput.records = ['messages']");
-    let study = study.with("transport = { retransmit_after = '2us', max_retries = 0, window = '2400B' }");
-    let outcome = study.traffic("kind = 'uniform', messages = 100, size = '12kB', load = 0.1").check();
-    assert!(outcome.count("messages/delivered") > 0 && outcome.count("packets/sent") < 400 * 10);
-    assert_eq!(outcome.rows("messages", ["created_ps"]).len(), 400);
+fn with_few_retries_a_sender_goes_on_while_answers_come_however_late() {
+    let hasty =
+        cut_off().with("transport = { retransmit_after = '200ns', max_retries = 0, window = '1200B' }");
+    let flow = |to| hasty.flow(0, to, "arrivals = 'together', messages = 10, size = '120kB'").check();
+    assert!(flow(1).delivered_everything());
+    let unanswered = flow(2);
+    assert!(unanswered.count("messages/failed") == 10 && unanswered.count("packets/sent") == 32);
+    assert_eq!(unanswered.rows("messages", ["created_ps"]).len(), 10);
 }

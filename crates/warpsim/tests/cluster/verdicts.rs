@@ -165,6 +165,14 @@ fn a_run_that_was_short_of_memory_ends_well_once_it_has_enough() {
 }
 
 #[test]
+fn too_many_steps_at_one_instant_are_no_verdict_either() {
+    for flags in PARALLEL.into_iter().chain([SEQUENTIAL, "--check-handlers"]) {
+        let told = ["4095 events in a row", "runner 1, at 180ns", "a limit of the simulator"];
+        Race::new("endless-echo").assert_undecided(flags, &told);
+    }
+}
+
+#[test]
 fn the_end_of_virtual_time_is_no_verdict_and_the_run_can_be_had_up_to_it() {
     for flags in PARALLEL.into_iter().chain([SEQUENTIAL]) {
         let race = Race::new("end-of-time");

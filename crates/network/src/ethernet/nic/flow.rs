@@ -18,7 +18,10 @@ use crate::keys::LONGEST_DELAY;
 use crate::scenario::LoadBalancing;
 use crate::state::AnyState;
 
-/// A flow that waits for its turn at the receiver doubles the time between its requests so often at most.
+/// As in uet-htsim, a flow that has stopped asking relies on grants that nobody has asked for. But those come last, and
+/// may never come, so after so many requests it asks for what it needs.
+const MODEST_REQUESTS: u8 = 3;
+/// From then on it doubles the time between its requests, so often at most.
 const MOST_BACK_OFF: u8 = 10;
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -35,8 +38,8 @@ pub struct Flow {
     /// The requests that have gone unanswered in a row, and when it last sent or heard anything.
     probes: u16,
     last_active: Time,
-    /// Its requests for grants since its last data packet, up to [`MOST_BACK_OFF`].
-    back_off: u8,
+    /// Its requests for grants since its last data packet.
+    requests: u8,
     /// When its last data packet left, if that filled its largest window; and the latest round trip that it has seen.
     filled_window_at: Option<Time>,
     round_trip: Time,
@@ -110,7 +113,7 @@ impl Flow {
             first_entropy,
             probes: 0,
             last_active: manifest.created,
-            back_off: 0,
+            requests: 0,
             filled_window_at: None,
             round_trip: Time::ZERO,
             granted: 0,
@@ -203,7 +206,7 @@ impl Flow {
             || packet + 1 - self.pointers().unacknowledged >= nic.design.span;
         frame.set(Flag::AsksForAck, asks || packet < unsent || is_at_limit);
         frame.set_running_total(self.target(&view, nic));
-        (self.last_active, self.back_off) = (nic.now, 0);
+        (self.last_active, self.requests) = (nic.now, 0);
         self.filled_window_at = control.is_at_largest_window(&self.control, &view).then_some(start);
         frame
     }
@@ -299,7 +302,8 @@ impl Flow {
         if let Some(since) = self.waiting_since() {
             return Some(since + design.timeout);
         }
-        let wait = design.timeout * if self.probes == 0 { 1 << self.back_off } else { 1 };
+        let back_off = self.requests.saturating_sub(MODEST_REQUESTS).min(MOST_BACK_OFF);
+        let wait = design.timeout * if self.probes == 0 { 1 << back_off } else { 1 };
         (self.waits_for == WaitsFor::Answer).then(|| self.last_active + wait.min(LONGEST_DELAY))
     }
 
@@ -342,12 +346,13 @@ impl Flow {
             return Ok(Expiry::Nothing);
         }
         (self.probes, self.last_active) = (self.probes + u16::from(overdue.bytes == 0), now);
-        self.back_off = (self.back_off + u8::from(overdue.bytes == 0)).min(MOST_BACK_OFF);
+        self.requests = self.requests.saturating_add((overdue.bytes == 0).into());
+        let is_modest = overdue.bytes == 0 && self.requests <= MODEST_REQUESTS;
         let packet = self.pointers().next.min(self.pointers().unsent.saturating_sub(1));
         let mut request = self.frame(Kind::Request, packet, plane, random, nic);
         request.set(Flag::AsksForAck, overdue.bytes > 0);
         request.set(Flag::Probe, true);
-        request.set_running_total(self.target(&view, nic));
+        request.set_running_total(if is_modest { self.granted } else { self.target(&view, nic) });
         Ok(Expiry::Request(request))
     }
 

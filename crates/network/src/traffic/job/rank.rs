@@ -11,6 +11,9 @@ use crate::portable_map::PortableMap;
 use crate::traffic::host::{Activity, Host};
 use crate::traffic::members::Members;
 
+/// After so many tasks in one event, even a computation that takes no time sets a timer, so that the event stays short.
+const MOST_AT_ONCE: u64 = 1 << 21;
+
 #[derive(Debug, Serialize, Deserialize, Portable)]
 pub struct Rank<Progress> {
     number: u32,
@@ -108,14 +111,19 @@ impl<P: Program> Turn<'_, P> {
     }
 
     fn start_ready_tasks(&mut self) -> Result<(), Impossible> {
-        let now = self.host.now();
+        let (now, mut started) = (self.host.now(), 0_u64);
         while let Some((id, task)) = self.program.next(self.rank.number, &mut self.rank.progress) {
+            started += 1;
             let mut running = Running { task, since: now, step: 0 };
             let goes_on = match task {
                 Task::Compute(time) => {
                     running.since = self.rank.computing_until.max(now);
                     self.rank.computing_until = running.since + time;
-                    self.is_done_at_once(self.rank.computing_until - now, id, running)
+                    let is_done = self.rank.computing_until == now && started < MOST_AT_ONCE;
+                    if !is_done {
+                        self.work_for(self.rank.computing_until - now, id, running);
+                    }
+                    is_done
                 }
                 Task::Collective { collective, .. } => {
                     self.is_done_at_once(collective.preparation(self.costs), id, running)
