@@ -21,6 +21,23 @@ pub struct Location {
     pub rack: HostId,
 }
 
+/// How far apart some copies are: on how many hosts, machines and racks, each counted only as far as a commit needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spread(usize, usize, usize);
+
+impl Spread {
+    /// That of one copy on each of the hosts that are in these places.
+    pub(crate) fn of(locations: impl Iterator<Item = Location>) -> Self {
+        let (mut hosts, mut machines, mut racks) = (0, BTreeSet::new(), BTreeSet::new());
+        for Location { machine, rack } in locations {
+            hosts += 1;
+            machines.insert(machine);
+            racks.insert(rack);
+        }
+        Self(hosts.min(COPIES), machines.len().min(COPIES), racks.len().min(2))
+    }
+}
+
 /// One host's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -73,12 +90,11 @@ impl Config {
     /// Whether these hosts can keep copies as far apart as a commit needs: on three machines in two racks,
     /// or on as many as the run has.
     fn has_room_for_copies(&self, hosts: Vec<HostId>) -> bool {
-        let spread = |hosts: Vec<HostId>| {
-            let locations = hosts.iter().map(|host| self.locations[host.index()]);
-            let (machines, racks): (BTreeSet<_>, BTreeSet<_>) =
-                locations.map(|at| (at.machine, at.rack)).unzip();
-            (hosts.len().min(COPIES), machines.len().min(COPIES), racks.len().min(2))
-        };
-        self.shared_store || spread(hosts) == spread(self.hosts().collect())
+        self.shared_store || self.spread(hosts) == self.spread(self.hosts())
+    }
+
+    /// How far apart copies on these hosts are.
+    pub fn spread(&self, hosts: impl IntoIterator<Item = HostId>) -> Spread {
+        Spread::of(hosts.into_iter().map(|host| self.locations[host.index()]))
     }
 }

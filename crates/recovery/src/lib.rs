@@ -34,7 +34,7 @@ mod view_change;
 mod waiting;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
-pub use config::{Config, Location};
+pub use config::{Config, Location, Spread};
 pub use etcd::{EtcdCluster, EtcdMember, EtcdMode, Founders, Ports, Proposal, RunState};
 pub use failure_policy::Failure;
 pub use io::{Action, Input};

@@ -10,7 +10,7 @@ use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
 
 use crate::config::COPIES;
-use crate::{Config, EtcdMode, HostId, Location};
+use crate::{Config, EtcdMode, HostId, Location, Spread};
 
 /// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
 const STOLEN_GRAIN: u32 = 4;
@@ -220,24 +220,26 @@ impl Plan {
                 self.members[index].replicas.push(next);
             }
         }
+        // Three copies may not be enough, if the hosts file puts one machine in several racks.
+        for index in 0..self.members.len() {
+            if let Member { host, workers: 1.., replicas, .. } = &self.members[index] {
+                let further = self.further_holders(&[&[*host][..], replicas].concat());
+                self.members[index].replicas.extend(further);
+            }
+        }
     }
 
-    /// The members that must get a copy of a file which only these hosts hold.
+    /// The members that must get a copy of a file which only these hosts hold, so that its copies are as far apart as
+    /// the members are. That is the test by which an epoch may commit.
     pub fn further_holders(&self, holders: &[HostId]) -> Vec<HostId> {
         let mut all = Vec::from_iter(holders.iter().copied().filter(|&host| self.member(host).is_some()));
-        let (given, racks) = (all.len(), |hosts: &[HostId]| self.spans_racks(hosts.iter().copied()));
-        let needs_two_racks = self.spans_racks(self.members.iter().map(|member| member.host));
-        while (all.len() < COPIES || needs_two_racks && !racks(&all))
+        let (given, wanted) = (all.len(), Spread::of(self.members.iter().map(|member| member.location)));
+        while Spread::of(all.iter().filter_map(|&host| Some(self.member(host)?.location))) != wanted
             && let Some(next) = self.next_holder(&all, &BTreeMap::new())
         {
             all.push(next);
         }
         all.split_off(given)
-    }
-
-    fn spans_racks(&self, hosts: impl Iterator<Item = HostId>) -> bool {
-        let mut racks = hosts.filter_map(|host| Some(self.member(host)?.location.rack));
-        racks.next().is_some_and(|first| racks.any(|rack| rack != first))
     }
 
     /// Prefers a second rack, then another machine, then a member with few copies. Of those it takes the one

@@ -4,6 +4,7 @@
 //! `scripts/weakened-rules` shows that the random tests alone catch each rule being weakened.
 
 mod authority;
+mod copies;
 mod endings;
 mod etcd;
 mod faults;

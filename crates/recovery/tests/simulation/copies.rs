@@ -1,0 +1,35 @@
+//! Where copies go when machines run several hosts. Each machine has one disk, however many hosts it runs.
+
+use std::collections::BTreeSet;
+
+use warpsim_recovery::{HostId, Location};
+
+use crate::world::{Setup, World};
+use crate::{SECOND, hosts};
+
+/// A run under way, whose hosts are on these machines and in these racks.
+fn placed(places: &[(u32, u32)]) -> World {
+    let mut world = World::new(1, Setup::of(places.len()));
+    let locate = |&(machine, rack)| Location { machine: HostId(machine), rack: HostId(rack) };
+    world.promises.locations = places.iter().map(locate).collect();
+    world.boot_all();
+    assert!(world.commits_within(10 * SECOND));
+    world
+}
+
+#[test]
+fn a_file_that_three_hosts_of_fewer_machines_hold_is_copied_until_three_machines_have_it() {
+    let world = placed(&[(0, 0), (0, 0), (0, 0), (3, 0), (3, 0), (5, 0)]);
+    for (holders, lacking) in [([0, 1, 2], 2), ([0, 1, 3], 1), ([2, 3, 4], 1), ([0, 4, 5], 0)] {
+        let further = world.last_plan().further_holders(&hosts(holders));
+        let all = hosts(holders).into_iter().chain(further.clone());
+        let machines = BTreeSet::from_iter(all.map(|host| world.promises.locations[host.index()].machine));
+        assert_eq!((machines.len(), further.len()), (3, lacking), "{holders:?}");
+    }
+}
+
+#[test]
+fn commits_are_on_three_machines_though_the_only_host_of_a_rack_shares_its_machine() {
+    let mut world = placed(&[(0, 0), (0, 1), (2, 0), (3, 0)]);
+    assert!(world.commits_within(10 * SECOND));
+}
