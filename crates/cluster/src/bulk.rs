@@ -22,6 +22,10 @@ pub(crate) enum Request {
     HostResult(EpochId),
     /// Send me the files that you have published, by a [`transfer`](crate::transfer).
     Publication,
+    /// I have synced those files.
+    Kept,
+    /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::keepers).
+    Verdict,
 }
 
 /// Opens a link, and sends the request alone.

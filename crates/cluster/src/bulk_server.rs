@@ -9,14 +9,18 @@ use warpsim_transport::Link;
 
 use crate::bulk::Request;
 use crate::context::{Context, Event, offload};
-use crate::{replication, transfer};
+use crate::{keepers, replication, transfer};
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
     let garbled = |error: &dyn ToString| {
         Failure::Transient(format!("what it was sent is garbled: {}", error.to_string()))
     };
     let (request, payload) = match link.receive_value().await? {
-        Request::Publication => return transfer::send(link, &context.settings.out).await,
+        Request::Publication => {
+            let sent = transfer::send(link, &context.settings.out, || context.keepers.note_progress(from));
+            return sent.await.inspect_err(|_| context.keepers.note_failure(from));
+        }
+        Request::Verdict => return keepers::give_verdict(&context, from, link).await,
         request => (request, link.receive().await?),
     };
     let answer = async {
@@ -37,7 +41,11 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                 context.raise(Event::HostResult(epoch, from, result));
                 Ok(None)
             }
-            Request::Publication => unreachable!("it has no payload"),
+            Request::Kept => {
+                context.keepers.note_synced([from]);
+                Ok(None)
+            }
+            Request::Publication | Request::Verdict => unreachable!("it has no payload"),
         }
     };
     let answer: Result<Option<DataFile>, _> = answer.await;

@@ -8,8 +8,10 @@ use crate::Publication;
 /// What every host is told of a run that is over.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Completion {
-    /// The hosts that have all the files, or are fetching them. The first has them.
+    /// The hosts that are known to have synced all the files.
     pub keepers: Vec<HostId>,
+    /// The hosts that were asked to fetch them.
+    pub(crate) fetchers: Vec<HostId>,
     /// All the files but the tables.
     pub summary: Publication,
     pub(crate) table_bytes: u64,

@@ -13,6 +13,7 @@ use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::Store;
 use warpsim_transport::{Network, PendingLinks};
 
+use crate::keepers::Keepers;
 use crate::outcome::{HostResult, Outcome};
 use crate::{Error, Publication, Settings};
 
@@ -71,6 +72,7 @@ pub(crate) struct Context {
     pub pending_links: Arc<PendingLinks>,
     /// The hosts that could not be reached when a file was last wanted from them.
     pub unreachable_holders: Mutex<BTreeSet<HostId>>,
+    pub keepers: Keepers,
     /// What this host's workers did in the epochs that are over.
     pub earlier_stats: Mutex<WorkerStats>,
     pub events: mpsc::Sender<Event>,

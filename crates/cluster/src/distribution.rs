@@ -2,15 +2,17 @@
 //!
 //! A folder with `result.json` has the tables too. But those may be large, and sending them from one
 //! host to a hundred could take longer than the run. So some hosts fetch all the files, and the rest
-//! only learn who does.
+//! [wait for that](crate::keepers), and then only learn who has them.
 
 use std::sync::Arc;
 
 use tokio::task::JoinHandle;
-use warpsim_recovery::{HostId, Input, Plan};
+use tokio::time::timeout;
+use warpsim_recovery::{HostId, Input, Plan, timeouts};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
+use crate::keepers::{self, Verdict};
 use crate::transfer::{self, Failure};
 use crate::{Completion, Error, Publication, PublicationWriter, Status};
 
@@ -31,7 +33,11 @@ pub(crate) async fn publish(
         Ok(mut completion) => {
             tracing::info!("published");
             let members = plan.members.iter().map(|member| member.host).take(completion.quota());
-            completion.keepers.extend(members.filter(|&host| host != context.me));
+            completion.fetchers.extend(members.filter(|&host| host != context.me));
+            completion
+                .fetchers
+                .extend(plan.further_holders(&[&[context.me][..], &completion.fetchers].concat()));
+            completion.fetchers.iter().for_each(|&host| context.keepers.note_progress(host));
             context.tell(Input::Published(completion.to_bytes()));
         }
         Err(error) => context.raise(Event::Fatal(error)),
@@ -43,7 +49,8 @@ pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
     let files = Publication::read(&context.settings.out).map_err(Error::other)?;
     let (summary, table_bytes) = (files.without_tables(), files.table_bytes());
     context.raise(Event::Show(Status::Files(files)));
-    Ok(Completion { keepers: vec![context.me], summary, table_bytes })
+    context.keepers.note_synced([context.me]);
+    Ok(Completion { keepers: vec![context.me], fetchers: Vec::new(), summary, table_bytes })
 }
 
 /// Looks for the run's result in this host's folder, which it may share with the host that published. Failing that, it
@@ -64,41 +71,74 @@ impl Completion {
         KEEPERS + (TABLE_BUDGET / self.table_bytes.max(1)) as usize
     }
 
-    /// Publishes here too, if this host is to have the files. The `source` stays up meanwhile.
-    pub(crate) async fn fetch_files(self, context: Arc<Context>, source: HostId) {
-        let (out, summary) = (context.settings.out.clone(), self.summary.clone());
-        let is_keeper = context.me.index() < self.quota() || self.keepers.contains(&context.me);
-        let folder = out.clone();
-        let mut fetched = if is_keeper && !offload(move || Publication::is_in(&folder)).await {
-            Err(Failure::Sender)
-        } else {
-            Ok(())
-        };
-        if fetched.is_err() && self.table_bytes == 0 {
-            fetched = offload(move || PublicationWriter::begin(summary, &out)?.finish())
-                .await
-                .map_err(Failure::Disk);
-        }
-        let others = self.keepers.iter().filter(|&&keeper| keeper != source && keeper != context.me);
-        for &keeper in [&source].into_iter().chain(others).take(KEEPERS) {
-            if matches!(fetched, Err(Failure::Sender)) {
-                let fetch = async {
-                    let link = bulk::open(&context, keeper, Request::Publication).await;
-                    transfer::receive(link.map_err(|_| Failure::Sender)?, &context.settings.out).await
-                };
-                fetched =
-                    context.say_if_slow(format!("the run's files to be copied from {keeper}"), fetch).await;
-            }
-        }
-        match fetched {
+    /// Publishes here too, if this host is to have the files, and otherwise waits until others have. The `source` stays
+    /// up meanwhile.
+    pub(crate) async fn fetch_files(mut self, context: Arc<Context>, source: HostId) {
+        match self.fetch_or_wait(&context, source).await {
             Ok(()) => context.tell(Input::Published(self.to_bytes())),
             Err(Failure::Disk(error)) => {
                 _ = context.fail(format!("writing the result in {}: {error}", context.settings.out.display()))
             }
             Err(Failure::Sender) => {
+                context.keepers.note_failure(context.me);
                 context.notice("the run is over, but its files could not be fetched, so this host goes on");
                 context.tell(Input::FetchFailed);
             }
         }
+    }
+
+    async fn fetch_or_wait(&mut self, context: &Context, source: HostId) -> Result<(), Failure> {
+        let (me, all, out) = (context.me, context.config.locations.len(), context.settings.out.clone());
+        let others = self.keepers.iter().chain(&self.fetchers).filter(|&&host| host != source && host != me);
+        let mut sources = Vec::from_iter([&source].into_iter().chain(others).take(KEEPERS + 1).copied());
+        let has_files = offload(move || Publication::is_in(&out)).await;
+        let mut is_keeper = me.index() < self.quota() || self.fetchers.contains(&me);
+        while !is_keeper {
+            if has_files || context.config.is_spread_out(self.keepers.iter().copied()) {
+                return Ok(());
+            }
+            let verdict = keepers::await_verdict(context, *sources.first().ok_or(Failure::Sender)?);
+            match context.say_if_slow("other hosts to copy the run's files".into(), verdict).await {
+                Some(Verdict::Leave(keepers)) => {
+                    self.keepers = keepers;
+                    return Ok(());
+                }
+                Some(Verdict::StandIn) => is_keeper = true,
+                None => _ = sources.remove(0),
+            }
+        }
+        if !has_files {
+            context.keepers.note_progress(me);
+            self.fetch(context, &sources).await?;
+        }
+        if !self.keepers.contains(&me) {
+            self.keepers.push(me);
+        }
+        context.keepers.note_synced(self.keepers.iter().copied());
+        // If all hosts get the files, none is waiting to hear of it.
+        if self.quota() < all {
+            _ = timeout(timeouts::TRANSFER, bulk::ask(context, sources[0], Request::Kept, &[])).await;
+        }
+        Ok(())
+    }
+
+    /// Publishes here what the first of the `sources` that can sends.
+    async fn fetch(&self, context: &Context, sources: &[HostId]) -> Result<(), Failure> {
+        let (out, summary) = (context.settings.out.clone(), self.summary.clone());
+        if self.table_bytes == 0 {
+            let write = move || PublicationWriter::begin(summary, &out)?.finish();
+            return offload(write).await.map_err(Failure::Disk);
+        }
+        for &keeper in sources {
+            let fetch = async {
+                let link = bulk::open(context, keeper, Request::Publication).await;
+                transfer::receive(link.map_err(|_| Failure::Sender)?, &out).await
+            };
+            match context.say_if_slow(format!("the run's files to be copied from {keeper}"), fetch).await {
+                Err(Failure::Sender) => {}
+                fetched => return fetched,
+            }
+        }
+        Err(Failure::Sender)
     }
 }

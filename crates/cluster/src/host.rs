@@ -119,6 +119,7 @@ impl Host {
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
+            keepers: Default::default(),
             earlier_stats: Default::default(),
             events,
         });

@@ -20,8 +20,8 @@ pub(crate) enum Failure {
     Disk(io::Error),
 }
 
-/// Sends the files that are published in `out`.
-pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
+/// Sends the files that are published in `out`, and calls `on_progress` for each chunk.
+pub(crate) async fn send(mut link: Link, out: &Path, on_progress: impl Fn()) -> io::Result<()> {
     let folder = out.to_owned();
     let publication = offload(move || Publication::read(&folder)).await?;
     link.send_value(&publication).await?;
@@ -29,6 +29,7 @@ pub(crate) async fn send(mut link: Link, out: &Path) -> io::Result<()> {
         let mut chunks = publication.table_chunks(out);
         while let (Some(chunk), rest) = offload(move || chunks.read().map(|chunk| (chunk, chunks))).await? {
             link.send(&chunk).await?;
+            on_progress();
             chunks = rest;
         }
     }

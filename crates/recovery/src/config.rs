@@ -90,7 +90,12 @@ impl Config {
     /// Whether these hosts can keep copies as far apart as a commit needs: on three machines in two racks,
     /// or on as many as the run has.
     fn has_room_for_copies(&self, hosts: Vec<HostId>) -> bool {
-        self.shared_store || self.spread(hosts) == self.spread(self.hosts())
+        self.shared_store || self.is_spread_out(hosts)
+    }
+
+    /// Whether copies on these hosts are as far apart as the run's hosts allow.
+    pub fn is_spread_out(&self, hosts: impl IntoIterator<Item = HostId>) -> bool {
+        self.spread(hosts) == self.spread(self.hosts())
     }
 
     /// How far apart copies on these hosts are.

@@ -69,6 +69,8 @@ pub const ETCD_MEMBER_BACKOFF: [Duration; 2] = [millis(1_000), millis(30_000)];
 pub const ETCD_STUCK: Duration = millis(40_000);
 /// How long a host that is done stays up for another that has yet to hear of it, or to fetch the files.
 pub const LINGER: Duration = millis(10_000);
+/// If a host's copy of the run's files gets no further for this long, another host makes one too.
+pub const KEEPER: Duration = millis(20_000);
 /// How long a host waits for a link to copy a file on, and for its last writes when it exits.
 pub const TRANSFER: Duration = millis(10_000);
 /// How long a host waits for the next part of a published table, and for its disk to take it.
