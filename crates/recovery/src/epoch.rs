@@ -226,11 +226,9 @@ impl Epoch {
             self.slowdown.note(reading, Some(self.recorded_at).filter(|&at| Some(at) > self.requested));
         }
         let interval = cx.config.checkpoint_every.unwrap_or_else(|| self.interval_by_cost(cx));
-        let first = cx
-            .me
-            .recorded_at
-            .saturating_add(interval)
-            .max(self.began + interval.min(timeouts::FIRST_CHECKPOINT));
+        let first = cx.me.recorded_at.saturating_add(interval).max(
+            self.began + interval.min(timeouts::FIRST_CHECKPOINT / cx.me.recent_view_changes.clamp(1, 4)),
+        );
         let is_due = cx.now >= self.requested.map_or(first, |requested| requested.saturating_add(interval))
             || self.migration.as_ref().is_some_and(|migration| self.requested < Some(migration.decided));
         // Where storing takes longer than the interval, checkpoints would queue up, and a stop would wait for them all.

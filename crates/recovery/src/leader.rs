@@ -133,10 +133,17 @@ impl Leader {
     /// they are probably one, and the run can only wait for it.
     fn leave_out_hung_disks(&mut self, cx: &mut Context) {
         let silent_for = |span| self.followers.iter().filter(move |(_, it)| it.status.disk_silence >= span);
-        let hung = Vec::from_iter(silent_for(timeouts::DISK_HANG).map(|(&host, it)| (host, it.incarnation)));
-        if hung.is_empty() || silent_for(timeouts::DISK_HANG / 2).count() * 2 > self.followers.len() {
+        if silent_for(timeouts::DISK_HANG).next().is_none()
+            || silent_for(timeouts::DISK_HANG / 2).count() * 2 > self.followers.len()
+        {
             return;
         }
+        // A disk that commits can't do without may be merely slow, and is given longer each time.
+        let answering = self.followers.iter().filter(|(_, it)| it.status.disk_silence < timeouts::DISK_HANG);
+        let stretch =
+            if cx.config.can_commit(answering.map(|(&host, _)| host)) { 1 } else { cx.me.stretch() };
+        let hung = silent_for(timeouts::DISK_HANG * stretch).map(|(&host, it)| (host, it.incarnation));
+        let hung = Vec::from_iter(hung);
         for (host, incarnation) in hung {
             self.evictions.quarantine((host, incarnation), cx.out.age);
             if matches!(&self.phase, Phase::Epoch(epoch) if epoch.plan.member(host).is_some()) {
@@ -322,7 +329,10 @@ impl Leader {
             return Err(Ending::Reached(commit));
         }
         let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
-        if is_at_stop && cx.now - epoch.recorded_at >= timeouts::LAST_COMMIT {
+        let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;
+        if is_at_stop && cx.now - epoch.recorded_at >= in_one_epoch
+            || cx.me.reached_stop_at.is_some_and(|at| cx.now - at >= in_all)
+        {
             let outage =
                 self.etcd.outage.as_ref().map(|outage| format!("etcd does not answer: {}", outage.why));
             let why = outage.unwrap_or("too few hosts are left".into());

@@ -75,7 +75,7 @@ pub(crate) enum Stage {
     Running,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Status {
     /// These two are sent at once when they change, and the rest waits for the next heartbeat.
     pub activity: Activity,
@@ -84,6 +84,8 @@ pub(crate) struct Status {
     pub floor: Option<Time>,
     /// For how long its disk has not answered.
     pub disk_silence: Duration,
+    /// For how long it has heard of no epoch, from any leader.
+    pub without_epoch: Duration,
     pub measurements: Measurements,
 }
 
@@ -185,11 +187,8 @@ mod tests {
         };
         let offered = Some(EtcdMember { id: 1, host: HostId(1), ports });
         let status = Body::Status(Box::new(Status {
-            activity: Activity::default(),
             etcd: EtcdStatus { offered, ..EtcdStatus::default() },
-            floor: None,
-            disk_silence: Duration::ZERO,
-            measurements: Measurements::default(),
+            ..Status::default()
         }));
         assert_eq!([1, 2].map(|from| status.is_well_formed(HostId(from), &config)), [true, false]);
     }

@@ -204,7 +204,7 @@ impl Node {
             leading.0.followers.remove(&from);
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
-            self.participant.obey(heartbeat, &self.config, &mut self.out);
+            self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.etcd.probe(self.now, orders, &mut self.out);
         }
         if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
@@ -264,7 +264,7 @@ impl Node {
             for host in config.hosts().filter(|host| *host != config.me).filter(is_due) {
                 out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host))));
             }
-            participant.obey(&leader.heartbeat(sent.clone(), config.me), config, out);
+            participant.obey(*now, &leader.heartbeat(sent.clone(), config.me), config, out);
             if let Err(ending) = step {
                 return self.finish(ending);
             } else if leader.has_resigned(config) {

@@ -14,6 +14,10 @@ use crate::outbox::Outbox;
 use crate::slowdown::Reading;
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
+/// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
+const TOLERATED_VIEW_CHANGES: u32 = 2;
+const MOST_STRETCH: u32 = 12;
+
 #[derive(Default)]
 pub(crate) struct Participant {
     activity: Activity,
@@ -43,6 +47,14 @@ pub(crate) struct Participant {
     pub recorded_at: Duration,
     /// How many view changes there have been since the last checkpoint.
     pub recent_view_changes: u32,
+    /// Counts view changes too, but only a commit lowers it, and only by half. Timeouts stretch with it.
+    strain: u32,
+    /// The last commit that a heartbeat has told of.
+    last_commit: Option<CheckpointId>,
+    /// When a heartbeat last told of an epoch.
+    epoch_seen_at: Duration,
+    /// When this host first recorded a checkpoint at the time to stop at.
+    pub reached_stop_at: Option<Duration>,
 }
 
 /// How much the user has been told of where this epoch resumes.
@@ -64,13 +76,25 @@ impl Participant {
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
         let (activity, etcd) = (self.activity.clone(), self.etcd.status.clone());
-        Status { activity, etcd, floor: self.floor, disk_silence: self.disk_silence, measurements }
+        Status {
+            activity,
+            etcd,
+            floor: self.floor,
+            disk_silence: self.disk_silence,
+            without_epoch: now - self.epoch_seen_at,
+            measurements,
+        }
     }
 
     /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
-    /// epoch before its first checkpoint.
+    /// epoch before its first commit.
     pub fn suspicion(&self, config: &Config) -> Duration {
-        timeouts::suspicion(config.host_count()) * self.recent_view_changes.saturating_sub(2).clamp(1, 12)
+        timeouts::suspicion(config.host_count()) * self.stretch()
+    }
+
+    /// How many times as long as usual timeouts are.
+    pub fn stretch(&self) -> u32 {
+        self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
     }
 
     pub fn stand_down(&mut self, out: &mut Outbox) {
@@ -80,11 +104,19 @@ impl Participant {
         }
     }
 
-    pub fn obey(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
+    pub fn obey(&mut self, now: Duration, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let orders = &heartbeat.orders;
         self.etcd.obey(orders, out);
         self.evictions.clone_from(&orders.evictions);
         self.failure_counts.clone_from(&orders.failure_counts);
+        if orders.stage != Stage::ViewChange {
+            self.epoch_seen_at = now;
+        }
+        if let Some(commit) = &orders.to_announce
+            && self.last_commit.replace(commit.checkpoint) != self.last_commit
+        {
+            self.strain /= 2;
+        }
         match (&self.activity, &heartbeat.plan) {
             (Activity::Working(epoch, _), _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
             (Activity::Listed(epoch, report), Some(plan)) if [*epoch, plan.epoch] == [orders.epoch; 2] => {
@@ -95,6 +127,7 @@ impl Participant {
                 self.stand_down(out);
                 (self.activity, self.recent_view_changes) =
                     (Activity::Listing(orders.epoch), self.recent_view_changes + 1);
+                self.strain = (self.strain + 1).min(TOLERATED_VIEW_CHANGES + MOST_STRETCH);
                 out.act(Action::ListDisk(orders.epoch));
             }
             _ => self.stand_down(out),
@@ -220,7 +253,10 @@ impl Participant {
                 }
                 Input::Stored(id, stored) if id.epoch == epoch => _ = work.stored.insert(id.time, stored),
                 Input::Recorded(id) if id.epoch == epoch => {
-                    (work.recorded, self.recorded_at) = (Some(id), now)
+                    (work.recorded, self.recorded_at) = (Some(id), now);
+                    if self.plan.as_ref().is_some_and(|plan| plan.stop(config.until) == Some(id.time)) {
+                        self.reached_stop_at.get_or_insert(now);
+                    }
                 }
                 _ => {}
             },

@@ -11,7 +11,7 @@ pub fn heartbeat(hosts: usize) -> Duration {
     millis(100).max(millis(2) * hosts as u32)
 }
 
-/// A host that is silent for this long is suspected. It grows while epochs end without a checkpoint.
+/// A host that is silent for this long is suspected. It grows while epochs end without a commit.
 pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
 }
@@ -36,6 +36,8 @@ pub const MINORITY: Duration = millis(10_000);
 pub const RESTARTED_MINORITY: Duration = millis(30_000);
 /// How long hosts that have never taken part wait for the others, and a host for its port.
 pub const GIVE_UP: Duration = millis(120_000);
+/// However often the leader changes, those four waits last only this many times as long.
+pub const NEW_LEADERS_FACTOR: u32 = 3;
 /// A new host is admitted once it has waited this long, times the number of working hosts. By then the work that it
 /// could have done is worth a new epoch.
 pub const ADMISSION: Duration = millis(400);
@@ -49,8 +51,8 @@ pub const FIRST_CHECKPOINT_ALONE: Duration = millis(5_000);
 pub const CHECKPOINT_REQUEST: Duration = millis(10_000);
 /// Lost copies of a checkpoint are made again only if no newer one is taken within this time.
 pub const REPAIR: Duration = millis(2_000);
-/// How long the commit at `--until` may wait for hosts or for etcd.
-pub const LAST_COMMIT: Duration = millis(60_000);
+/// How long the commit at `--until` may wait for hosts or for etcd: in one epoch, and in all.
+pub const LAST_COMMIT: [Duration; 2] = [millis(60_000), millis(300_000)];
 /// How long a host is first left out for being slow, and how long an offence is remembered.
 pub const EVICTION: Duration = millis(30_000);
 /// How long a host is first left out for making epochs fail.

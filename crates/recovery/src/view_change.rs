@@ -1,5 +1,6 @@
 //! A view change: the leader asks every host what its disk holds, and plans an epoch for those that answer.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,6 +23,15 @@ pub(crate) struct ViewChange {
     /// What the shared store holds, once that is known.
     pub store: Option<Inventory>,
     has_complained: bool,
+    /// The hosts that have followed at any time since it began. One that leaves and returns is not waited for afresh.
+    seen: BTreeMap<HostId, Seen>,
+    advanced_at: Duration,
+}
+
+struct Seen {
+    first: Duration,
+    /// For how long in all it has followed without having listed its disk.
+    unlisted_for: Duration,
 }
 
 type Reports<'a> = BTreeMap<HostId, &'a Report>;
@@ -33,7 +43,15 @@ impl ViewChange {
             out.act(Action::ListStore(epoch));
         }
         let store = (!config.shared_store).then(Inventory::default);
-        Self { epoch, began: *now, is_move, store, has_complained: false }
+        Self {
+            epoch,
+            began: *now,
+            is_move,
+            store,
+            has_complained: false,
+            seen: BTreeMap::new(),
+            advanced_at: *now,
+        }
     }
 
     /// Returns a plan once no more hosts are worth waiting for, or why the run must end.
@@ -46,13 +64,21 @@ impl ViewChange {
     ) -> Result<Option<Plan>, String> {
         let Context { now, config, .. } = *cx;
         let (mut reports, mut awaited) = (Reports::new(), Vec::new());
+        let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         for (&host, follower) in followers {
+            let seen = self
+                .seen
+                .entry(host)
+                .or_insert(Seen { first: follower.arrived, unlisted_for: Duration::ZERO });
             match &follower.status.activity {
                 _ if evictions.penalty(host) == Some(Penalty::Quarantined) => {}
                 Activity::Listed(epoch, report) if *epoch == self.epoch => _ = reports.insert(host, report),
                 // It sends heartbeats, but its disk may hang for ever.
-                _ if host != config.me && now - self.began.max(follower.arrived) > timeouts::INVENTORY => {}
-                _ => awaited.push(host),
+                _ if host != config.me && seen.unlisted_for > timeouts::INVENTORY => {}
+                _ => {
+                    seen.unlisted_for += elapsed;
+                    awaited.push(host)
+                }
             }
         }
         let is_due = awaited.iter().all(|&host| evictions.contains(host)) && self.store.is_some();
@@ -76,7 +102,9 @@ impl ViewChange {
         cx: &mut Context,
     ) -> Result<bool, String> {
         let (now, present, all) = (cx.now, followers.len(), cx.config.host_count());
-        let quiet = now - followers.values().map(|follower| follower.arrived).max().unwrap_or(now);
+        let last_arrival = self.seen.values().map(|seen| seen.first).max().unwrap_or(now);
+        let earlier = self.earlier_waits(followers, cx);
+        let quiet = (now - last_arrival).max(earlier);
         let took_part = |Report { inventory, .. }: &Report| {
             inventory.has_joined || !inventory.files.is_empty() || inventory.recorded > Time::ZERO
         };
@@ -85,7 +113,7 @@ impl ViewChange {
             (Some(last), true) if present + 1 >= last.members => return Ok(true),
             (Some(_), true) => (quiet, timeouts::heartbeat(all) * 2),
             (None, true) => (quiet, timeouts::START),
-            (Some(_), false) => (quiet.min(now - self.began), timeouts::MINORITY),
+            (Some(_), false) => (quiet.min(earlier.max(now - self.began)), timeouts::MINORITY),
             (None, false) if reports.values().any(|report| took_part(report)) => {
                 (quiet, timeouts::RESTARTED_MINORITY)
             }
@@ -102,6 +130,18 @@ impl ViewChange {
             cx.out.notice(format!("waiting for more hosts: {present} of {all} are here"));
         }
         Ok(waited >= wait)
+    }
+
+    /// A share of the time for which most hosts have been without an epoch. It counts as time waited, since each new
+    /// leader begins to wait afresh, and a host that keeps restarting may take the lead each time.
+    fn earlier_waits(&self, followers: &Followers, &Context { now, config, .. }: &Context) -> Duration {
+        if now - self.began < timeouts::suspicion(config.host_count()) {
+            return Duration::ZERO;
+        }
+        let mut waits = Vec::from_iter(followers.values().map(|it| Reverse(it.status.without_epoch)));
+        waits.sort_unstable();
+        let median = waits.get(config.host_count() / 2).or(waits.get(waits.len().saturating_sub(1) / 2));
+        median.map_or(Duration::ZERO, |wait| wait.0 / timeouts::NEW_LEADERS_FACTOR)
     }
 
     fn plan(
