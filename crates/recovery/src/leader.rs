@@ -176,16 +176,19 @@ impl Leader {
     }
 
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
+        // If commits need the hosts that were too slow, they are admitted as soon as they have listed their disks.
+        let can_commit = cx.config.can_commit(plan.members.iter().map(|member| member.host));
         for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
-            if !self.evictions.contains(host) {
+            if can_commit && !self.evictions.contains(host) {
                 let offender = (host, follower.incarnation);
                 cx.out.announce(self.evictions.evict(offender, "its disk does not answer", cx.out.age));
             }
         }
         if let Some(Plan { epoch, members: last, .. }) = cx.me.plan.as_deref() {
-            let silent = Vec::from_iter(
-                last.iter().filter(|it| plan.member(it.host).is_none() && !self.evictions.contains(it.host)),
-            );
+            let silent =
+                Vec::from_iter(last.iter().filter(|it| {
+                    !self.followers.contains_key(&it.host) && !self.evictions.contains(it.host)
+                }));
             for member in silent.iter().filter(|_| silent.len() <= max_outliers(last.len())) {
                 let offender = (member.host, member.incarnation);
                 if let Some(eviction) = self.evictions.note_silence(offender, *epoch, last.len(), cx.out.age)

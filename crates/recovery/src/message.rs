@@ -84,6 +84,9 @@ pub(crate) struct Status {
     pub floor: Option<Time>,
     /// For how long its disk has not answered.
     pub disk_silence: Duration,
+    /// Whether its disk has yet to make a listing, for any view change, and how long the last one took.
+    pub is_listing: bool,
+    pub listing_time: Duration,
     /// For how long it has heard of no epoch, from any leader.
     pub without_epoch: Duration,
     pub measurements: Measurements,

@@ -74,8 +74,10 @@ impl Epoch {
     fn should_admit(&self, followers: &Followers, evictions: &Evictions, cx: &mut Context) -> bool {
         let has_enough =
             self.plan.sharing.most_working.is_some_and(|most| self.plan.working().count() >= most);
+        // A host that is still busy with an earlier listing would only be left out again.
+        let ready = followers.iter().filter(|(_, follower)| !follower.status.is_listing);
         let mut waiting =
-            followers.iter().filter(|&(&host, _)| match (evictions.penalty(host), self.plan.member(host)) {
+            ready.filter(|&(&host, _)| match (evictions.penalty(host), self.plan.member(host)) {
                 (None, member) if has_enough => member.is_none() && !self.is_durable,
                 (None, member) => member.is_none_or(|member| member.workers == 0),
                 (Some(penalty), member) => {

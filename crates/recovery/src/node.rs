@@ -54,7 +54,7 @@ impl Node {
     pub fn new(config: Config, remembered: Option<EtcdCluster>) -> Self {
         let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
         let (mut participant, now) = (Participant::default(), Duration::ZERO);
-        out.act(Action::ListDisk(EpochId::default()));
+        participant.list_disk(now, EpochId::default(), &mut out);
         remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
         let leaders = (config.me != HostId(0)).then_some((HostId(0), (None, now))).into_iter().collect();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointId, Commit, Retention};
+use warpsim_catalog::{CheckpointId, Commit, EpochId, Retention};
 use warpsim_model::Time;
 
 use crate::etcd::LocalMember;
@@ -30,6 +30,9 @@ pub(crate) struct Participant {
     pub evictions: Evictions,
     pub failure_counts: FailureCounts,
     pub disk_silence: Duration,
+    /// The listings that its disk has yet to make, each with when it was asked for, and how long the last one took.
+    listings: Vec<(EpochId, Duration)>,
+    listing_time: Duration,
     /// The time of the last commit that this host knows of, once it has listed its disk.
     floor: Option<Time>,
     /// The checkpoint that this host has begun to store, and when, until it is to be recorded.
@@ -81,6 +84,8 @@ impl Participant {
             etcd,
             floor: self.floor,
             disk_silence: self.disk_silence,
+            is_listing: !self.listings.is_empty(),
+            listing_time: self.listing_time,
             without_epoch: now - self.epoch_seen_at,
             measurements,
         }
@@ -95,6 +100,11 @@ impl Participant {
     /// How many times as long as usual timeouts are.
     pub fn stretch(&self) -> u32 {
         self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
+    }
+
+    pub fn list_disk(&mut self, now: Duration, epoch: EpochId, out: &mut Outbox) {
+        self.listings.push((epoch, now));
+        out.act(Action::ListDisk(epoch));
     }
 
     pub fn stand_down(&mut self, out: &mut Outbox) {
@@ -128,7 +138,7 @@ impl Participant {
                 (self.activity, self.recent_view_changes) =
                     (Activity::Listing(orders.epoch), self.recent_view_changes + 1);
                 self.strain = (self.strain + 1).min(TOLERATED_VIEW_CHANGES + MOST_STRETCH);
-                out.act(Action::ListDisk(orders.epoch));
+                self.list_disk(now, orders.epoch, out);
             }
             _ => self.stand_down(out),
         }
@@ -227,6 +237,10 @@ impl Participant {
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
+                if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {
+                    self.listing_time = now - self.listings[last].1;
+                    self.listings.drain(..=last);
+                }
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));

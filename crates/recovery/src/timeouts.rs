@@ -20,7 +20,7 @@ pub fn suspicion(hosts: usize) -> Duration {
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.
 pub const SUCCESSION: Duration = millis(40);
-/// How long a view change waits for a host's disk.
+/// How long a view change waits for a host's disk. If the host is needed, twice the time of its last listing is added.
 pub const INVENTORY: Duration = millis(3_000);
 /// A disk that is silent for this long hangs, and its host is left out until it answers.
 pub const DISK_HANG: Duration = millis(5_000);

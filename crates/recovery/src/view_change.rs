@@ -26,6 +26,8 @@ pub(crate) struct ViewChange {
     /// The hosts that have followed at any time since it began. One that leaves and returns is not waited for afresh.
     seen: BTreeMap<HostId, Seen>,
     advanced_at: Duration,
+    /// The hosts whose listings are waited for if they are needed. Each has longer, the longer its last one took.
+    pub unlisted: Vec<HostId>,
 }
 
 struct Seen {
@@ -51,6 +53,7 @@ impl ViewChange {
             has_complained: false,
             seen: BTreeMap::new(),
             advanced_at: *now,
+            unlisted: Vec::new(),
         }
     }
 
@@ -64,6 +67,7 @@ impl ViewChange {
     ) -> Result<Option<Plan>, String> {
         let Context { now, config, .. } = *cx;
         let (mut reports, mut awaited) = (Reports::new(), Vec::new());
+        self.unlisted.clear();
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         for (&host, follower) in followers {
             let seen = self
@@ -73,11 +77,13 @@ impl ViewChange {
             match &follower.status.activity {
                 _ if evictions.penalty(host) == Some(Penalty::Quarantined) => {}
                 Activity::Listed(epoch, report) if *epoch == self.epoch => _ = reports.insert(host, report),
-                // It sends heartbeats, but its disk may hang for ever.
-                _ if host != config.me && seen.unlisted_for > timeouts::INVENTORY => {}
                 _ => {
+                    // It sends heartbeats, but its disk may hang for ever.
+                    let overdue = if host == config.me { Duration::ZERO } else { seen.unlisted_for };
+                    let overdue = overdue.saturating_sub(timeouts::INVENTORY);
+                    awaited.extend(overdue.is_zero().then_some(host));
+                    self.unlisted.extend((overdue / 2 <= follower.status.listing_time).then_some(host));
                     seen.unlisted_for += elapsed;
-                    awaited.push(host)
                 }
             }
         }
@@ -86,11 +92,11 @@ impl ViewChange {
             return Ok(None);
         }
         let plan = self.plan(followers, &reports, evictions, etcd, config);
-        // Evicted hosts are waited for only if they are needed, and an absent one may be about to return.
+        // Evicted and slow hosts are waited for only if they are needed, and an absent one may be about to return.
         let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
         let may_return = followers.len() < config.host_count()
             && now - self.began < timeouts::suspicion(config.host_count()) * 2;
-        let should_wait = is_short && !awaited.is_empty() || plan.lost().is_some() && may_return;
+        let should_wait = is_short && !self.unlisted.is_empty() || plan.lost().is_some() && may_return;
         Ok((!should_wait).then_some(plan))
     }
 

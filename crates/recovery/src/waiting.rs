@@ -49,14 +49,14 @@ impl WaitNotice {
 }
 
 impl ViewChange {
-    /// The step that the view change is waiting for. Other hosts' disks time out before the user would be told of them.
+    /// The step that the view change is waiting for.
     pub fn wait(&self, followers: &Followers, leader: HostId) -> Option<Wait> {
-        let task = match followers.get(&leader)?.status.activity {
-            _ if self.store.is_none() => "list the shared store",
-            Activity::Listing(_) => "list its disk",
-            _ => return None,
+        let (task, hosts) = match followers.get(&leader)?.status.activity {
+            _ if self.store.is_none() => ("list the shared store", vec![leader]),
+            Activity::Listing(_) => ("list its disk", vec![leader]),
+            _ => ("list the stored checkpoints", self.unlisted.clone()),
         };
-        Some(Wait { step: Step { epoch: self.epoch, after: None, task }, hosts: vec![leader] })
+        Some(Wait { step: Step { epoch: self.epoch, after: None, task }, hosts })
     }
 }
 
