@@ -11,8 +11,9 @@ use crate::epoch::{Epoch, Migration};
 use crate::etcd::Session;
 use crate::eviction::{Evictions, Penalty, max_outliers};
 use crate::failure_policy::{FailureCounts, FailurePolicy};
-use crate::followers::Followers;
-use crate::message::{Activity, Heartbeat, Orders, Stage};
+use crate::followers::{Follower, Followers};
+use crate::lapses::Lapses;
+use crate::message::{Activity, Heartbeat, Orders, Stage, Status};
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
@@ -20,6 +21,7 @@ use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
 pub(crate) struct Leader {
     pub followers: Followers,
     pub evictions: Evictions,
+    lapses: Lapses,
     phase: Phase,
     pub etcd: Session,
     policy: FailurePolicy,
@@ -41,6 +43,7 @@ impl Leader {
         Self {
             followers: Followers::new(),
             evictions,
+            lapses: Lapses::default(),
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
@@ -88,6 +91,23 @@ impl Leader {
             }
         }
         heartbeat
+    }
+
+    /// Returns whether the host is a new follower.
+    pub fn note_status(
+        &mut self,
+        now: Duration,
+        host: HostId,
+        incarnation: u64,
+        status: Status,
+        config: &Config,
+    ) -> bool {
+        let known = self.followers.get(&host).filter(|follower| follower.incarnation == incarnation);
+        let arrived = known.map(|follower| follower.arrived);
+        self.lapses.note(now, (host, incarnation), status.interruptions, arrived.is_none(), config);
+        self.followers
+            .insert(host, Follower { incarnation, status, arrived: arrived.unwrap_or(now), heard: now });
+        arrived.is_none()
     }
 
     /// Takes note of an answer from the shared store or from etcd.
@@ -153,7 +173,7 @@ impl Leader {
         }
     }
 
-    /// Says what the run is waiting for, and hands the lead over if that is only because this host can't reach etcd.
+    /// Says what the run is waiting for, and hands the lead over if this host can't reach etcd, or the other hosts.
     fn review(&mut self, cx: &mut Context) {
         let me = cx.config.me;
         let wait = match &self.phase {
@@ -161,12 +181,16 @@ impl Leader {
             Phase::Epoch(epoch) => epoch.wait(&self.followers, cx),
         };
         self.wait_notice.update(wait, cx);
-        if self.etcd.fails_only_here(&self.followers) && !self.evictions.contains(me) {
-            cx.out.announce(self.evictions.evict(
-                (me, cx.config.incarnation),
-                "it can't reach etcd",
-                cx.out.age,
-            ));
+        let why = if self.etcd.fails_only_here(&self.followers) {
+            "it can't reach etcd"
+        } else if let Some(wronged) = self.lapses.due_to_leader(cx.now, cx.config) {
+            wronged.into_iter().for_each(|host| self.evictions.forgive(host));
+            "the other hosts keep losing touch with it"
+        } else {
+            return;
+        };
+        if !self.evictions.contains(me) {
+            cx.out.announce(self.evictions.evict((me, cx.config.incarnation), why, cx.out.age));
             self.change_view(true, cx);
         }
     }

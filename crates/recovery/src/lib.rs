@@ -19,6 +19,7 @@ mod eviction;
 mod failure_policy;
 mod followers;
 mod io;
+mod lapses;
 mod leader;
 mod message;
 mod migration;

@@ -12,6 +12,7 @@ use warpsim_model::Time;
 use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
 use crate::failure_policy::FailureCounts;
+use crate::lapses::Interruptions;
 use crate::plan::History;
 use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan};
 
@@ -89,6 +90,7 @@ pub(crate) struct Status {
     pub listing_time: Duration,
     /// For how long it has heard of no epoch, from any leader.
     pub without_epoch: Duration,
+    pub interruptions: Interruptions,
     pub measurements: Measurements,
 }
 

@@ -8,9 +8,8 @@ use warpsim_catalog::EpochId;
 
 use crate::context::Context;
 use crate::etcd::{EtcdStatus, Term};
-use crate::followers::Follower;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Heartbeat, Orders, Stage, Status};
+use crate::message::{Activity, Body, Heartbeat, Orders, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
@@ -103,7 +102,7 @@ impl Node {
         let heartbeat = timeouts::heartbeat(self.config.host_count());
         self.now += (clock - self.clock).min(heartbeat);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
-        self.clock = clock;
+        (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
         match (input, &mut self.role) {
             (Input::PrepareToStop, _) => self.config.checkpoint_every = Some(heartbeat),
@@ -188,7 +187,7 @@ impl Node {
             (Body::Heartbeat(heartbeat), _) => self.receive_heartbeat(from, &heartbeat),
             (Body::Status(status), Role::Leading(leading)) => {
                 let (leader, orders) = &mut **leading;
-                if note_status(leader, self.now, from, incarnation, *status) {
+                if leader.note_status(self.now, from, incarnation, *status, &self.config) {
                     self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
                 }
             }
@@ -234,6 +233,7 @@ impl Node {
         tracing::info!(leader = ?best.map(|(_, Reverse(host))| host), leads = matches!(self.role, Role::Leading(_)), "new leader");
         self.participant.stand_down(&mut self.out);
         self.participant.etcd.status.has_answered = false;
+        self.participant.interruptions.changes_of_leader += 1;
         self.next_heartbeat = now;
     }
 
@@ -246,7 +246,10 @@ impl Node {
             (self.participant.evictions.leadership_penalty(host), *before, host)
         }));
         order.sort();
+        // The others may not have heard that this host has resigned, and must have time to miss it.
+        let has_penalty = self.participant.evictions.contains(*me);
         timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32
+            + self.participant.suspicion(&self.config) * 2 * u32::from(has_penalty)
     }
 
     /// Lets the leader and this host's own participant answer each other, until neither has anything new.
@@ -256,7 +259,7 @@ impl Node {
         loop {
             let status = participant.status(*now, config);
             let activity = status.activity.clone();
-            note_status(leader, *now, config.me, config.incarnation, status);
+            leader.note_status(*now, config.me, config.incarnation, status, config);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
             let is_news = std::mem::replace(sent, leader.orders(config)) != *sent;
             // Hosts that don't follow yet hear only the regular heartbeats.
@@ -302,14 +305,4 @@ impl Node {
         self.participant.stand_down(&mut self.out);
         self.role = Role::Finished(shutdown);
     }
-}
-
-/// Returns whether the host is a new follower.
-fn note_status(leader: &mut Leader, now: Duration, host: HostId, incarnation: u64, status: Status) -> bool {
-    let known = leader.followers.get(&host).filter(|follower| follower.incarnation == incarnation);
-    let arrived = known.map(|follower| follower.arrived);
-    leader
-        .followers
-        .insert(host, Follower { incarnation, status, arrived: arrived.unwrap_or(now), heard: now });
-    arrived.is_none()
 }

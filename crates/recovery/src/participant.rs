@@ -9,6 +9,7 @@ use warpsim_model::Time;
 use crate::etcd::LocalMember;
 use crate::eviction::Evictions;
 use crate::failure_policy::FailureCounts;
+use crate::lapses::Interruptions;
 use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, Work};
 use crate::outbox::Outbox;
 use crate::slowdown::Reading;
@@ -29,6 +30,7 @@ pub(crate) struct Participant {
     /// leader.
     pub evictions: Evictions,
     pub failure_counts: FailureCounts,
+    pub interruptions: Interruptions,
     pub disk_silence: Duration,
     /// The listings that its disk has yet to make, each with when it was asked for, and how long the last one took.
     listings: Vec<(EpochId, Duration)>,
@@ -84,6 +86,7 @@ impl Participant {
             etcd,
             floor: self.floor,
             disk_silence: self.disk_silence,
+            interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
             without_epoch: now - self.epoch_seen_at,
