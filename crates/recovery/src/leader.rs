@@ -13,7 +13,7 @@ use crate::eviction::{Evictions, Penalty, max_outliers};
 use crate::failure_policy::{FailureCounts, FailurePolicy};
 use crate::followers::{Follower, Followers};
 use crate::lapses::Lapses;
-use crate::message::{Activity, Heartbeat, Orders, Stage, Status};
+use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status};
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
@@ -21,6 +21,7 @@ use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
 pub(crate) struct Leader {
     pub followers: Followers,
     pub evictions: Evictions,
+    is_experienced: bool,
     lapses: Lapses,
     phase: Phase,
     pub etcd: Session,
@@ -43,6 +44,7 @@ impl Leader {
         Self {
             followers: Followers::new(),
             evictions,
+            is_experienced: cx.me.plan.is_some(),
             lapses: Lapses::default(),
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
@@ -58,9 +60,13 @@ impl Leader {
         self.evictions.contains(config.me) && matches!(self.phase, Phase::ViewChange(_))
     }
 
+    pub fn claim(&self, config: &Config) -> Claim {
+        Claim { term: self.etcd.term(config), is_experienced: self.is_experienced }
+    }
+
     pub fn orders(&self, config: &Config) -> Orders {
         let common = Orders {
-            term: self.etcd.term(config),
+            claim: self.claim(config),
             etcd: self.etcd.cluster.clone(),
             probe_etcd: self.etcd.wants_probes(),
             evictions: self.evictions.clone(),

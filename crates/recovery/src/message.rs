@@ -53,8 +53,7 @@ pub(crate) struct Heartbeat {
 /// The part of a heartbeat that is sent at once when it changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
-    /// What etcd last granted to this leader, unless it has refused it since.
-    pub term: Option<Term>,
+    pub claim: Claim,
     pub etcd: Option<EtcdCluster>,
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,
@@ -66,6 +65,15 @@ pub(crate) struct Orders {
     pub is_up_to_date: bool,
     pub to_record: Option<Commit>,
     pub to_announce: Option<Commit>,
+}
+
+/// Of several leaders, hosts follow the one with the greatest claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// What etcd last granted to this leader, unless it has refused it since.
+    pub term: Option<Term>,
+    /// Whether it had taken part in an epoch before it began to lead. A host that keeps restarting never has.
+    pub is_experienced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,9 +7,9 @@ use std::time::Duration;
 use warpsim_catalog::EpochId;
 
 use crate::context::Context;
-use crate::etcd::{EtcdStatus, Term};
+use crate::etcd::EtcdStatus;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Heartbeat, Orders, Stage};
+use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
@@ -20,8 +20,8 @@ pub struct Node {
     config: Config,
     participant: Participant,
     role: Role,
-    /// The other hosts that claim to lead, each with its term and the time of its last heartbeat.
-    leaders: BTreeMap<HostId, (Option<Term>, Duration)>,
+    /// The other hosts that claim to lead, each with its claim and the time of its last heartbeat.
+    leaders: BTreeMap<HostId, (Claim, Duration)>,
     /// The time for which this host has been running. It leaves out the host's own pauses, so that they are not taken
     /// for timeouts of its peers.
     now: Duration,
@@ -56,7 +56,8 @@ impl Node {
         participant.list_disk(now, EpochId::default(), &mut out);
         remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
-        let leaders = (config.me != HostId(0)).then_some((HostId(0), (None, now))).into_iter().collect();
+        let leaders =
+            (config.me != HostId(0)).then_some((HostId(0), (Claim::default(), now))).into_iter().collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
         Self {
             config,
@@ -197,7 +198,7 @@ impl Node {
 
     fn receive_heartbeat(&mut self, from: HostId, heartbeat: &Heartbeat) {
         let orders = &heartbeat.orders;
-        self.leaders.insert(from, (orders.term, self.now.max(Duration::from_nanos(1))));
+        self.leaders.insert(from, (orders.claim, self.now.max(Duration::from_nanos(1))));
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
             leading.0.followers.remove(&from);
@@ -211,14 +212,14 @@ impl Node {
         }
     }
 
-    /// Follows the leader with the latest term, and of several with none, the first.
+    /// Follows the leader with the greatest claim, and of several with the same, the first.
     fn choose_leader(&mut self) {
         let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
         self.leaders.retain(|_, (_, heard)| now.saturating_sub(*heard) < suspicion);
-        let best = self.leaders.iter().map(|(&host, &(term, _))| (term, Reverse(host))).max();
+        let best = self.leaders.iter().map(|(&host, &(claim, _))| (claim, Reverse(host))).max();
         self.role = match (&self.role, best) {
             (Role::Fetching(..) | Role::Finished(_) | Role::Exited, _) => return,
-            (Role::Leading(leading), _) if Some((leading.0.etcd.term(&self.config), Reverse(me))) > best => {
+            (Role::Leading(leading), _) if Some((leading.0.claim(&self.config), Reverse(me))) > best => {
                 return;
             }
             (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,

@@ -81,8 +81,13 @@ impl ViewChange {
                     // It sends heartbeats, but its disk may hang for ever.
                     let overdue = if host == config.me { Duration::ZERO } else { seen.unlisted_for };
                     let overdue = overdue.saturating_sub(timeouts::INVENTORY);
+                    let grace = follower
+                        .status
+                        .listing_time
+                        .saturating_mul(2)
+                        .saturating_add(cx.me.suspicion(config));
                     awaited.extend(overdue.is_zero().then_some(host));
-                    self.unlisted.extend((overdue / 2 <= follower.status.listing_time).then_some(host));
+                    self.unlisted.extend((overdue <= grace).then_some(host));
                     seen.unlisted_for += elapsed;
                 }
             }
@@ -141,7 +146,7 @@ impl ViewChange {
     /// A share of the time for which most hosts have been without an epoch. It counts as time waited, since each new
     /// leader begins to wait afresh, and a host that keeps restarting may take the lead each time.
     fn earlier_waits(&self, followers: &Followers, &Context { now, config, .. }: &Context) -> Duration {
-        if now - self.began < timeouts::suspicion(config.host_count()) {
+        if now - self.began < timeouts::heartbeat(config.host_count()) * 2 {
             return Duration::ZERO;
         }
         let mut waits = Vec::from_iter(followers.values().map(|it| Reverse(it.status.without_epoch)));

@@ -17,12 +17,16 @@ pub struct Machine {
     /// An image of the disk from earlier on.
     pub backup: Disk,
     pub paused_until: Duration,
+    /// Until then, others work on though it is paused, since their links to it have not timed out.
+    pub excused_until: Duration,
     /// Its workers get a quarter of the time that they want.
     pub is_starved: bool,
     /// The percentage of its time that other VMs have taken so far.
     pub stolen: u32,
     /// How long its disk takes over each task, beyond the usual.
     pub disk_delay: Duration,
+    /// How much longer again it takes to list its files.
+    pub listing_delay: Duration,
     pub sickness: Option<Sickness>,
 }
 

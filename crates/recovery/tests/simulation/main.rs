@@ -17,6 +17,7 @@ mod recoveries;
 mod regressions;
 mod sick_hosts;
 mod storms;
+mod unrest;
 mod workers;
 mod world;
 

@@ -39,7 +39,7 @@ impl World {
             );
         }
         let is_loaded = plan.origin.iter().flat_map(|origin| &origin.files).all(|(file, holders)| {
-            holders.iter().any(|&at| self.reaches(host, at) && self.machines[at.index()].disk.read(file))
+            holders.iter().any(|&at| self.gets_answers(host, at) && self.machines[at.index()].disk.read(file))
                 || self.store.read(file)
         });
         let holders = plan.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, holders)| holders);
@@ -60,6 +60,11 @@ impl World {
         self.tell(host, input);
     }
 
+    /// Whether a peer answers a host, at once or after a short pause.
+    fn gets_answers(&self, host: HostId, peer: HostId) -> bool {
+        self.reaches(host, peer) || self.now < self.machines[peer.index()].excused_until
+    }
+
     pub fn work(&mut self, host: HostId) {
         let Some(plan) = self.process(host).unwrap().epoch.as_ref().map(|task| task.plan.clone()) else {
             return;
@@ -71,7 +76,7 @@ impl World {
         self.store_file(host, &plan);
         let mut members = plan.members.iter().map(|member| member.host);
         let away = members.find(|&peer| {
-            !self.reaches(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
+            !self.gets_answers(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
         });
         let task = self.machines[host.index()].task_in(plan.epoch).unwrap();
         if let Some(peer) = away {

@@ -284,11 +284,14 @@ impl World {
         if self.suffers(host, Sickness::DiskHangs) {
             return;
         }
-        let Machine { process: Some(process), disk, disk_delay, .. } = &mut self.machines[host.index()]
+        let Machine { process: Some(process), disk, disk_delay, listing_delay, .. } =
+            &mut self.machines[host.index()]
         else {
             return;
         };
-        let is_due = self.now - process.disk_idle_since >= *disk_delay && self.random.chance(0.8);
+        let is_listing = matches!(process.disk_queue.front(), Some(DiskTask::List(..)));
+        let delay = *disk_delay + *listing_delay * u32::from(is_listing);
+        let is_due = self.now - process.disk_idle_since >= delay && self.random.chance(0.8);
         let Some(task) = process.disk_queue.pop_front_if(|_| is_due) else { return };
         process.disk_idle_since = self.now;
         let mut places = vec![(Some(host), disk), (None, &mut self.store)];
@@ -402,6 +405,7 @@ impl World {
             Action::End(Ending::Failed(why)) => self.failures.push(why),
             Action::Exit => {
                 self.machines[host.index()].disk_delay = Duration::ZERO;
+                self.machines[host.index()].listing_delay = Duration::ZERO;
                 while has_disk && !self.process(host).unwrap().disk_queue.is_empty() {
                     self.use_disk(host);
                 }

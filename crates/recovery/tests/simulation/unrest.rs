@@ -1,0 +1,241 @@
+//! Faults that never stop. None of them may put a wait off for ever, so commits must come while they go on.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use warpsim_model::Time;
+use warpsim_recovery::{HostId, Location};
+
+use crate::random::for_each_seed;
+use crate::world::{STEP, Setup, World};
+use crate::{SECOND, hosts, under_way};
+
+/// A host that is up for the first span, and then is silent for the second, again and again.
+#[derive(Clone, Copy, Debug)]
+struct Habit {
+    host: HostId,
+    spans: [Duration; 2],
+    /// How far into its first turn it is at time zero.
+    phase: Duration,
+    /// Whether it is down meanwhile, and not just paused.
+    restarts: bool,
+}
+
+impl Habit {
+    /// Hosts that take turns to be up for this long.
+    fn turns(hosts: impl ExactSizeIterator<Item = u32>, turn: Duration) -> Vec<Self> {
+        let spans = [turn, turn * (hosts.len() as u32 - 1)];
+        let habit = |(place, host)| Self { host: HostId(host), spans, phase: turn * place, restarts: false };
+        (0..).zip(hosts).map(habit).collect()
+    }
+
+    fn indulge(&self, world: &mut World) {
+        let turn = (self.spans[0] + self.spans[1]).as_millis();
+        if (world.now + self.phase).as_millis() % turn < self.spans[0].as_millis() {
+            world.boot(self.host);
+            let machine = &mut world.machines[self.host.index()];
+            let task = machine.process.as_ref().and_then(|process| process.epoch.as_ref());
+            machine.excused_until = world.now + task.map_or(2 * SECOND, |task| task.patience);
+        } else if !self.restarts {
+            world.machines[self.host.index()].paused_until = world.now + 2 * STEP;
+        } else if world.process(self.host).is_some() {
+            world.crash(self.host);
+            world.machines[self.host.index()].excused_until = Duration::ZERO;
+        }
+    }
+}
+
+impl World {
+    fn despite(&mut self, habits: &[Habit], limit: Duration, is_met: impl Fn(&Self) -> bool) -> bool {
+        self.run_until(limit, |world| {
+            habits.iter().for_each(|habit| habit.indulge(world));
+            is_met(world)
+        })
+    }
+
+    /// Whether three commits come, each within the limit.
+    fn keeps_committing(&mut self, habits: &[Habit], limit: Duration) -> bool {
+        (0..3).all(|_| {
+            let before = self.promises.announced;
+            self.despite(habits, limit, |world| world.promises.announced > before)
+        })
+    }
+}
+
+fn endless(hosts: usize) -> Setup {
+    Setup { end: Time::MAX, ..Setup::of(hosts) }
+}
+
+#[test]
+fn hosts_that_keep_pausing_do_not_keep_a_sound_majority_waiting_for_one_that_is_down() {
+    let mut world = World::new(1, Setup { has_site_etcd: true, ..endless(7) });
+    (0..6).for_each(|host| world.boot(HostId(host)));
+    assert!(world.keeps_committing(&Habit::turns(4..6, SECOND), 20 * SECOND));
+}
+
+#[test]
+fn a_host_that_keeps_restarting_does_not_keep_the_others_waiting_even_if_it_is_the_first_to_lead() {
+    for host in hosts([0, 3]) {
+        let mut world = World::new(1, Setup { has_site_etcd: true, ..endless(7) });
+        (0..6).for_each(|host| world.boot(HostId(host)));
+        let habit = Habit { host, spans: [2 * SECOND, SECOND], phase: Duration::ZERO, restarts: true };
+        assert!(world.keeps_committing(&[habit], 30 * SECOND), "{host}");
+    }
+}
+
+#[test]
+fn hosts_that_share_one_core_commit_all_the_same() {
+    let mut world = under_way(Setup { has_site_etcd: true, ..endless(8) });
+    assert!(world.keeps_committing(&Habit::turns(1..8, 8 * STEP), 100 * SECOND));
+}
+
+#[test]
+fn a_timeout_that_has_stretched_stays_so_until_etcd_has_taken_a_commit() {
+    let mut world = under_way(Setup { has_site_etcd: true, ..endless(5) });
+    let habits = Habit::turns(1..5, 20 * STEP);
+    world.is_etcd_down = true;
+    world.despite(&habits, 100 * SECOND, |_| false);
+    let (epochs, records) = (world.promises.plans.len(), world.promises.records.len());
+    world.despite(&habits, 30 * SECOND, |_| false);
+    assert!(world.promises.plans.len() <= epochs + 1 && world.promises.records.len() > records);
+    world.is_etcd_down = false;
+    assert!(world.keeps_committing(&habits, 60 * SECOND));
+}
+
+#[test]
+fn a_stop_that_cannot_be_committed_is_given_up_though_a_host_keeps_coming_and_going() {
+    let mut world = World::new(1, Setup { has_site_etcd: true, until: Some(Time(50)), ..endless(4) });
+    world.is_etcd_down = true;
+    world.boot_all();
+    let habit = Habit { host: HostId(3), spans: [10 * SECOND; 2], phase: Duration::ZERO, restarts: true };
+    assert!(world.despite(&[habit], 400 * SECOND, |world| world.has_said("can't commit it")));
+}
+
+#[test]
+fn workers_that_are_killed_more_often_than_once_a_second_do_not_keep_a_checkpoint_from_being_taken() {
+    let mut world = under_way(Setup { checkpoint_every: Some(2 * SECOND), ..endless(1) });
+    let before = world.promises.announced;
+    for _ in 0..20 {
+        world.kill_worker(HostId(0));
+        world.run_for(SECOND * 4 / 5);
+    }
+    assert!(world.promises.announced > before);
+}
+
+#[test]
+fn hosts_that_list_their_disks_slowly_are_waited_for_if_commits_need_them() {
+    for delay in [SECOND * 18 / 5, 20 * SECOND] {
+        let mut world = World::new(1, Setup { until: Some(Time(50)), ..endless(5) });
+        world.machines[2..].iter_mut().for_each(|machine| machine.listing_delay = delay);
+        world.boot_all();
+        assert!(world.run_until(100 * SECOND, |world| world.promises.has_stopped), "{delay:?}");
+        assert!(world.has_said("waiting for host 2, host 3, host 4 to list") || delay < 5 * SECOND);
+    }
+}
+
+#[test]
+fn a_listing_that_never_ends_does_not_keep_the_others_from_the_result() {
+    let mut world = World::new(1, Setup { end: Time(1000), ..Setup::of(3) });
+    world.machines[2].listing_delay = 1000 * SECOND;
+    world.boot_all();
+    assert!(world.publishes_within(30 * SECOND, HostId(0)));
+}
+
+#[test]
+fn a_disk_that_takes_seconds_over_every_sync_is_put_up_with_if_commits_need_it() {
+    let mut world = under_way(Setup { has_site_etcd: true, ..endless(3) });
+    world.machines[2].disk_delay = 6 * SECOND;
+    assert!(world.keeps_committing(&[], 400 * SECOND));
+}
+
+/// Lost packets make a connection stall, until they have been sent again.
+#[test]
+fn a_leader_that_loses_packets_hands_the_lead_over_and_leaves_no_sound_host_out() {
+    for (seed, is_deaf) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut world, lossy) = (World::new(seed, endless(9)), HostId(0));
+        world.boot_all();
+        assert!(world.commits_within(10 * SECOND));
+        for _ in 0..25 {
+            let stalled = Vec::from_iter((1..9).map(HostId).filter(|_| world.random.chance(0.15)));
+            let link = |other| if is_deaf { (other, lossy) } else { (lossy, other) };
+            world.one_way_cuts = stalled.into_iter().map(link).collect();
+            world.run_for(SECOND * 4 / 5);
+            world.one_way_cuts.clear();
+            world.run_for(SECOND / 5);
+        }
+        let plan = world.last_plan();
+        assert!(plan.leader != lossy && plan.evicted.iter().all(|&host| host == lossy), "{seed} {is_deaf}");
+        assert!(world.commits_within(10 * SECOND));
+    }
+}
+
+/// Any hosts may pause for a few seconds at a time, or list their disks slowly.
+#[test]
+fn no_short_pauses_or_slow_listings_stop_the_commits() {
+    for_each_seed(|world| {
+        world.boot_all();
+        let mut habits = Vec::new();
+        let share = [0.2, 0.5, 1.0][world.random.below(3) as usize];
+        for host in world.hosts() {
+            if world.random.chance(share) {
+                habits.push(draw_habit(world, host, [100, 150]));
+            } else if world.random.chance(0.3) {
+                world.machines[host.index()].listing_delay = STEP * world.random.below(400) as u32;
+            }
+        }
+        // The simulated etcd answers only while most of its members are awake together.
+        if !world.setup.has_site_etcd {
+            habits.iter_mut().for_each(|habit| habit.spans[0] += habit.spans[1] * 2);
+        }
+        world.log(format_args!("{habits:?}"));
+        assert!(world.keeps_committing(&habits, 300 * SECOND), "commits stop");
+    });
+}
+
+/// Hosts that commits can do without may be away for any time, and may restart.
+#[test]
+fn no_hosts_that_come_and_go_stop_the_commits_of_enough_sound_ones() {
+    for_each_seed(|world| {
+        world.boot_all();
+        assert!(world.commits_within(20 * SECOND));
+        let (mut habits, mut sound) = (Vec::new(), Vec::from_iter(world.hosts()));
+        for _ in 0..4 {
+            let host = world.pick_host();
+            let rest = Vec::from_iter(sound.iter().copied().filter(|&other| other != host));
+            if rest.len() < sound.len() && world.is_enough_to_commit(&rest) {
+                let longest = [50, 200, 1000][world.random.below(3) as usize];
+                habits.push(Habit {
+                    restarts: world.random.chance(0.3),
+                    ..draw_habit(world, host, [longest; 2])
+                });
+                sound = rest;
+            }
+        }
+        world.log(format_args!("{habits:?}"));
+        world.despite(&habits, 10 * SECOND, |_| false);
+        assert!(world.keeps_committing(&habits, 200 * SECOND), "commits stop");
+    });
+}
+
+/// Each span is of so many steps at most.
+fn draw_habit(world: &mut World, host: HostId, longest: [u64; 2]) -> Habit {
+    let spans = longest.map(|steps| STEP * (5 + world.random.below(steps) as u32));
+    Habit { host, spans, phase: STEP * world.random.below(2000) as u32, restarts: false }
+}
+
+impl World {
+    /// Whether these hosts are on most machines, have room for a commit's copies, and keep etcd's quorum.
+    fn is_enough_to_commit(&self, hosts: &[HostId]) -> bool {
+        let count = |hosts: &[HostId], part: fn(&Location) -> HostId| {
+            BTreeSet::from_iter(hosts.iter().map(|host| part(&self.promises.locations[host.index()]))).len()
+        };
+        let (all, voters) = (Vec::from_iter(self.hosts()), self.etcd_hosts());
+        let [machines, all_machines] = [hosts, &all].map(|hosts| count(hosts, |at| at.machine));
+        hosts.len() >= 3
+            && hosts.len() * 2 > all.len()
+            && machines * 2 > all_machines
+            && machines >= all_machines.min(3)
+            && count(hosts, |at| at.rack) >= count(&all, |at| at.rack).min(2)
+            && voters.iter().filter(|voter| !hosts.contains(voter)).count() * 2 < voters.len().max(1)
+    }
+}
