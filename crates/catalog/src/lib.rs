@@ -38,6 +38,35 @@ impl Commit {
     }
 }
 
+/// A [`Commit`] without the rows that its epoch has inherited, which every member of the epoch knows already. Unlike a
+/// commit, it does not grow with the number of epochs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitDelta {
+    /// Which checkpoint.
+    pub checkpoint: CheckpointId,
+    /// The events that it covers.
+    pub totals: Totals,
+    /// How many pieces each host had written in its epoch, by rank.
+    #[serde(default)]
+    pub pieces: Vec<u32>,
+}
+
+impl CommitDelta {
+    /// It covers the events earlier than this.
+    pub fn time(&self) -> Time {
+        self.checkpoint.time
+    }
+
+    /// The whole record, given the commit that its epoch began from.
+    pub fn after(&self, origin: Option<&Commit>) -> Commit {
+        let Self { checkpoint, totals, .. } = *self;
+        let log = |(rank, &end)| PieceRange { epoch: checkpoint.epoch, rank, first: 0, end };
+        let own = (0..).zip(&self.pieces).map(log).filter(|log| !log.is_empty());
+        let inherited = origin.into_iter().flat_map(|origin| origin.rows.iter().copied());
+        Commit { checkpoint, totals, rows: inherited.chain(own).collect() }
+    }
+}
+
 /// Names a checkpoint file, which holds the state of one host's LPs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointFileId {

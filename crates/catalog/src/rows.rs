@@ -4,7 +4,7 @@
 //! pieces. A checkpoint does not hold rows. It lists pieces: those that its epoch's origin listed, and those
 //! that were written since. It can be loaded only if every one of them is somewhere.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::HostId;
@@ -87,12 +87,12 @@ pub fn locate_rows(
     wanted: &[PieceRange],
     inventories: &[(Option<HostId>, &[PieceRange])],
 ) -> Option<Vec<PieceLocation>> {
-    let mut locations = Vec::new();
+    let (mut locations, mut logs) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for &(owner, ranges) in inventories {
+        ranges.iter().for_each(|held| logs.entry((held.epoch, held.rank)).or_default().push((owner, held)));
+    }
     for range in wanted {
-        let held =
-            inventories.iter().flat_map(|&(owner, ranges)| ranges.iter().map(move |held| (owner, held)));
-        let held =
-            Vec::from_iter(held.filter(|(_, held)| (held.epoch, held.rank) == (range.epoch, range.rank)));
+        let held = logs.get(&(range.epoch, range.rank)).map_or(&[][..], Vec::as_slice);
         // Between two neighbouring boundaries, all pieces have the same owners.
         let inner = held.iter().flat_map(|(_, held)| [held.first, held.end]);
         let inner = inner.filter(|index| (range.first..range.end).contains(index));

@@ -139,9 +139,11 @@ pub(crate) async fn repair(
     holders: &[HostId],
 ) -> Result<(), Failure> {
     let has_workers = |&&holder: &&HostId| plan.member(holder).is_some_and(|member| member.workers > 0);
+    if *holders.iter().find(has_workers).unwrap_or(&plan.leader) != context.me {
+        return Ok(());
+    }
     let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
-    let is_short = !new_holders.is_empty() || context.shared.is_some();
-    if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
+    if !new_holders.is_empty() || context.shared.is_some() {
         let copy =
             async |id| replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await;
         stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>().await?;

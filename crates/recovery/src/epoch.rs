@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use warpsim_balance::{Balancer, Placement, Sharing};
-use warpsim_catalog::{CheckpointId, Commit, Retention};
+use warpsim_catalog::{CheckpointId, CommitDelta, Retention};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 
 use crate::context::Context;
 use crate::followers::Followers;
 use crate::message::{Activity, Measurements, Work};
+use crate::parts::Encoded;
 use crate::slow_hosts::SlowHostDetector;
 use crate::slowdown::SlowdownMeter;
 use crate::{Action, Config, Failure, HostId, Member, Pids, Plan, Proposal, RunState, timeouts};
@@ -22,6 +23,8 @@ const INTERVAL_OVER_COST_ALONE: u32 = 100;
 
 pub(crate) struct Epoch {
     pub plan: Arc<Plan>,
+    /// The plan, as it is sent to the members.
+    pub encoded_plan: Encoded,
     pub began: Duration,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// Whether its checkpoints get all their copies, and their records reach enough hosts.
@@ -35,13 +38,13 @@ pub(crate) struct Epoch {
     /// When a checkpoint was last asked for.
     pub requested: Option<Duration>,
     /// The last commit that members were told to record, and the last that all have.
-    pub recording: Option<Commit>,
-    pub recorded: Option<Commit>,
+    pub recording: Option<CommitDelta>,
+    pub recorded: Option<CommitDelta>,
     /// When all members had recorded the last checkpoint, or else when the epoch began.
     pub recorded_at: Duration,
     pub retention: Option<Retention>,
     /// The last commit that etcd has accepted.
-    pub committed: Option<Commit>,
+    pub committed: Option<CommitDelta>,
     /// What the last checkpoint cost the median host's workers, and what checkpoints cost the whole run.
     pub cost: Option<Duration>,
     slowdown: SlowdownMeter,
@@ -80,6 +83,7 @@ impl Epoch {
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
             has_advised: false,
+            encoded_plan: Encoded::new(plan.epoch.0, &plan),
             plan: Arc::new(plan),
             roster,
             requested,
@@ -97,7 +101,7 @@ impl Epoch {
         let mut works = Vec::new();
         for &Member { host, .. } in &self.plan.members {
             match followers.get(&host).map(|follower| &follower.status.activity) {
-                Some(Activity::Listed(epoch, _)) if *epoch == self.plan.epoch => {}
+                Some(Activity::Listed(epoch, ..)) if *epoch == self.plan.epoch => {}
                 Some(Activity::Working(epoch, work)) if *epoch == self.plan.epoch => match &work.failure {
                     None => works.push(work),
                     Some(failure) => return Err((host, failure.clone())),
@@ -138,8 +142,8 @@ impl Epoch {
         if works.iter().any(|work| work.recorded != Some(commit.checkpoint)) {
             return Ok(false);
         }
-        let origin = self.plan.origin.as_ref().map(|origin| &origin.commit);
-        let previous = self.recorded.as_ref().or(origin).map(|last| last.checkpoint);
+        let origin = self.plan.origin.as_ref().map(|origin| origin.commit.checkpoint);
+        let previous = self.recorded.as_ref().map(|last| last.checkpoint).or(origin);
         self.retention =
             Some(Retention { from: commit.time(), last_two: [previous, Some(commit.checkpoint)] });
         self.balancer.note_checkpoint(now, self.requested);
@@ -148,7 +152,7 @@ impl Epoch {
     }
 
     pub fn recorded_time(&self) -> Option<Time> {
-        self.recorded.as_ref().map(Commit::time)
+        self.recorded.as_ref().map(CommitDelta::time)
     }
 
     /// Orders the next checkpoint to be recorded, if every working member has stored its part.
@@ -163,20 +167,16 @@ impl Epoch {
         };
         let mut totals = Totals::default();
         parts.iter().for_each(|part| totals.merge(part.totals));
-        if let Some(lost) =
-            self.plan.latest.as_ref().filter(|lost| lost.time() == time && lost.totals != totals)
-        {
+        if let Some((_, lost)) = self.plan.latest_totals.filter(|&(at, lost)| at == time && lost != totals) {
             return Err(format!(
                 "the checkpoint at {time} was computed again, and its digest is {} where {} was recorded: \
                  the model is not deterministic (try --check-handlers)",
-                totals.digest, lost.totals.digest
+                totals.digest, lost.digest
             ));
         }
-        let inherited = self.plan.origin.iter().flat_map(|origin| origin.commit.rows.iter().copied());
-        let rows =
-            inherited.chain(parts.iter().map(|part| part.rows).filter(|rows| !rows.is_empty())).collect();
+        let pieces = parts.iter().map(|part| part.rows.end).collect();
         self.recording =
-            Some(Commit { checkpoint: CheckpointId { time, epoch: self.plan.epoch }, totals, rows });
+            Some(CommitDelta { checkpoint: CheckpointId { time, epoch: self.plan.epoch }, totals, pieces });
         self.slow_hosts.note_checkpoint(&self.measurements(followers));
         parts.sort_by_key(|part| part.cost);
         self.cost = Some(parts[parts.len() / 2].cost);
@@ -184,13 +184,13 @@ impl Epoch {
     }
 
     /// The recorded commit that etcd has yet to accept, unless it is no later than the floor, or lacks copies.
-    pub fn uncommitted(&self, config: &Config) -> Option<&Commit> {
+    pub fn uncommitted(&self, config: &Config) -> Option<&CommitDelta> {
         let commit = self.recorded.as_ref().filter(|_| self.is_durable)?;
         let is_news = commit.time() > self.floor || Some(commit.time()) == self.plan.stop(config.until);
         (is_news && self.committed.as_ref() != Some(commit)).then_some(commit)
     }
 
-    pub fn note_committed(&mut self, commit: Option<Commit>, config: &Config) {
+    pub fn note_committed(&mut self, commit: Option<CommitDelta>, config: &Config) {
         // Earlier runs may have stopped at the same time. Their checkpoints go only now that no other epoch
         // can commit, or two that share a store might each remove the other's.
         if let Some(retention) =

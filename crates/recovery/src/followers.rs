@@ -6,7 +6,8 @@ use std::time::Duration;
 use warpsim_model::Time;
 
 use crate::HostId;
-use crate::message::Status;
+use crate::message::{Report, Status};
+use crate::parts::Assembly;
 
 /// The hosts that follow a leader and are not suspected, itself included.
 pub(crate) type Followers = BTreeMap<HostId, Follower>;
@@ -14,6 +15,8 @@ pub(crate) type Followers = BTreeMap<HostId, Follower>;
 pub(crate) struct Follower {
     pub incarnation: u64,
     pub status: Status,
+    /// What it has listed, until it begins to work.
+    pub report: Assembly<Report>,
     pub arrived: Duration,
     pub heard: Duration,
 }

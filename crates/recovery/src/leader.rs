@@ -14,6 +14,7 @@ use crate::failure_policy::{FailureCounts, FailurePolicy};
 use crate::followers::{Follower, Followers};
 use crate::lapses::Lapses;
 use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status};
+use crate::parts::Assembly;
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
@@ -87,11 +88,14 @@ impl Leader {
     }
 
     pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
-        let mut heartbeat = Heartbeat { orders, plan: None, roster: None, retention: None };
+        let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
+        let mut heartbeat = Heartbeat { orders, report, plan: None, roster: None, retention: None };
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
             heartbeat.retention = epoch.retention;
             match &follower.status.activity {
-                Activity::Listed(..) => heartbeat.plan = epoch.plan.member(to).map(|_| epoch.plan.clone()),
+                Activity::Listed(.., receipt) if epoch.plan.member(to).is_some() => {
+                    heartbeat.plan = Some(epoch.encoded_plan.part_after(*receipt))
+                }
                 Activity::Working(_, work) if !work.has_roster => heartbeat.roster = epoch.roster.clone(),
                 _ => {}
             }
@@ -99,7 +103,7 @@ impl Leader {
         heartbeat
     }
 
-    /// Returns whether the host is a new follower.
+    /// Returns whether the host needs a heartbeat at once: it is a new follower, or a report or a plan is on its way.
     pub fn note_status(
         &mut self,
         now: Duration,
@@ -108,12 +112,18 @@ impl Leader {
         status: Status,
         config: &Config,
     ) -> bool {
-        let known = self.followers.get(&host).filter(|follower| follower.incarnation == incarnation);
-        let arrived = known.map(|follower| follower.arrived);
-        self.lapses.note(now, (host, incarnation), status.interruptions, arrived.is_none(), config);
-        self.followers
-            .insert(host, Follower { incarnation, status, arrived: arrived.unwrap_or(now), heard: now });
-        arrived.is_none()
+        let known = self.followers.remove(&host).filter(|follower| follower.incarnation == incarnation);
+        self.lapses.note(now, (host, incarnation), status.interruptions, known.is_none(), config);
+        let (mut is_due, arrived) = (known.is_none(), known.as_ref().map_or(now, |known| known.arrived));
+        let mut report = Assembly::default();
+        if let Activity::Listed(_, part, _) = &status.activity {
+            if let Some(known) = known {
+                (is_due, report) = (known.status.activity != status.activity, known.report);
+            }
+            report.add(part);
+        }
+        self.followers.insert(host, Follower { incarnation, status, report, arrived, heard: now });
+        is_due
     }
 
     /// Takes note of an answer from the shared store or from etcd.
@@ -359,7 +369,7 @@ impl Leader {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
         let stop = epoch.plan.stop(cx.config.until);
         if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
-            return Err(Ending::Reached(commit));
+            return Err(Ending::Reached(epoch.plan.record_of(&commit)));
         }
         let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
         let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;

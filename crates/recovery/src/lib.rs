@@ -26,6 +26,7 @@ mod migration;
 mod node;
 mod outbox;
 mod participant;
+mod parts;
 mod plan;
 mod shutdown;
 mod slow_hosts;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, PieceRange, Retention};
+use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Inventory, PieceRange, Retention};
 use warpsim_engine::{Load, Totals};
 use warpsim_model::Time;
 
@@ -13,8 +13,9 @@ use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
 use crate::failure_policy::FailureCounts;
 use crate::lapses::Interruptions;
+use crate::parts::{Part, Receipt};
 use crate::plan::History;
-use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan};
+use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,8 +44,10 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub orders: Orders,
+    /// How much of the receiver's [`Report`] has come.
+    pub report: Receipt,
     /// The plan and the roster are large, so they go only to members that lack them.
-    pub plan: Option<Arc<Plan>>,
+    pub plan: Option<Part>,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// What the epoch's last recorded checkpoint has made obsolete.
     pub retention: Option<Retention>,
@@ -63,8 +66,8 @@ pub(crate) struct Orders {
     pub stage: Stage,
     /// Whether the epoch is sure not to begin before an announced commit.
     pub is_up_to_date: bool,
-    pub to_record: Option<Commit>,
-    pub to_announce: Option<Commit>,
+    pub to_record: Option<CommitDelta>,
+    pub to_announce: Option<CommitDelta>,
 }
 
 /// Of several leaders, hosts follow the one with the greatest claim.
@@ -107,7 +110,8 @@ pub(crate) enum Activity {
     #[default]
     Idle,
     Listing(EpochId),
-    Listed(EpochId, Arc<Report>),
+    /// With the next part of its [`Report`], and how much of the plan has come.
+    Listed(EpochId, Part, Receipt),
     Working(EpochId, Work),
 }
 
@@ -162,9 +166,7 @@ impl Body {
         let is_sound =
             |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config.host_count()));
         match self {
-            Self::Heartbeat(beat) => {
-                is_sound(&beat.orders.etcd) && beat.plan.iter().all(|plan| plan.is_well_formed(config))
-            }
+            Self::Heartbeat(beat) => is_sound(&beat.orders.etcd),
             // A member that is offered for another host would never be seen to run, and the leader would found one etcd
             // after another.
             Self::Status(status) => {

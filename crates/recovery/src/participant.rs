@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointId, Commit, EpochId, Retention};
+use warpsim_catalog::{CheckpointId, Commit, CommitDelta, EpochId, Retention};
 use warpsim_model::Time;
 
 use crate::etcd::LocalMember;
@@ -12,6 +12,7 @@ use crate::failure_policy::FailureCounts;
 use crate::lapses::Interruptions;
 use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, Work};
 use crate::outbox::Outbox;
+use crate::parts::{Assembly, Encoded, Receipt};
 use crate::slowdown::Reading;
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
@@ -22,6 +23,10 @@ const MOST_STRETCH: u32 = 12;
 #[derive(Default)]
 pub(crate) struct Participant {
     activity: Activity,
+    /// Its answer in the last view change, the records that this names, and what has come of the next plan.
+    report: Encoded,
+    listed_records: Vec<CheckpointId>,
+    next_plan: Assembly<Arc<Plan>>,
     measurements: Measurements,
     pub etcd: LocalMember,
     /// The plan of this epoch, or else of the last that this host took part in.
@@ -130,12 +135,18 @@ impl Participant {
         {
             self.strain /= 2;
         }
-        match (&self.activity, &heartbeat.plan) {
-            (Activity::Working(epoch, _), _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
-            (Activity::Listed(epoch, report), Some(plan)) if [*epoch, plan.epoch] == [orders.epoch; 2] => {
-                self.start(plan, &report.clone(), config, out);
+        match &self.activity {
+            Activity::Working(epoch, _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
+            Activity::Listed(epoch, ..) if *epoch == orders.epoch => {
+                heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
+                let report = self.report.part_after(heartbeat.report);
+                self.activity = Activity::Listed(orders.epoch, report, self.next_plan.receipt());
+                let is_usable = |plan: &&Arc<Plan>| plan.epoch == orders.epoch && plan.is_well_formed(config);
+                if let Some(plan) = self.next_plan.value().filter(is_usable).cloned() {
+                    self.start(&plan, config, out);
+                }
             }
-            (Activity::Listing(epoch) | Activity::Listed(epoch, _), _) if *epoch == orders.epoch => {}
+            Activity::Listing(epoch) if *epoch == orders.epoch => {}
             _ if orders.stage == Stage::ViewChange => {
                 self.stand_down(out);
                 (self.activity, self.recent_view_changes) =
@@ -147,12 +158,12 @@ impl Participant {
         }
     }
 
-    fn start(&mut self, plan: &Arc<Plan>, report: &Report, config: &Config, out: &mut Outbox) {
+    fn start(&mut self, plan: &Arc<Plan>, config: &Config, out: &mut Outbox) {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
         // A disk that was lost or away catches up on the records that the others have.
         let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
         known.dedup();
-        known.retain(|commit| !report.inventory.commits.contains(commit));
+        known.retain(|commit| !self.listed_records.contains(&commit.checkpoint));
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
         self.activity = Activity::Working(plan.epoch, Work::default());
         (self.plan, self.floor) = (Some(plan.clone()), self.floor.max(Some(plan.floor)));
@@ -170,7 +181,7 @@ impl Participant {
             if self.storing.take_if(|(id, _)| *id == commit.checkpoint).is_some() {
                 self.measurements.copy_times.clear();
             }
-            out.act(Action::Record(commit.clone()));
+            out.act(Action::Record(plan.record_of(commit)));
         }
         if let Some(retention) = heartbeat.retention
             && self.retention.replace(retention) != self.retention
@@ -188,7 +199,7 @@ impl Participant {
     }
 
     /// Tells the user where the epoch resumes, and only then of its commits.
-    fn announce_progress(&mut self, commit: Option<&Commit>, out: &mut Outbox) {
+    fn announce_progress(&mut self, commit: Option<&CommitDelta>, out: &mut Outbox) {
         let Some(plan) = &self.plan else { return };
         if self.resumption == Resumption::Untold {
             self.resumption = plan.lost().map_or(Resumption::Told, Resumption::Recomputing);
@@ -207,7 +218,9 @@ impl Participant {
         if let Activity::Working(_, work) = &mut self.activity {
             work.has_resumed = self.resumption == Resumption::Told;
         }
-        commit.into_iter().for_each(|commit| self.announce_commit(commit, out));
+        if let Some(commit) = commit.filter(|commit| self.announced < Some(commit.time())) {
+            self.announce_commit(&plan.record_of(commit), out);
+        }
     }
 
     pub fn announce_commit(&mut self, commit: &Commit, out: &mut Outbox) {
@@ -248,10 +261,12 @@ impl Participant {
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {
-                    *activity = Activity::Listed(
-                        of,
-                        Arc::new(Report { inventory, workers, stolen: config.stolen, history }),
-                    );
+                    self.listed_records = inventory.commits.iter().map(|commit| commit.checkpoint).collect();
+                    let report = Report { inventory, workers, stolen: config.stolen, history };
+                    (self.report, self.next_plan) =
+                        (Encoded::new(out.unique(), &report), Assembly::default());
+                    let nothing = Receipt::default();
+                    *activity = Activity::Listed(of, self.report.part_after(nothing), nothing);
                 }
             }
             (input, &mut Activity::Working(epoch, ref mut work)) => match input {

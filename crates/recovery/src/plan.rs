@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use warpsim_balance::Sharing;
-use warpsim_catalog::{CheckpointFileId, Commit, EpochId, Inventory, PieceLocation, locate_rows};
+use warpsim_catalog::{
+    CheckpointFileId, Commit, CommitDelta, EpochId, Inventory, PieceLocation, locate_rows,
+};
+use warpsim_engine::Totals;
 use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
 
@@ -30,6 +33,8 @@ pub struct Plan {
     pub origin: Option<Origin>,
     /// The latest commit whose record can be read.
     pub latest: Option<Commit>,
+    /// The time and the totals of the latest commit that a record or etcd tells of.
+    pub latest_totals: Option<(Time, Totals)>,
     /// The time of the latest commit that is known of. Nothing earlier may be announced.
     pub floor: Time,
     /// Set when a handler has run away: work without speculation, and stop at a checkpoint of this time.
@@ -180,6 +185,11 @@ impl Plan {
     /// The table rows that this epoch's checkpoints inherit from its origin.
     pub fn inherited_rows(&self) -> &[PieceLocation] {
         self.origin.as_ref().map_or(&[], |origin| &origin.rows)
+    }
+
+    /// The whole record of one of this epoch's commits.
+    pub(crate) fn record_of(&self, commit: &CommitDelta) -> Commit {
+        commit.after(self.origin.as_ref().map(|origin| &origin.commit))
     }
 
     /// The time at which work begins.

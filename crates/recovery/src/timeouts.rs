@@ -16,6 +16,11 @@ pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
 }
 
+/// The time that a leader allows for this many bytes to reach it, on a slow network.
+pub fn to_receive(bytes: usize) -> Duration {
+    Duration::from_micros(bytes as u64)
+}
+
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use warpsim_catalog::{Commit, EpochId, Inventory};
+use warpsim_catalog::{EpochId, Inventory};
 use warpsim_model::Time;
 
 use crate::context::Context;
@@ -67,6 +67,8 @@ impl ViewChange {
     ) -> Result<Option<Plan>, String> {
         let Context { now, config, .. } = *cx;
         let (mut reports, mut awaited) = (Reports::new(), Vec::new());
+        let bytes = followers.values().map(|follower| follower.report.receipt().bytes).sum();
+        let limit = timeouts::INVENTORY + timeouts::to_receive(bytes);
         self.unlisted.clear();
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         for (&host, follower) in followers {
@@ -74,13 +76,15 @@ impl ViewChange {
                 .seen
                 .entry(host)
                 .or_insert(Seen { first: follower.arrived, unlisted_for: Duration::ZERO });
-            match &follower.status.activity {
+            match (&follower.status.activity, follower.report.value()) {
                 _ if evictions.penalty(host) == Some(Penalty::Quarantined) => {}
-                Activity::Listed(epoch, report) if *epoch == self.epoch => _ = reports.insert(host, report),
+                (Activity::Listed(epoch, ..), Some(report)) if *epoch == self.epoch => {
+                    _ = reports.insert(host, report)
+                }
                 _ => {
                     // It sends heartbeats, but its disk may hang for ever.
                     let overdue = if host == config.me { Duration::ZERO } else { seen.unlisted_for };
-                    let overdue = overdue.saturating_sub(timeouts::INVENTORY);
+                    let overdue = overdue.saturating_sub(limit);
                     let grace = follower
                         .status
                         .listing_time
@@ -168,7 +172,13 @@ impl ViewChange {
         let commits = inventories.iter().flat_map(|(_, inventory)| &inventory.commits);
         let committed = etcd.state.as_ref().and_then(|state| state.commit.as_ref());
         let floor = etcd.cluster.as_ref().map_or(Time::ZERO, |etcd| etcd.floor);
-        let latest = commits.chain(committed).max_by_key(|commit| commit.checkpoint).cloned();
+        let latest = commits.max_by_key(|commit| commit.checkpoint).cloned();
+        let in_etcd = committed.map(|commit| (commit.time(), commit.totals));
+        let latest_totals = latest
+            .iter()
+            .map(|commit| (commit.time(), commit.totals))
+            .chain(in_etcd)
+            .max_by_key(|&(time, _)| time);
         let recorded = inventories.iter().map(|(_, inventory)| inventory.recorded).fold(floor, Time::max);
 
         let is_fit = |host: &HostId| !evictions.contains(*host);
@@ -189,11 +199,13 @@ impl ViewChange {
             leader: config.me,
             members: members.collect(),
             origin: Origin::latest_whole(&inventories),
-            floor: latest.iter().map(Commit::time).fold(recorded, Time::max),
-            recoveries: last
-                .map_or(latest.is_some().into(), |last| last.recoveries.saturating_add((!is_move).into())),
+            floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
+            recoveries: last.map_or(latest_totals.is_some().into(), |last| {
+                last.recoveries.saturating_add((!is_move).into())
+            }),
             moves: last.map_or(0, |last| last.moves.saturating_add(is_move.into())),
             latest,
+            latest_totals,
             conservative_until: None,
             evicted: evictions.evicted(),
             sharing: Default::default(),

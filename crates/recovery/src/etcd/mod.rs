@@ -9,7 +9,7 @@ pub(crate) use local_member::LocalMember;
 pub(crate) use membership::Membership;
 use serde::{Deserialize, Serialize};
 pub(crate) use session::Session;
-use warpsim_catalog::{Commit, EpochId};
+use warpsim_catalog::{CommitDelta, EpochId};
 use warpsim_model::Time;
 
 use crate::HostId;
@@ -120,7 +120,7 @@ pub struct RunState {
     /// Its hosts, the leader first.
     pub members: Vec<HostId>,
     /// The last commit.
-    pub commit: Option<Commit>,
+    pub commit: Option<CommitDelta>,
     /// For each of that commit's files, the hosts that hold it.
     pub manifest: Vec<Vec<HostId>>,
 }
@@ -133,7 +133,7 @@ pub enum Proposal {
     /// Grant the right to commit to this epoch of these hosts, and so take it from the last.
     StartEpoch(EpochId, Vec<HostId>),
     /// Record this commit, with its manifest.
-    Commit(Commit, Vec<Vec<HostId>>),
+    Commit(CommitDelta, Vec<Vec<HostId>>),
 }
 
 impl Proposal {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, Retention};
+use warpsim_catalog::{
+    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention,
+};
 use warpsim_model::Time;
 use warpsim_recovery::{EtcdCluster, HostId, Input, Node, Plan};
 
@@ -69,6 +71,8 @@ pub struct EpochTask {
     pub to_store: VecDeque<CheckpointFileId>,
     /// Once the first of them is on its way, the hosts that have yet to sync it.
     pub awaited: Option<BTreeSet<HostId>>,
+    /// How many pieces of rows it has written.
+    pub pieces: u32,
 }
 
 /// The flag says whether a task is for the shared store, or for that too.
@@ -87,6 +91,7 @@ pub struct Disk {
     pub files: BTreeMap<CheckpointFileId, bool>,
     /// Each record, unless it is damaged.
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
+    pub pieces: BTreeSet<PieceId>,
     pub has_joined: bool,
     pub etcd: Option<EtcdCluster>,
     pub etcd_member: Option<MemberData>,
@@ -99,7 +104,7 @@ impl Disk {
         let loadable = self.files.keys().filter_map(|file| self.commits.get(&file.checkpoint)?.as_ref());
         Inventory {
             files: self.files.keys().copied().collect(),
-            rows: Vec::new(),
+            rows: PieceRange::covering(&self.pieces),
             commits: loadable.chain(latest).cloned().collect(),
             recorded: self.commits.keys().next_back().map_or(Time::ZERO, |last| last.time),
             has_joined: self.has_joined,

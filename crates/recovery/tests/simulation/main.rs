@@ -8,6 +8,7 @@ mod copies;
 mod endings;
 mod etcd;
 mod faults;
+mod long_runs;
 mod machine;
 mod moves;
 mod old_disks;

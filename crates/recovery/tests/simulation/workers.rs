@@ -49,7 +49,7 @@ impl World {
         machine.disk.has_joined = true;
         let (starved, to_store, awaited) = Default::default();
         machine.process.as_mut().unwrap().epoch =
-            Some(EpochTask { plan, patience, starved, to_store, awaited });
+            Some(EpochTask { plan, patience, starved, to_store, awaited, pieces: 0 });
         let input = match machine.sickness.filter(|_| has_workers) {
             Some(Sickness::DiskHangs) => return,
             Some(Sickness::WorkersCrash) => Input::Failed(epoch, Failure::Crashed("no workers".into())),
@@ -115,8 +115,15 @@ impl World {
             return task.awaited = Some(awaited);
         }
         task.to_store.pop_front();
-        let (totals, rows) =
-            (totals(file.checkpoint.time, file.rank, file.of), PieceRange::empty(plan.epoch, file.rank));
+        let mut rows = PieceRange { end: task.pieces, ..PieceRange::empty(plan.epoch, file.rank) };
+        if self.has_tables {
+            task.pieces += 1;
+            for at in replicas.iter().chain([&host]) {
+                self.machines[at.index()].disk.pieces.insert(rows.next());
+            }
+            rows.end += 1;
+        }
+        let totals = totals(file.checkpoint.time, file.rank, file.of);
         self.tell(host, Input::Stored(file.checkpoint, Stored { totals, rows, cost: self.checkpoint_cost }));
     }
 

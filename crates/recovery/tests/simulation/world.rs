@@ -67,6 +67,10 @@ pub struct World {
     /// The LPs that have nearly all the load.
     pub hot_spot: Option<Range<u32>>,
     pub checkpoint_cost: Duration,
+    /// Whether each checkpoint file comes with a piece of rows.
+    pub has_tables: bool,
+    /// The bytes in the largest message so far, in a run that has tables.
+    pub largest_message: usize,
     /// How long a host takes to fetch the published files, unless it never gets them.
     pub fetch_time: Option<Duration>,
     pub runaway: Option<Runaway>,
@@ -107,6 +111,8 @@ impl World {
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),
             hot_spot: None,
             checkpoint_cost: Duration::ZERO,
+            has_tables: false,
+            largest_message: 0,
             fetch_time: Some(Duration::ZERO),
             runaway: None,
             progress: BTreeMap::new(),
@@ -355,6 +361,10 @@ impl World {
             Action::Send(to, _) if !self.use_link(host, to) => {}
             Action::Send(to, _) if self.process(to).is_none() => self.tell(host, Input::Gone(to)),
             Action::Send(to, message) => {
+                if self.has_tables {
+                    self.largest_message =
+                        self.largest_message.max(postcard::to_stdvec(&message).unwrap().len());
+                }
                 self.in_flight.push((arrival, to, Event::Input(Input::Message(host, message))))
             }
             Action::ListDisk(epoch) => {

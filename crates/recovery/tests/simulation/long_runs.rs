@@ -1,0 +1,42 @@
+//! Runs with tables that go through hundreds of epochs. Each epoch adds to the rows that a commit lists.
+
+use warpsim_model::Time;
+use warpsim_recovery::HostId;
+
+use crate::SECOND;
+use crate::world::{Setup, World};
+
+#[test]
+fn neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs() {
+    for loss in [0.0, 0.05] {
+        let setup =
+            Setup { has_site_etcd: true, checkpoint_every: Some(SECOND / 5), end: Time::MAX, ..Setup::of(7) };
+        let mut world = World::new(1, setup);
+        (world.has_tables, world.loss) = (true, loss);
+        world.boot_all();
+        for epoch in 0..300 {
+            assert!(
+                world.commits_within(100 * SECOND) && world.commits_within(100 * SECOND),
+                "epoch {epoch}"
+            );
+            let host = HostId(epoch % 7);
+            if epoch % 10 == 0 {
+                world.crash(host);
+                world.boot(host);
+            } else {
+                world.kill_worker(host);
+            }
+        }
+        let in_etcd = postcard::to_stdvec(&world.site_etcd).unwrap().len();
+        assert!(in_etcd < 200 && world.largest_message < 10_000, "{in_etcd}, {}", world.largest_message);
+
+        // All of the rows are still listed, and no checkpoint has had to be computed again.
+        assert!(world.promises.plans.iter().all(|plan| plan.lost().is_none()));
+        let (plan, plans) = (world.last_plan(), &world.promises.plans);
+        let rows = &plan.origin.as_ref().unwrap().commit.rows;
+        assert!(rows.len() > 1400, "{} ranges", rows.len());
+        for origin in plans.iter().filter_map(|plan| plan.origin.as_ref()) {
+            assert!(rows.starts_with(&origin.commit.rows));
+        }
+    }
+}
