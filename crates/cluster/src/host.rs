@@ -210,7 +210,9 @@ impl Supervisor {
             Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
             // The outcome is complete, so it is published even if the epoch fails from now on.
             Event::Collected(epoch, outcome) => {
-                if let Some(statistics) = self.collector.take(epoch).filter(|_| !self.is_publishing) {
+                if let Some(statistics) =
+                    self.collector.take(epoch, &self.node).filter(|_| !self.is_publishing)
+                {
                     let (plan, publisher) = (statistics.plan.clone(), self.host.publisher.clone());
                     let write = move || publisher(outcome, statistics);
                     self.context.spawn(distribution::publish(self.context.clone(), plan, write));
@@ -252,7 +254,7 @@ impl Supervisor {
             Action::End(ending) => {
                 if let Ending::Reached(commit) = &ending
                     && self.leads_epoch()
-                    && let Some(statistics) = self.collector.take(commit.checkpoint.epoch)
+                    && let Some(statistics) = self.collector.take(commit.checkpoint.epoch, &self.node)
                 {
                     (self.host.publisher)(Outcome::Reached, statistics).map_err(Error::Other)?;
                 }

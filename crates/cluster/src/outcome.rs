@@ -1,5 +1,6 @@
 //! What each host has at the end of a run, and what the leader adds that up to.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -28,6 +29,10 @@ pub enum Outcome {
 pub struct RunStatistics {
     /// That epoch's plan.
     pub plan: Arc<Plan>,
+    /// The hosts that have no work because the others are enough.
+    pub spares: BTreeSet<HostId>,
+    /// Those that have none because they are slow or sick.
+    pub relieved: BTreeSet<HostId>,
     /// The results of their workers, merged. The processor time in it includes that of the hosts' own processes.
     pub worker_result: WorkerResult,
     /// When the first host started, of all that these have heard of.

@@ -1,13 +1,13 @@
 //! The end of a run: each host sends its workers' result to the leader, which adds it all up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::task::JoinSet;
 use warpsim_catalog::{EpochId, PieceRange};
 use warpsim_engine::Diagnostic;
-use warpsim_recovery::{Failure, HostId, Input, Plan};
+use warpsim_recovery::{Failure, HostId, Input, Node, Plan};
 use warpsim_runtime::{Usage, WorkerResult, WorkerStats};
 
 use crate::bulk::{self, Request};
@@ -102,7 +102,7 @@ impl Collector {
     }
 
     /// Takes the results of this epoch out, and adds them up.
-    pub fn take(&mut self, epoch: EpochId) -> Option<RunStatistics> {
+    pub fn take(&mut self, epoch: EpochId, node: &Node) -> Option<RunStatistics> {
         let plan = self.plan.clone().filter(|plan| plan.epoch == epoch)?;
         let (mut worker_result, mut earlier, mut traffic) =
             (WorkerResult::default(), WorkerStats::default(), Vec::new());
@@ -113,8 +113,15 @@ impl Collector {
         }
         earlier.activity.processed = earlier.activity.processed.max(self.kept_events);
         worker_result.stats.append(earlier);
+        let mut relieved = BTreeSet::from_iter(plan.evicted.iter().copied());
+        let mut spares = BTreeSet::from_iter(plan.spares());
+        for (host, is_left_out) in node.bystanders(&plan) {
+            if is_left_out || relieved.contains(&host) { &mut relieved } else { &mut spares }.insert(host);
+        }
         Some(RunStatistics {
             plan,
+            spares,
+            relieved,
             worker_result,
             launch: self.launch,
             checkpoints: self.checkpoints,

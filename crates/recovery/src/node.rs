@@ -13,7 +13,7 @@ use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
-use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, timeouts};
+use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, Plan, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
@@ -91,6 +91,14 @@ impl Node {
     /// How many hosts follow this one, itself included, if it leads.
     pub fn follower_count(&self) -> Option<usize> {
         if let Role::Leading(leading) = &self.role { Some(leading.0.followers.len()) } else { None }
+    }
+
+    /// The hosts that follow this one and have no part in the plan, each with whether it is left out as slow or sick.
+    /// Those that are not have come after the epoch began, and would stand in for any that fails.
+    pub fn bystanders(&self, plan: &Plan) -> Vec<(HostId, bool)> {
+        let Role::Leading(leading) = &self.role else { return Vec::new() };
+        let outside = leading.0.followers.keys().filter(|&&host| plan.member(host).is_none());
+        outside.map(|&host| (host, leading.0.evictions.contains(host))).collect()
     }
 
     /// The next thing to do.

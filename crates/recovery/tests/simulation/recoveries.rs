@@ -34,6 +34,16 @@ fn a_spare_gets_no_work_until_it_stands_in_for_a_host_that_fails() {
 }
 
 #[test]
+fn a_spare_that_was_silent_for_a_moment_is_still_counted_as_one() {
+    let mut world = under_way(Setup { most_working: 4, ..Setup::of(7) });
+    world.pause(HostId(6), SECOND);
+    world.run_for(5 * SECOND);
+    let plan = world.last_plan();
+    assert_eq!(Vec::from_iter(plan.spares()), [HostId(4), HostId(5)]);
+    assert_eq!(world.process(plan.leader).unwrap().node.bystanders(&plan), [(HostId(6), false)]);
+}
+
+#[test]
 fn a_host_that_returns_with_an_empty_disk_takes_a_share_and_not_the_lead() {
     let mut world = under_way(Setup::of(4));
     world.destroy(HostId(0));

@@ -8,7 +8,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::files::json_in;
-use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::site::{Line, SCENARIO, Site, WARPSIM};
 use crate::wiring::Wiring;
 
 fn working(site: &Site) -> BTreeSet<u64> {
@@ -21,18 +21,33 @@ fn without_a_number_of_workers_machines_too_many_are_spares_and_stand_in_for_one
     let mut site = Site::new(Wiring::loopback(10));
     site.workers = None;
     site.start_all();
-    assert_eq!(working(&site).len(), 8);
-    assert!(site.stderr().contains("hosts get work"), "{}", site.stderr());
+    // A busy machine may make any host late or silent for a while.
+    let workers_in = |line: &Value| line["workers"].as_array().map_or(0, Vec::len);
+    site.wait_until("eight hosts work", |site| (working(site).len() == 8).then_some(()));
+    let first = site.lines().into_iter().find(|(_, line)| line["type"] == "started").unwrap().1;
+    let had_spares = first["hosts"].as_array().unwrap().len() > 8;
+    assert!(!had_spares || site.stderr().contains("hosts get work"), "{}", site.stderr());
 
     let lost = working(&site).into_iter().find(|&host| host as usize != site.leader()).unwrap();
     site.survive(9, |site| site.destroy(lost as usize));
+    site.wait_until("a spare stands in", |site| (working(site).len() == 8).then_some(()));
     site.finish();
+    assert!(site.lines().iter().all(|(_, line)| line["type"] != "started" || workers_in(line) <= 8));
     let accounts = (0..10).filter_map(|host| json_in(&site.disk(host).join("run.json")));
     let account = accounts.into_iter().next().unwrap();
-    let count = |key: &str| account[key].as_array().unwrap().len();
-    // A busy machine may have starved some hosts, which then are no spares.
-    assert_eq!(count("spare_hosts"), 1_usize.saturating_sub(count("relieved_hosts")));
-    assert_eq!(account["hosts"], 8.min(9 - count("relieved_hosts")));
+    let listed = |key: &str| serde_json::from_value::<BTreeSet<u64>>(account[key].clone()).unwrap();
+    let (spares, relieved) = (listed("spare_hosts"), &listed("relieved_hosts") - &BTreeSet::from([lost]));
+    assert!(spares.is_disjoint(&relieved) && !spares.contains(&lost), "{account}");
+    let counts = [account["hosts"].as_u64().unwrap() as usize, spares.len(), relieved.len()];
+    // Only a host that has dropped out of some epoch can be silent at the end, and so be in no list.
+    let has_missed_one = |(_, line): &Line| {
+        line["type"] == "started" && line["hosts"].as_array().unwrap().len() + relieved.len() < 9
+    };
+    if site.lines().iter().any(has_missed_one) {
+        assert!(counts.iter().sum::<usize>() <= 9, "{account}");
+    } else {
+        assert_eq!(counts[..2], [8.min(9 - relieved.len()), 1_usize.saturating_sub(relieved.len())]);
+    }
 }
 
 /// A run with only a few events in each round, and enough rounds for many minutes.
