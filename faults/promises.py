@@ -318,9 +318,9 @@ def by_stream(record):
 
 @check
 def a_preempted_run_stops_at_a_fresh_commit(record, _):
-    """It may stop without one only if work had not begun, none could be had in time, or SIGTERM ended every host.
+    """It may stop without one only if work had not begun, or none could be had in time.
 
-    Fresh means no earlier than its progress when it was warned, unless a new epoch has set it back.
+    Fresh means no earlier than its progress when it was warned.
     """
     for stream, own in by_stream(record):
         warnings = own.of("warned")
@@ -330,12 +330,10 @@ def a_preempted_run_stops_at_a_fresh_commit(record, _):
                 continue
             before = Record(own.entries[: own.entries.index(warnings[0])])
             commits = [entry["time_ps"] for entry in own.of("commit", "resumed")]
-            set_back = len(own.of("started")) > len(before.of("started"))
-            progress = [] if set_back else before.of("progress", "started")
+            progress = before.of("progress", "started")
             if line["time_ps"] is None:
                 waited_s = line["at"] - warnings[0]["at"]
-                hosts_ended = any(warning["ends_every_host"] and warning["at"] <= line["at"] for warning in warnings)
-                if before.of("started") and waited_s < PREEMPTION_LIMIT_S and not hosts_ended:
+                if before.of("started") and waited_s < PREEMPTION_LIMIT_S:
                     yield f"{stream} stopped without a commit, {waited_s:.1f} s after the signal"
             elif commits[-1:] != [line["time_ps"]]:
                 yield f"{stream} stopped at {line['time_ps']} ps, but its last commit was {commits[-1:]}"

@@ -198,7 +198,7 @@ class Checker(unittest.TestCase):
         record.add("secret", path="secret", mode=0o600, spellings=["--index"])
         self.assertEqual(self.caught(), {"secrets_stay_private"})
 
-    def preempted(self, *lines, warned=True, ends_every_host=False):
+    def preempted(self, *lines, warned=True):
         """A further launch that needs no shards, prints these lines after a signal, and exits with status 1."""
         record = self.given(CRASHED)
         at = record.of("commit")[-1]["time_ps"]
@@ -206,12 +206,13 @@ class Checker(unittest.TestCase):
         record.add("started", stream="again", hosts=[], workers=[])
         record.add("progress", stream="again", time_ps=at + 10)
         if warned:
-            record.add("warned", stream="again", signal=10, directly=True, ends_every_host=ends_every_host)
+            record.add("warned", stream="again", signal=10, directly=True)
         for kind, later in lines:
             time_ps = None if later is None else at + later
             for host in range(CRASHED.hosts if kind == "commit" else 0):
                 record.add("synced", path=f"hosts/{host}/commits/{time_ps}-1")
-            record.add(kind, stream="again", time_ps=time_ps, **(self.prefix(time_ps) if kind == "commit" else {}))
+            details = self.prefix(time_ps) if kind == "commit" else {"hosts": [], "workers": []}
+            record.add(kind, stream="again", time_ps=time_ps, **details)
         record.entries.append(record.of("exited")[-1] | {"stream": "again", "status": 1, "said": ""})
         return self.caught()
 
@@ -225,13 +226,15 @@ class Checker(unittest.TestCase):
         for lines in [("commit", 5), ("preempted", 5)], [("preempted", 10)], [("preempted", None)]:
             self.assertEqual(self.preempted(*lines), {"a_preempted_run_stops_at_a_fresh_commit"})
 
-    def test_with_every_host_ended_a_run_may_stop_at_no_commit_but_must_exit_with_1_and_resume(self):
-        self.assertEqual(self.preempted(("preempted", None), ends_every_host=True), set())
+    def test_a_preempted_run_must_exit_with_1_and_resume(self):
+        self.assertEqual(self.preempted(("commit", 10), ("preempted", 10)), set())
         self.record.of("exited")[-1]["status"] = 2
         self.launch("requeued")
         self.record.add("resumed", stream="requeued", time_ps=0)
         self.assertEqual(self.caught(), {"recovery_needs_no_person", "work_resumes_from_the_last_commit"})
-        stale = self.preempted(("commit", 5), ("preempted", 5), ends_every_host=True)
+
+    def test_a_new_epoch_is_no_excuse_for_a_stale_commit(self):
+        stale = self.preempted(("started", None), ("commit", 5), ("preempted", 5))
         self.assertEqual(stale, {"a_preempted_run_stops_at_a_fresh_commit"})
 
     def test_an_unheeded_warning_is_caught(self):

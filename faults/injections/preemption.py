@@ -27,7 +27,7 @@ async def preempt_hosts(strike):
     if len(told) == 1:
         strike.hide()
     no_minority = 2 * len(told) >= strike.cluster.hosts
-    warn(strike, lambda process: process.role == "host" and process.host in told, SIGUSR1, may_stop=no_minority)
+    warn(strike, lambda process: process.role == "host" and process.host in told, may_stop=no_minority)
 
 
 @fault(LAUNCHED, later=True)
@@ -38,17 +38,16 @@ async def preempt_and_cut_short(strike):
     await blackout(strike)
 
 
-def warn(strike, is_told, number=None, may_stop=True):
-    """Outside Slurm, SIGTERM simply ends the launcher of a hosts file. That is `kill-launcher`, so it gets SIGUSR1."""
+def warn(strike, is_told, may_stop=True):
+    """Signals some processes. Even if they are a minority, the run may stop if no other host is up."""
     cluster = strike.cluster
-    number = number or strike.random.choice([SIGUSR1] if cluster.plan.mode == "launch" else [SIGUSR1, SIGTERM])
+    number = strike.random.choice([SIGUSR1, SIGTERM])
     alive = cluster.processes.alive()
-    told, hosts = list(filter(is_told, alive)), [process for process in alive if process.role == "host"]
-    ends_every_host = number == SIGTERM and bool(hosts) and all(map(is_told, hosts))
+    told = list(filter(is_told, alive))
+    may_stop = may_stop or all(is_told(process) for process in alive if process.role == "host")
     cluster.read_streams()
     for pid, stream in cluster.running.items():
         directly = any(process.pid == pid for process in told)
         if directly or (told and may_stop):
-            details = {"signal": int(number), "directly": directly, "ends_every_host": ends_every_host}
-            cluster.record.add("warned", stream=stream.name, **details)
+            cluster.record.add("warned", stream=stream.name, signal=int(number), directly=directly)
     cluster.processes.signal(told, number)

@@ -103,7 +103,8 @@ impl Display {
 
     pub fn started(&mut self, leader: HostId, hosts: &[Process], workers: &[Process]) {
         self.first_progress = None;
-        self.next_line.get_or_insert_with(Instant::now);
+        // The next progress is shown at once, since a new epoch may have set it back.
+        self.next_line = Some(Instant::now());
         self.print_json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
     }
 

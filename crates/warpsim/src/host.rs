@@ -24,7 +24,7 @@ use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, directory, publish};
 
 /// How often signals are looked for.
-const TICK: Duration = Duration::from_millis(20);
+pub(crate) const TICK: Duration = Duration::from_millis(20);
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, common) = (Instant::now(), HostId(arguments.index), &arguments.common);
@@ -86,8 +86,9 @@ pub(crate) fn supervise(
 ) -> Result<Ending, Failure> {
     let mut preemption = Preemption::new(signals);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
-        if let Some(StatusEvent { status, .. }) = event {
-            preemption.observe(&status);
+        if let Some(StatusEvent { status, .. }) = event
+            && preemption.observe(&status)
+        {
             display.show(status);
         }
         match preemption.poll() {

@@ -101,7 +101,7 @@ pub fn load<'a>(
 
 fn work(models: &[ModelKind]) -> Result<(), Failure> {
     // A worker must survive a stop signal, because its host needs it for the last checkpoint.
-    preemption::StopSignals::for_part_of_run()?;
+    preemption::StopSignals::catch()?;
     preemption::ignore_interrupt()?;
     let template = Template::receive().while_("waiting for a host's orders")?;
     scenario::rebuild(template.job(), models)?.work(template).while_("working for a host")

@@ -44,24 +44,10 @@ pub(crate) struct StopSignals {
 }
 
 impl StopSignals {
-    /// Catches SIGUSR1 and SIGTERM, for a process whose end is the end of a whole run or sweep.
-    pub fn for_whole_run() -> Result<Self, Failure> {
-        Self::catch(&[(SIGUSR1, StopSignal::Warning), (SIGTERM, StopSignal::Termination)])
-    }
-
-    /// For a process that a run can go on without. SIGTERM is meant to end just that process, so it is
-    /// caught only in a Slurm job, where every process gets it.
-    pub fn for_part_of_run() -> Result<Self, Failure> {
-        if slurm::is_in_job() {
-            Self::for_whole_run()
-        } else {
-            Self::catch(&[(SIGUSR1, StopSignal::Warning)])
-        }
-    }
-
-    fn catch(meanings: &[(i32, StopSignal)]) -> Result<Self, Failure> {
+    /// Catches SIGUSR1 and SIGTERM. Every process of a run may get them, and all are needed for its last checkpoint.
+    pub fn catch() -> Result<Self, Failure> {
         let signals = Self::default();
-        for &(number, signal) in meanings {
+        for (number, signal) in [(SIGUSR1, StopSignal::Warning), (SIGTERM, StopSignal::Termination)] {
             signal_hook::flag::register(number, signals.received[signal as usize].clone())
                 .while_("catching signals")?;
         }
@@ -130,8 +116,8 @@ pub(crate) struct Preemption {
     pub signals: StopSignals,
     has_started: bool,
     signalled_at: Option<Instant>,
-    /// The virtual time that the last commit must reach: the progress at the signal, or where a later epoch
-    /// began. A checkpoint that was already under way at the signal falls short of it.
+    /// The virtual time that the last commit must reach: the progress at the signal. A checkpoint that was already
+    /// under way falls short of it, and so does one that a new epoch has gone back to.
     reached: Time,
     /// The last commit since the signal.
     saved: Option<Time>,
@@ -157,19 +143,20 @@ impl Preemption {
         }
     }
 
-    /// Takes note of a status that the user is shown.
-    pub fn observe(&mut self, status: &Status) {
+    /// Takes note of a status, and returns whether to show it. A run that is stopping takes checkpoints without a
+    /// pause, so only the first of those that fall short is announced.
+    pub fn observe(&mut self, status: &Status) -> bool {
         match status {
-            // What a new epoch has thrown away is not worth doing again before stopping.
             Status::Announcement(Announcement::Started { last_commit, .. }) => {
-                (self.has_started, self.reached) = (true, *last_commit)
+                (self.has_started, self.reached) = (true, self.reached.max(*last_commit))
             }
-            Status::Progress(progress) if self.signalled_at.is_none() => self.reached = progress.time,
+            Status::Progress(progress) if self.signals.strongest().is_none() => self.reached = progress.time,
             Status::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
-                self.saved = Some(commit.time())
+                return self.saved.replace(commit.time()).is_none() || commit.time() >= self.reached;
             }
             _ => {}
         }
+        true
     }
 
     /// What the hosts are to do now. Each action is returned once.
@@ -284,8 +271,17 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn work_that_a_new_epoch_threw_away_is_not_done_again() {
-        assert!(stops_after(&mut signalled(), [commit(100), started(100), resumed(100)]));
+    fn work_that_a_new_epoch_threw_away_is_done_again_before_the_run_stops() {
+        let mut preemption = signalled();
+        assert!(!stops_after(&mut preemption, [commit(100), started(100), resumed(100), progress(120)]));
+        assert!(!preemption.observe(&commit(150)), "one commit that falls short has been announced");
+        assert!(preemption.observe(&commit(200)));
+        assert!(matches!(preemption.poll(), Some(StopAction::Exit)));
+    }
+
+    #[test]
+    fn a_started_line_that_is_replayed_after_a_reconnect_does_not_set_the_run_back() {
+        assert!(!stops_after(&mut signalled(), [started(0), commit(100)]));
     }
 
     #[test]

@@ -17,13 +17,8 @@ use crate::what_if::Parent;
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    let signals = match arguments.hosts {
-        // A sequential run has no checkpoints, so it catches no signal.
-        _ if arguments.is_sequential() => StopSignals::default(),
-        // These hosts outlive their launcher.
-        Some(HostsFlag::File(_)) => StopSignals::for_part_of_run()?,
-        _ => StopSignals::for_whole_run()?,
-    };
+    // A sequential run has no checkpoints, so it catches no signal.
+    let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = run_in_folder(arguments, models, signals.clone());
     if arguments.requeue && matches!(outcome, Err(Failure::Other(_))) {
         signals.requeue_if_warned();

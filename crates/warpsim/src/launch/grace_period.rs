@@ -1,34 +1,36 @@
 //! How long a launched host goes on after a stop signal. It can't tell whether the whole job is ending or
 //! only its own part, so it tells its launcher, which hears from all hosts.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
 
 use warpsim_cluster::StopHandle;
 
 use super::protocol::HostMessage;
 use super::subscribers::Subscribers;
 use crate::failure::Failure;
+use crate::host::TICK;
 use crate::preemption::{LAST_COMMIT_TIMEOUT, StopSignals};
 
 /// How long the launcher gets to answer that the whole run is stopping.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 pub(super) struct GracePeriod {
-    signals: StopSignals,
-    /// When the first signal was seen.
-    start: OnceLock<Instant>,
+    /// Set once the host runs.
+    pub stop_handle: OnceLock<StopHandle>,
     is_extended: AtomicBool,
 }
 
 impl GracePeriod {
-    pub fn new() -> Result<Self, Failure> {
-        Ok(Self {
-            signals: StopSignals::for_part_of_run()?,
-            start: OnceLock::new(),
-            is_extended: false.into(),
-        })
+    /// Catches the signals. A thread of its own follows them, so that they also end a host that is stuck in starting.
+    pub fn watch(launchers: Arc<Subscribers>) -> Result<Arc<Self>, Failure> {
+        let (signals, period) = (StopSignals::catch()?, Arc::<Self>::default());
+        let watched = period.clone();
+        thread::spawn(move || watched.follow(&signals, &launchers));
+        Ok(period)
     }
 
     /// The launcher wants a last checkpoint, and will stop the host when it has it.
@@ -36,19 +38,22 @@ impl GracePeriod {
         self.is_extended.store(true, Relaxed);
     }
 
-    /// Begins the period if a signal has come, and ends the process when the period is over.
-    pub fn poll(&self, launchers: &Subscribers, stop_handle: &StopHandle) {
-        let Some(signal) = self.signals.strongest() else { return };
-        let start = self.start.get_or_init(|| {
-            // The checkpoint is begun without asking, since the launcher may have been killed already.
-            stop_handle.prepare_to_stop();
-            launchers.broadcast(&HostMessage::Signalled(signal));
-            Instant::now()
-        });
-        let extension = if self.is_extended.load(Relaxed) { LAST_COMMIT_TIMEOUT } else { Duration::ZERO };
-        if start.elapsed() > ANSWER_TIMEOUT + extension {
-            // To the other hosts this is a failure like any other, as if the signal had killed it.
-            std::process::exit(1);
+    /// Begins the period when a signal comes, and ends the process when the period is over.
+    fn follow(&self, signals: &StopSignals, launchers: &Subscribers) {
+        let signal = loop {
+            match signals.strongest() {
+                Some(signal) => break signal,
+                None => thread::sleep(TICK),
+            }
+        };
+        // The checkpoint is begun without asking, since the launcher may have been killed already.
+        self.stop_handle.get().into_iter().for_each(StopHandle::prepare_to_stop);
+        launchers.broadcast(&HostMessage::Signalled(signal));
+        thread::sleep(ANSWER_TIMEOUT);
+        if self.is_extended.load(Relaxed) {
+            thread::sleep(LAST_COMMIT_TIMEOUT);
         }
+        // To the other hosts this is a failure like any other, as if the signal had killed it.
+        std::process::exit(1);
     }
 }

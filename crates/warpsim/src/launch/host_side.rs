@@ -25,7 +25,8 @@ use crate::{directory, host};
 
 pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
     on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
-    let (launchers, grace_period) = (Arc::new(Subscribers::default()), Arc::new(GracePeriod::new()?));
+    let launchers = Arc::new(Subscribers::default());
+    let grace_period = GracePeriod::watch(launchers.clone())?;
     launchers.add(io::stdout());
     let config = read_config()?;
     // A local host dies with its launcher, and a remote one outlives the end of its `ssh` session.
@@ -90,6 +91,7 @@ fn serve(
     // the run must compute them again.
     let place = Place { me, cluster: Some((hosts, secret.clone())), completion: None };
     let on_start = |stop_handle: StopHandle| {
+        grace_period.stop_handle.get_or_init(|| stop_handle.clone());
         let handler = RequestHandler { stop_handle, grace_period: grace_period.clone() };
         if let Some(Ok(callers)) = callers {
             let (launchers, handler) = (launchers.clone(), handler.clone());
@@ -97,8 +99,7 @@ fn serve(
         }
         thread::spawn(move || handler.follow(io::stdin().lock(), is_local));
     };
-    let on_status = |status: Option<StatusEvent>, stop_handle: &StopHandle| {
-        grace_period.poll(launchers, stop_handle);
+    let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
         if let Some(status) = status.filter(|status| launcher_needs(status, is_local)) {
             launchers.broadcast_status(status, &out);
         }

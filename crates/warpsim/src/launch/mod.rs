@@ -26,6 +26,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 pub(crate) use fleet::{Fleet, has_launched};
+use grace_period::ANSWER_TIMEOUT;
 pub(crate) use host_side::run_host;
 use miette::miette;
 use outage::OutageTimer;
@@ -43,7 +44,7 @@ use crate::directory;
 use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
-use crate::preemption::{Preemption, STOPPING, StopAction, StopSignal, StopSignals};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
 use crate::records::Recorder;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -193,24 +194,29 @@ impl<'a> Launcher<'a> {
         self.outage.advance(elapsed).map_err(Error::Other)
     }
 
-    /// A signal that only a minority of the hosts got is a failure of those hosts, and the run goes on.
+    /// Follows the signals of this process, and those of the hosts.
     fn should_stop_for_signal(&mut self) -> bool {
-        let signals = Vec::from_iter(self.supervisors.iter().filter_map(Supervisor::stop_signal));
-        let running = self.supervisors.iter().filter(|supervisor| supervisor.is_running()).count();
-        if signals.len() * 2 > running && signals.len() * 2 >= self.supervisors.len() {
-            signals.into_iter().for_each(|signal| self.preemption.signals.record(signal));
+        if self.are_hosts_signalled(Instant::now()) {
+            let signals = self.supervisors.iter().filter_map(Supervisor::stop_signal);
+            signals.for_each(|(signal, _)| self.preemption.signals.record(signal));
         }
-        match self.preemption.poll() {
-            Some(StopAction::Checkpoint) => {
-                self.display.warn(STOPPING);
-                self.supervisors.iter().for_each(Supervisor::request_last_checkpoint);
-            }
-            Some(StopAction::Exit) => return true,
-            None => {}
+        let action = self.preemption.poll();
+        if let Some(StopAction::Checkpoint) = action {
+            self.display.warn(STOPPING);
+            self.supervisors.iter().for_each(Supervisor::request_last_checkpoint);
         }
-        // Hosts that are down for any other reason have failed, and are started again for the last checkpoint.
-        self.preemption.signals.strongest() == Some(StopSignal::Termination)
-            && self.supervisors.iter().all(|supervisor| supervisor.is_terminated)
+        matches!(action, Some(StopAction::Exit))
+    }
+
+    /// Whether a signal was for the whole run. One that only a minority of the hosts got is a failure of those hosts,
+    /// unless all the others were down when it came, and have stayed so.
+    fn are_hosts_signalled(&self, now: Instant) -> bool {
+        let times = Vec::from_iter(self.supervisors.iter().filter_map(|host| Some(host.stop_signal()?.1)));
+        let Some(&first) = times.iter().min() else { return false };
+        let running = self.supervisors.iter().filter(|host| host.is_running()).count();
+        let is_for_most = times.len() * 2 > running && times.len() * 2 >= self.supervisors.len();
+        let mut others = self.supervisors.iter().filter(|host| host.stop_signal().is_none());
+        is_for_most || now > first + ANSWER_TIMEOUT / 2 && others.all(|host| host.is_down_since(first))
     }
 
     /// Handles what hosts say for one poll interval. Returns the run's ending, once its files are in the folder.
@@ -297,10 +303,9 @@ impl<'a> Launcher<'a> {
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }
-        if self.is_outdated(source, &status) {
+        if self.is_outdated(source, &status) || !self.preemption.observe(&status) {
             return;
         }
-        self.preemption.observe(&status);
         match status {
             Status::Announcement(Announcement::Commit(commit)) => {
                 // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
@@ -362,6 +367,7 @@ mod tests {
     use rustix::process::Signal;
 
     use super::*;
+    use crate::preemption::StopSignal;
     use crate::preemption::tests::{commit, progress, started};
 
     const MINUTE: Duration = Duration::from_secs(60);
@@ -435,13 +441,29 @@ mod tests {
     }
 
     #[test]
-    fn a_launcher_does_without_its_last_commit_only_if_the_signal_has_ended_every_host() {
-        for (second_host, stops) in [(Signal::TERM, true), (Signal::KILL, false)] {
+    fn a_launcher_waits_for_its_last_commit_whatever_has_ended_its_hosts() {
+        for second_host in [Signal::TERM, Signal::KILL] {
             with_two_hosts(|launcher| {
                 begin_to_stop(launcher, |_| {});
                 end_by(launcher, 0, Signal::TERM);
                 end_by(launcher, 1, second_host);
-                assert_eq!(launcher.should_stop_for_signal(), stops);
+                assert!(!launcher.should_stop_for_signal());
+            });
+        }
+    }
+
+    #[test]
+    fn a_signal_to_every_host_that_is_up_stops_the_run_unless_another_comes_back() {
+        for comes_back in [false, true] {
+            with_hosts(3, |launcher| {
+                [1, 2].into_iter().for_each(|host| destroy(launcher, host));
+                launcher.supervisors[0]
+                    .observe(&ProcessEvent::Message(HostMessage::Signalled(StopSignal::Warning)));
+                if comes_back {
+                    launcher.supervisors[1].start(Command::new("cat"), "".into()).unwrap();
+                    launcher.supervisors[1].observe(&ProcessEvent::Message(HostMessage::Heartbeat));
+                }
+                assert_eq!(launcher.are_hosts_signalled(Instant::now() + ANSWER_TIMEOUT), !comes_back);
             });
         }
     }

@@ -1,13 +1,11 @@
 //! What the launcher knows of one host, and when it starts that host again.
 
 use std::io;
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use signal_hook::consts::SIGTERM;
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
@@ -37,8 +35,8 @@ pub(super) struct Supervisor {
     restart_at: Option<Instant>,
     backoff: Duration,
     has_ever_run: bool,
-    /// Whether SIGTERM ended the host, and it has not been heard from since.
-    pub is_terminated: bool,
+    /// When the host last said something, or was seen to end.
+    last_heard: Option<Instant>,
     failures: u32,
     /// How often it has run out of memory. Unlike `failures`, this is not reset when the host starts successfully.
     memory_failures: u32,
@@ -52,7 +50,8 @@ struct ProcessState {
     is_connected: bool,
     has_finished: bool,
     has_closed_output: bool,
-    stop_signal: Option<StopSignal>,
+    /// The signal that the host has received, and when it said so.
+    stop_signal: Option<(StopSignal, Instant)>,
 }
 
 impl Supervisor {
@@ -66,7 +65,7 @@ impl Supervisor {
             restart_at: Some(Instant::now()),
             backoff: MIN_BACKOFF,
             has_ever_run: false,
-            is_terminated: false,
+            last_heard: None,
             failures: 0,
             memory_failures: 0,
             last_error: None,
@@ -94,11 +93,16 @@ impl Supervisor {
                 if !self.has_ever_run {
                     (self.has_ever_run, self.failures) = (true, 0);
                 }
-                (self.state.is_connected, self.is_terminated) = (true, false);
+                self.state.is_connected = true;
             }
-            ProcessEvent::Message(HostMessage::Signalled(signal)) => self.state.stop_signal = Some(*signal),
+            ProcessEvent::Message(HostMessage::Signalled(signal)) => {
+                self.state.stop_signal = Some((*signal, Instant::now()))
+            }
             ProcessEvent::Message(HostMessage::Finished(_)) => self.state.has_finished = true,
             _ => {}
+        }
+        if self.state.is_connected {
+            self.last_heard = Some(Instant::now());
         }
     }
 
@@ -110,8 +114,6 @@ impl Supervisor {
     pub fn reap(&mut self) -> Option<String> {
         let status = self.process.as_mut().filter(|_| self.state.has_closed_output)?.exit_status()?;
         let was_stable = self.process.take()?.started.elapsed() > STABLE_AFTER;
-        self.is_terminated |=
-            status.signal() == Some(SIGTERM) || self.state.stop_signal == Some(StopSignal::Termination);
         self.backoff = if was_stable { MIN_BACKOFF } else { (self.backoff * 2).min(MAX_BACKOFF) };
         // A host that exits normally has little left to do, so it is in no hurry.
         let delay = if status.success() { MAX_BACKOFF / 2 } else { self.backoff };
@@ -171,8 +173,13 @@ impl Supervisor {
         self.is_up() && self.process.as_ref().is_some_and(|process| process.started.elapsed() > STABLE_AFTER)
     }
 
-    /// The signal that the running host has received, if any.
-    pub fn stop_signal(&self) -> Option<StopSignal> {
+    /// Whether the host has been down ever since this time.
+    pub fn is_down_since(&self, time: Instant) -> bool {
+        !self.is_up() && self.last_heard <= Some(time)
+    }
+
+    /// The signal that the running host has received, if any, and when it said so.
+    pub fn stop_signal(&self) -> Option<(StopSignal, Instant)> {
         self.state.stop_signal.filter(|_| self.is_running())
     }
 

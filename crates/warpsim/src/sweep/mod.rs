@@ -63,7 +63,7 @@ struct Sweep<'a> {
 pub(crate) fn command(flags: &Flags, models: &[ModelKind]) -> Result<(), Failure> {
     let ((run_flags, may_share), plan) = (flags.run_flags()?, Plan::new(flags, models)?);
     plan.publish()?;
-    let signals = StopSignals::for_whole_run()?;
+    let signals = StopSignals::catch()?;
     signals.catch_interrupt()?;
 
     let all = Resources {

@@ -13,6 +13,7 @@ mod moves;
 mod neighbours;
 mod one_machine;
 mod partitions;
+mod preemption;
 mod promises;
 mod rows;
 mod sick_hosts;
