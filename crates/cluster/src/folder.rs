@@ -39,13 +39,14 @@ pub struct Folder {
 /// Locks a folder until the file is dropped, without writing to it.
 pub fn lock(folder: &Path, exclusive: bool) -> Result<File, Error> {
     let name = folder.display();
-    let file = File::open(folder).map_err(|error| Error::BadInput(format!("can't open {name}: {error}")))?;
+    let file =
+        File::open(folder).map_err(|error| Error::of_path(format_args!("can't open {name}"), &error))?;
     let began = Instant::now();
     // A file system without locks is no reason to refuse: two runs in one folder only waste work.
     while let Err(TryLockError::WouldBlock) = if exclusive { file.try_lock() } else { file.try_lock_shared() }
     {
         if began.elapsed() > DYING_TIME {
-            return Err(Error::BadInput(format!("another warpsim is running in {name}")));
+            return Err(Error::Busy(format!("another warpsim is running in {name}")));
         }
         std::thread::sleep(Duration::from_millis(20));
     }

@@ -46,6 +46,9 @@ pub enum Error {
     /// Its settings or its folder can't be used, and trying again won't help.
     #[error("{0}")]
     BadInput(String),
+    /// Another process has its folder. That may be its predecessor, which is slow to stop.
+    #[error("{0}")]
+    Busy(String),
     /// It was told to.
     #[error("it was stopped, or taken over by another launch")]
     Stopped,
@@ -55,6 +58,19 @@ pub enum Error {
 }
 
 impl Error {
+    /// The failure to use a path that the user gave. It is bad input if the path is to blame, and not a full
+    /// disk, say, or a lack of memory.
+    pub fn of_path(what: impl std::fmt::Display, error: &std::io::Error) -> Self {
+        use std::io::ErrorKind::*;
+        match error.kind() {
+            NotFound | PermissionDenied | AlreadyExists | NotADirectory | IsADirectory
+            | ReadOnlyFilesystem | InvalidInput | InvalidFilename => {
+                Self::BadInput(format!("{what}: {error}"))
+            }
+            _ => Self::Other(format!("{what}: {error}")),
+        }
+    }
+
     fn other(error: impl ToString) -> Self {
         Self::Other(error.to_string())
     }

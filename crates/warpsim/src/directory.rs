@@ -7,7 +7,7 @@ use std::{fs, io};
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_cluster::{Folder, Publication, write_atomically, write_atomically_with};
+use warpsim_cluster::{Error, Folder, Publication, write_atomically, write_atomically_with};
 use warpsim_runtime::Job;
 
 use crate::failure::{Failure, While};
@@ -131,7 +131,10 @@ fn holds_only_output(out: &Path) -> bool {
 pub(crate) fn lock(out: &Path, exclusive: bool) -> Result<fs::File, Failure> {
     warpsim_store::make_folder(out).map_err(|error| {
         let help = "give --out a folder that you can write to";
-        Failure::BadInput(miette!(help = help, "can't make the folder {}: {error}", out.display()))
+        match Error::of_path(format_args!("can't make the folder {}", out.display()), &error) {
+            Error::BadInput(why) => Failure::BadInput(miette!(help = help, "{why}")),
+            other => other.into(),
+        }
     })?;
     Ok(warpsim_cluster::lock(out, exclusive)?)
 }

@@ -62,7 +62,11 @@ impl Display for Failure {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let report = miette::miette!("{error}");
-        if let Error::BadInput(_) = error { Self::BadInput(report) } else { Self::Other(report) }
+        if let Error::BadInput(_) | Error::Busy(_) = error {
+            Self::BadInput(report)
+        } else {
+            Self::Other(report)
+        }
     }
 }
 

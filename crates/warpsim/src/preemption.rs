@@ -41,6 +41,8 @@ pub(crate) struct StopSignals {
     received: [Arc<AtomicBool>; 2],
     /// How many times Ctrl-C has been pressed.
     interrupts: Arc<AtomicU32>,
+    /// Whether the `preempted` line has been printed.
+    is_answered: Arc<AtomicBool>,
 }
 
 impl StopSignals {
@@ -69,6 +71,13 @@ impl StopSignals {
     /// Whether the user does not want to wait for a checkpoint.
     pub fn is_urgent(&self) -> bool {
         self.interrupts.load(Relaxed) >= 2
+    }
+
+    /// Prints the `preempted` line, if a signal has come and has not had one yet.
+    pub fn answer(&self, display: &Display, saved: Option<Time>) {
+        if self.strongest().is_some() && !self.is_answered.swap(true, Relaxed) {
+            display.preempted(saved);
+        }
     }
 
     /// Puts a Slurm job back in the queue, if it has stopped because its time was nearly up. Slurm itself requeues a
@@ -190,7 +199,7 @@ impl Preemption {
     /// Prints the `preempted` line, and returns the error to exit with.
     pub fn conclude(&self, display: &Display) -> Failure {
         let saved = self.last_commit();
-        display.preempted(saved);
+        self.signals.answer(display, saved);
         let place = saved.map_or("with no checkpoint of its latest work".into(), |time| {
             format!("with a checkpoint at {time}")
         });

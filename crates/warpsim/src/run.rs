@@ -20,8 +20,12 @@ pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<()
     // A sequential run has no checkpoints, so it catches no signal.
     let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = run_in_folder(arguments, models, signals.clone());
-    if arguments.requeue && matches!(outcome, Err(Failure::Other(_))) {
-        signals.requeue_if_warned();
+    if let Err(Failure::Other(_)) = outcome {
+        // A run that fails as it stops has been pre-empted all the same.
+        signals.answer(&Display::new(arguments.common.json, Default::default()), None);
+        if arguments.requeue {
+            signals.requeue_if_warned();
+        }
     }
     outcome
 }

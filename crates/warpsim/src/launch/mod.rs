@@ -6,12 +6,13 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `process`, `download`, `outage` |
+//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `download`, `outage` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
 mod control_socket;
 mod download;
+mod failures;
 mod fleet;
 mod grace_period;
 mod host_side;
@@ -28,7 +29,6 @@ use std::time::{Duration, Instant};
 pub(crate) use fleet::{Fleet, has_launched};
 use grace_period::ANSWER_TIMEOUT;
 pub(crate) use host_side::run_host;
-use miette::miette;
 use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
@@ -71,6 +71,8 @@ struct Launcher<'a> {
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
     outage: OutageTimer,
+    /// When work began, or the run last committed.
+    worked_at: Option<Instant>,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -124,6 +126,7 @@ impl<'a> Launcher<'a> {
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             outage: OutageTimer::default(),
+            worked_at: None,
         }
     }
 
@@ -170,28 +173,44 @@ impl<'a> Launcher<'a> {
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);
             }
+            if self.preemption.wants_checkpoint() {
+                supervisor.hurry();
+            }
             if supervisor.is_due() {
                 let config = encoded.get_or_insert_with(|| Arc::<str>::from(config.to_line()));
                 let command = self.fleet.command(supervisor.host)?;
                 let program = command.get_program().to_owned();
-                supervisor
-                    .start(command, config.clone())
-                    .map_err(|error| Failure::BadInput(miette!("can't run {program:?}: {error}")))?;
+                if let Err(error) = supervisor.start(command, config.clone()) {
+                    let error = Error::of_path(format_args!("can't run {program:?}"), &error);
+                    self.display.warn(&format!("{}: {error}", supervisor.host));
+                    supervisor.fail_to_start(error);
+                }
             }
         }
         Ok(())
     }
 
-    /// Fails if most hosts have failed for good, or if none has been up for too long.
+    /// Fails if most hosts have failed for good, or if none has been up for too long. A stop has its own deadline.
     fn check_for_failure(&mut self, elapsed: Duration) -> Result<(), Error> {
-        let errors = Vec::from_iter(self.supervisors.iter().filter_map(Supervisor::permanent_error));
+        if self.preemption.wants_checkpoint() {
+            return Ok(());
+        }
+        let errors =
+            Vec::from_iter(self.supervisors.iter().filter_map(|host| host.permanent_error(self.worked_at)));
         if errors.len() * 2 > self.supervisors.len() {
             return Err(errors[0].clone());
         }
-        if self.supervisors.iter().any(Supervisor::is_stable) {
+        if self.hopeful_hosts().any(Supervisor::is_stable) {
             self.outage.reset();
         }
-        self.outage.advance(elapsed).map_err(Error::Other)
+        let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());
+        self.outage.advance(elapsed, gave_up).map_err(Error::Other)
+    }
+
+    /// The hosts that have not given up. One that has is started again, but is no reason to wait, or hosts that
+    /// give up in turn would keep the run going for ever.
+    fn hopeful_hosts(&self) -> impl Iterator<Item = &Supervisor> {
+        self.supervisors.iter().filter(|host| host.gave_up.is_none())
     }
 
     /// Follows the signals of this process, and those of the hosts.
@@ -227,8 +246,11 @@ impl<'a> Launcher<'a> {
         {
             self.supervisors[host.index()].observe(&event);
             match event {
+                // The host keeps the files, and is started again to send them.
                 ProcessEvent::DownloadFailed(error) => {
-                    return Err(error).while_(format_args!("writing the result in {}", self.out.display()));
+                    let why = format!("{error}, while writing the result in {}", self.out.display());
+                    self.display.warn(&format!("{why}; it will be fetched again"));
+                    self.supervisors[host.index()].count_failure(Error::Other(why));
                 }
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
@@ -275,12 +297,15 @@ impl<'a> Launcher<'a> {
         let supervisor = &mut self.supervisors[host.index()];
         match outcome {
             Ok(Ending::Failed(why)) => {
-                supervisor.retire(Error::Other(why.clone()));
+                if supervisor.gave_up.is_none() {
+                    self.outage.reset();
+                }
+                supervisor.give_up(why.clone());
                 // It has already waited for the hosts that are down. One that is up may still finish the run.
-                if !self.supervisors.iter().any(Supervisor::is_up) {
+                if !self.preemption.wants_checkpoint() && !self.hopeful_hosts().any(Supervisor::is_up) {
                     return Err(Error::Other(why));
                 }
-                self.outage.note_host_gave_up(why);
+                self.display.warn(&format!("{host} has given up: {why}"));
             }
             // Without the files, hosts are started again until one that has them sends them.
             Ok(Ending::Published(_)) if !Publication::is_in(self.out) => {}
@@ -308,6 +333,8 @@ impl<'a> Launcher<'a> {
         }
         match status {
             Status::Announcement(Announcement::Commit(commit)) => {
+                self.worked_at = Some(Instant::now());
+                self.supervisors.iter_mut().for_each(Supervisor::note_commit);
                 // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
                 if self.starts.last().is_some_and(|(leader, _)| *leader != host)
                     && let Some((_, started)) = self.starts.iter().find(|(leader, _)| *leader == host)
@@ -334,6 +361,7 @@ impl<'a> Launcher<'a> {
     }
 
     fn show_start(&mut self, leader: HostId, started: Announcement) {
+        self.worked_at.get_or_insert_with(Instant::now);
         self.starts.retain(|(other, _)| *other != leader);
         self.starts.push((leader, started.clone()));
         self.display.show(Status::Announcement(started));
@@ -414,6 +442,20 @@ mod tests {
             destroy(launcher, 1);
             assert!(launcher.check_for_failure(POLL_INTERVAL).is_ok(), "it may be restarting");
             assert!(launcher.check_for_failure(MINUTE).unwrap_err().to_string().contains("nobody came"));
+        });
+    }
+
+    #[test]
+    fn a_host_that_gave_up_is_started_again_and_forgiven_at_the_next_commit() {
+        with_two_hosts(|launcher| {
+            first_host_gives_up(launcher).unwrap();
+            destroy(launcher, 0);
+            launcher.supervisors[0].hurry();
+            std::thread::sleep(Duration::from_secs(1));
+            assert!(launcher.supervisors[0].is_due());
+            launcher.show_status(HostId(1), StatusEvent { source: Source::Leader, status: commit(100) });
+            destroy(launcher, 1);
+            assert!(launcher.check_for_failure(MINUTE).is_ok(), "the machines may be rebooting");
         });
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use humantime::format_duration;
 
 /// Long enough for all machines to reboot after a power cut.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+pub(super) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// Once a host has given the run up, the others only get time for their processes to be restarted.
 const TIMEOUT_AFTER_GIVING_UP: Duration = Duration::from_secs(30);
 
@@ -14,8 +14,6 @@ const TIMEOUT_AFTER_GIVING_UP: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct OutageTimer {
     length: Duration,
-    /// Why a host gave up, if one has.
-    reason: Option<String>,
 }
 
 impl OutageTimer {
@@ -23,15 +21,10 @@ impl OutageTimer {
         self.length = Duration::ZERO;
     }
 
-    pub fn note_host_gave_up(&mut self, reason: String) {
-        self.reason = Some(reason);
-        self.reset();
-    }
-
-    /// Fails, with a message for the user, once the outage has lasted too long.
-    pub fn advance(&mut self, elapsed: Duration) -> Result<(), String> {
+    /// Fails, with a message for the user, once the outage has lasted too long. `gave_up` is why a host gave up, if one has.
+    pub fn advance(&mut self, elapsed: Duration, gave_up: Option<&str>) -> Result<(), String> {
         self.length += elapsed;
-        match &self.reason {
+        match gave_up {
             Some(reason) if self.length > TIMEOUT_AFTER_GIVING_UP => {
                 Err(format!("{reason}, and no other host is up; run again to resume"))
             }

@@ -10,6 +10,7 @@ use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
 
+use super::failures::Failures;
 use super::process::{Process, ProcessEvent};
 use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
 use crate::preemption::StopSignal;
@@ -19,8 +20,12 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// A host whose command has run this long is not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
-/// How often a host may fail for reasons of its own. The loss of its machine is not counted.
-const MAX_FAILURES: u32 = 3;
+/// A host that has run this long is well again. It is longer than any wait after which a host gives up.
+const WELL_AFTER: Duration = Duration::from_secs(180);
+/// The wait before a host that has given up is started again. By then the others have, if the whole run has failed.
+const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
+/// The longest wait before a restart while the run is stopping.
+const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -31,16 +36,16 @@ pub(super) struct Supervisor {
     events: mpsc::Sender<(HostId, ProcessEvent)>,
     process: Option<Process>,
     state: ProcessState,
-    /// When to start the host if it is not running. `None` means never again.
-    restart_at: Option<Instant>,
+    /// When to start the host if it is not running.
+    restart_at: Instant,
     backoff: Duration,
     has_ever_run: bool,
     /// When the host last said something, or was seen to end.
     last_heard: Option<Instant>,
-    failures: u32,
-    /// How often it has run out of memory. Unlike `failures`, this is not reset when the host starts successfully.
-    memory_failures: u32,
-    last_error: Option<Error>,
+    /// The loss of its machine is not among them.
+    failures: Option<Failures>,
+    /// Why the host gave the run up, if it has since the last commit.
+    pub gave_up: Option<String>,
 }
 
 /// What has been heard from the current process.
@@ -62,19 +67,23 @@ impl Supervisor {
             events,
             process: None,
             state: ProcessState::default(),
-            restart_at: Some(Instant::now()),
+            restart_at: Instant::now(),
             backoff: MIN_BACKOFF,
             has_ever_run: false,
             last_heard: None,
-            failures: 0,
-            memory_failures: 0,
-            last_error: None,
+            failures: None,
+            gave_up: None,
         }
     }
 
     /// Whether it is time to start the host.
     pub fn is_due(&self) -> bool {
-        self.process.is_none() && self.restart_at.is_some_and(|at| at <= Instant::now())
+        self.process.is_none() && self.restart_at <= Instant::now()
+    }
+
+    /// Brings the next start forward, since the last checkpoint can't wait.
+    pub fn hurry(&mut self) {
+        self.restart_at = self.restart_at.min(Instant::now() + DELAY_WHILE_STOPPING);
     }
 
     /// Runs the command, and sends it the encoded [`HostConfig`](super::protocol::HostConfig).
@@ -90,10 +99,10 @@ impl Supervisor {
         match event {
             ProcessEvent::OutputClosed => self.state.has_closed_output = true,
             ProcessEvent::Message(HostMessage::Heartbeat) => {
-                if !self.has_ever_run {
-                    (self.has_ever_run, self.failures) = (true, 0);
+                if !self.has_ever_run || self.has_run_for(WELL_AFTER) {
+                    self.failures = None;
                 }
-                self.state.is_connected = true;
+                (self.has_ever_run, self.state.is_connected) = (true, true);
             }
             ProcessEvent::Message(HostMessage::Signalled(signal)) => {
                 self.state.stop_signal = Some((*signal, Instant::now()))
@@ -113,49 +122,57 @@ impl Supervisor {
     /// If the process has exited, plans the restart. Returns a warning for the user if the exit was unexpected.
     pub fn reap(&mut self) -> Option<String> {
         let status = self.process.as_mut().filter(|_| self.state.has_closed_output)?.exit_status()?;
-        let was_stable = self.process.take()?.started.elapsed() > STABLE_AFTER;
-        self.backoff = if was_stable { MIN_BACKOFF } else { (self.backoff * 2).min(MAX_BACKOFF) };
-        // A host that exits normally has little left to do, so it is in no hurry.
-        let delay = if status.success() { MAX_BACKOFF / 2 } else { self.backoff };
-        self.restart_at = self.restart_at.map(|_| Instant::now() + delay);
+        let (host, was_stable) = (self.host, self.process.take()?.started.elapsed() > STABLE_AFTER);
+        let mut warning = format!("{host} has ended ({status}), and will be started again");
         if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
-            return Some(self.count_memory_failure());
+            warning = format!("{host} ran out of memory");
+            self.count_crash(format!("{warning}. {MEMORY_ADVICE}"));
+        } else if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
+            // A machine that has run the host before may be rebooting, so only a panic is counted there.
+            self.count_crash(format!("most hosts can't be started; {host}: {status}"));
         }
-        // A machine that has run the host before may be rebooting, so its failures are not counted.
-        if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
-            self.failures += 1;
-            self.last_error =
-                Some(Error::Other(format!("most hosts can't be started; {}: {status}", self.host)));
-        }
-        (!self.state.has_finished && self.restart_at.is_some())
-            .then(|| format!("{} has ended ({status}), and will be started again", self.host))
+        // A host that exits normally has little left to do, so it is in no hurry.
+        self.plan_restart(was_stable, if status.success() { MAX_BACKOFF / 2 } else { Duration::ZERO });
+        (!self.state.has_finished).then_some(warning)
     }
 
-    fn count_memory_failure(&mut self) -> String {
-        let what = format!("{} ran out of memory", self.host);
-        self.memory_failures += 1;
-        if self.memory_failures >= MAX_FAILURES {
-            self.retire(Error::Other(format!("{what}. {MEMORY_ADVICE}")));
-        }
-        what
+    fn plan_restart(&mut self, was_stable: bool, least_delay: Duration) {
+        self.backoff = if was_stable { MIN_BACKOFF } else { (self.backoff * 2).min(MAX_BACKOFF) };
+        // A host whose machine is away disturbs nobody, so it is tried often.
+        let failures = self.failures.as_ref().filter(|_| self.state.is_connected);
+        let delay = self.backoff.max(least_delay).max(failures.map_or(Duration::ZERO, Failures::delay));
+        self.restart_at = self.restart_at.max(Instant::now() + delay);
+    }
+
+    /// Takes note that the command could not be run at all.
+    pub fn fail_to_start(&mut self, error: Error) {
+        self.count_failure(error);
+        self.plan_restart(false, Duration::ZERO);
     }
 
     /// Counts an error that the host has reported.
     pub fn count_failure(&mut self, error: Error) {
-        self.failures += 1;
-        if self.failures >= MAX_FAILURES || matches!(error, Error::BadInput(_)) {
-            self.retire(error);
-        }
+        Failures::add(&mut self.failures, error, false, Instant::now());
     }
 
-    /// Never starts the host again.
-    pub fn retire(&mut self, why: Error) {
-        (self.restart_at, self.failures, self.last_error) = (None, MAX_FAILURES, Some(why));
+    fn count_crash(&mut self, why: String) {
+        Failures::add(&mut self.failures, Error::Other(why), true, Instant::now());
     }
 
-    /// Why the host is no longer expected to run, if it isn't.
-    pub fn permanent_error(&self) -> Option<&Error> {
-        self.last_error.as_ref().filter(|_| self.failures >= MAX_FAILURES)
+    /// Takes note that the host has given the run up. It may only have been cut off from the others.
+    pub fn give_up(&mut self, why: String) {
+        (self.gave_up, self.restart_at) = (Some(why), Instant::now() + DELAY_AFTER_GIVING_UP);
+    }
+
+    /// Takes note that the run has made a commit, which shows that no failure so far was the end of it.
+    pub fn note_commit(&mut self) {
+        self.gave_up = None;
+        self.failures.iter_mut().for_each(Failures::note_commit);
+    }
+
+    /// Why the host is no longer expected to run, if it isn't. See [`Failures::hopeless`].
+    pub fn permanent_error(&self, worked_at: Option<Instant>) -> Option<&Error> {
+        self.failures.as_ref()?.hopeless(worked_at)
     }
 
     /// Whether its command is running. That may still be logging in.
@@ -170,7 +187,11 @@ impl Supervisor {
 
     /// Whether the host is up, and not in a crash loop.
     pub fn is_stable(&self) -> bool {
-        self.is_up() && self.process.as_ref().is_some_and(|process| process.started.elapsed() > STABLE_AFTER)
+        self.is_up() && self.has_run_for(STABLE_AFTER)
+    }
+
+    fn has_run_for(&self, time: Duration) -> bool {
+        self.process.as_ref().is_some_and(|process| process.started.elapsed() > time)
     }
 
     /// Whether the host has been down ever since this time.
@@ -199,15 +220,16 @@ impl Supervisor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::launch::failures::MAX_CRASHES;
 
     #[test]
     fn a_host_that_keeps_running_out_of_memory_is_not_restarted_for_ever() {
         let (sender, events) = mpsc::channel();
         let mut supervisor = Supervisor::new(HostId(1), Path::new("unused"), sender);
         supervisor.has_ever_run = true;
-        for _ in 0..MAX_FAILURES {
-            assert!(supervisor.permanent_error().is_none());
-            supervisor.failures = 0;
+        for _ in 0..MAX_CRASHES {
+            assert!(supervisor.permanent_error(None).is_none());
+            supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
             let mut command = Command::new("sh");
             command.args(["-c", &format!("exit {OUT_OF_MEMORY_STATUS}")]);
             supervisor.start(command, "".into()).unwrap();
@@ -217,6 +239,8 @@ mod tests {
                 }
             }
         }
-        assert!(supervisor.permanent_error().unwrap().to_string().starts_with("host 1 ran out of memory"));
+        assert!(
+            supervisor.permanent_error(None).unwrap().to_string().starts_with("host 1 ran out of memory")
+        );
     }
 }

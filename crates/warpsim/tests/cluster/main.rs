@@ -13,6 +13,7 @@ mod moves;
 mod neighbours;
 mod one_machine;
 mod partitions;
+mod passing_faults;
 mod preemption;
 mod promises;
 mod rows;

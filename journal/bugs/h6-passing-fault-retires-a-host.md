@@ -1,0 +1,14 @@
+# H6: a passing fault was final at the launcher
+
+**How it showed.** A disk that was full for 20 s, or an old host that held its folder for 4 s, retired a host for good, so a run of three never committed again. After a signal the
+launcher left within 6 s, with no `preempted` line. A disk too full for DIR gave exit 2.
+
+**Cause.** Three reported errors, one "bad input" or one giving up retired a host. A busy lock and any failure to make a folder or start a command counted as bad input.
+
+**Fix.** No host is ever retired. Failures only lengthen its wait, and decide when the whole run is given up (`launch/failures.rs`). A commit forgives a host that gave up, and one that has not been
+forgiven is no reason to wait. Only an error of the path itself is bad input. A result that the launcher can't write is fetched again. After a signal only the 60 s end the wait, and every exit with status 1 prints `preempted`.
+
+**Test.** `tests/cluster/passing_faults.rs`, `a_host_that_gave_up_is_started_again_and_forgiven_at_the_next_commit`, `failures_are_hopeless_only_once_they_have_lasted_with_no_commit`.
+
+**Cost.** A lasting error on most hosts, such as a missing etcd, is shown at once but ends the launch only after a minute, or after 15 minutes once work has begun. A host that
+keeps failing may cost the others an epoch every minute. The launcher's protocol has a new error, `Busy`.
