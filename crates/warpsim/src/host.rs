@@ -87,8 +87,9 @@ pub(crate) fn supervise(
     let mut preemption = Preemption::new(signals);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
         if let Some(StatusEvent { status, .. }) = event
-            && preemption.observe(&status)
+            && !preemption.withholds(&status)
         {
+            preemption.observe(&status);
             display.show(status);
         }
         match preemption.poll() {

@@ -152,20 +152,25 @@ impl Preemption {
         }
     }
 
-    /// Takes note of a status, and returns whether to show it. A run that is stopping takes checkpoints without a
-    /// pause, so only the first of those that fall short is announced.
-    pub fn observe(&mut self, status: &Status) -> bool {
+    /// Whether a status is not to be shown. A run that is stopping takes checkpoints without a pause, so only the
+    /// first of those that fall short is announced.
+    pub fn withholds(&self, status: &Status) -> bool {
+        let Status::Announcement(Announcement::Commit(commit)) = status else { return false };
+        self.saved.is_some() && commit.time() < self.reached
+    }
+
+    /// Takes note of a status that the user is shown.
+    pub fn observe(&mut self, status: &Status) {
         match status {
             Status::Announcement(Announcement::Started { last_commit, .. }) => {
                 (self.has_started, self.reached) = (true, self.reached.max(*last_commit))
             }
             Status::Progress(progress) if self.signals.strongest().is_none() => self.reached = progress.time,
             Status::Announcement(Announcement::Commit(commit)) if self.signalled_at.is_some() => {
-                return self.saved.replace(commit.time()).is_none() || commit.time() >= self.reached;
+                self.saved = Some(commit.time())
             }
             _ => {}
         }
-        true
     }
 
     /// What the hosts are to do now. Each action is returned once.
@@ -283,9 +288,8 @@ pub(crate) mod tests {
     fn work_that_a_new_epoch_threw_away_is_done_again_before_the_run_stops() {
         let mut preemption = signalled();
         assert!(!stops_after(&mut preemption, [commit(100), started(100), resumed(100), progress(120)]));
-        assert!(!preemption.observe(&commit(150)), "one commit that falls short has been announced");
-        assert!(preemption.observe(&commit(200)));
-        assert!(matches!(preemption.poll(), Some(StopAction::Exit)));
+        assert!(preemption.withholds(&commit(150)), "one commit that falls short has been announced");
+        assert!(!preemption.withholds(&commit(200)) && stops_after(&mut preemption, [commit(200)]));
     }
 
     #[test]

@@ -328,9 +328,10 @@ impl<'a> Launcher<'a> {
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }
-        if self.is_outdated(source, &status) || !self.preemption.observe(&status) {
+        if self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
+        self.preemption.observe(&status);
         match status {
             Status::Announcement(Announcement::Commit(commit)) => {
                 self.worked_at = Some(Instant::now());
