@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 
 use rustix::net::sockopt;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpSocket;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use warpsim_engine::HostId;
@@ -48,9 +47,6 @@ impl Network {
         credentials: &Credentials,
         identity: Identity,
     ) -> io::Result<Arc<Self>> {
-        // A host may have a link to every other, and strangers may hold some more connections.
-        let files = getrlimit(Resource::Nofile);
-        _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let (client, server) = credentials.tls();
         let interface = Interface::find(&hosts, me)?;
         let locations = Vec::from_iter(hosts.0.iter().map(|_| PeerLocation::default()));

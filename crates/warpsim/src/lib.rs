@@ -40,6 +40,7 @@ use std::sync::Arc;
 use clap::Parser;
 use commands::{Arguments, Command};
 use failure::{Failure, While};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use scenario::ModelKind;
 use scenario::Scenario;
 use warpsim_model::Bytes;
@@ -53,6 +54,9 @@ static ALLOCATOR: warpsim_runtime::Allocator = warpsim_runtime::Allocator;
 /// Runs the command line. The first of `models` is the one for scenarios that name none.
 pub fn main(models: &[ModelKind]) -> ExitCode {
     warpsim_runtime::catch_failed_threads();
+    // A launcher has three pipes for each host, and a host has files for each worker and for each other host.
+    let files = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     match Arguments::parse().command {
         // The parent of a host or a worker recognises a panic by Rust's own exit status, so it is not caught here.
         command @ (Command::Host(_) | Command::Worker) => execute(command, models),

@@ -8,6 +8,7 @@ mod disks;
 mod endings;
 mod etcd;
 mod files;
+mod launch_commands;
 mod launcher;
 mod moves;
 mod neighbours;
