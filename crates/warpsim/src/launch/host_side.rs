@@ -92,10 +92,11 @@ fn serve(
     let place = Place { me, cluster: Some((hosts, secret.clone())), completion: None };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
-        let handler = RequestHandler { stop_handle, grace_period: grace_period.clone() };
+        let handler =
+            RequestHandler { stop_handle, grace_period: grace_period.clone(), launchers: launchers.clone() };
         if let Some(Ok(callers)) = callers {
-            let (launchers, handler) = (launchers.clone(), handler.clone());
-            thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret, &launchers)));
+            let handler = handler.clone();
+            thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret)));
         }
         thread::spawn(move || handler.follow(io::stdin().lock(), is_local));
     };
@@ -129,27 +130,33 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 struct RequestHandler {
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
+    launchers: Arc<Subscribers>,
 }
 
 impl RequestHandler {
     /// Reads one launcher's requests. A remote host goes on when its launcher's input ends, and a local one stops.
     fn follow(&self, launcher: impl BufRead, is_local: bool) {
-        let mut lines = launcher.lines().map_while(Result::ok).peekable();
-        while lines.next_if(|line| line == protocol::CHECKPOINT_REQUEST.trim_end()).is_some() {
-            self.grace_period.extend();
-            self.stop_handle.prepare_to_stop();
+        for line in launcher.lines().map_while(Result::ok) {
+            match &*(line + "\n") {
+                protocol::WAIT_REQUEST => self.launchers.note_sign_of_life(),
+                protocol::CHECKPOINT_REQUEST => {
+                    self.grace_period.extend();
+                    self.stop_handle.prepare_to_stop();
+                }
+                _ => return self.stop_handle.stop(),
+            }
         }
-        if lines.next().is_some() || is_local {
+        if is_local {
             self.stop_handle.stop();
         }
     }
 
     /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
-    fn attach(&self, caller: Caller, secret: &Secret, launchers: &Subscribers) {
+    fn attach(&self, caller: Caller, secret: &Secret) {
         if caller.secret != *secret {
             return self.stop_handle.stop();
         }
-        launchers.add(caller.output);
+        self.launchers.add(caller.output);
         let handler = self.clone();
         thread::spawn(move || handler.follow(caller.input, false));
     }

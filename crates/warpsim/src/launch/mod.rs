@@ -167,8 +167,9 @@ impl<'a> Launcher<'a> {
     fn restart_hosts(&mut self, config: &HostConfig) -> Result<(), Failure> {
         let mut encoded = None;
         for supervisor in &mut self.supervisors {
+            supervisor.advance(POLL_INTERVAL);
             if !self.fleet.is_local() {
-                supervisor.kill_if_silent(POLL_INTERVAL);
+                supervisor.kill_if_silent();
             }
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);

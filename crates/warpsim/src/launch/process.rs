@@ -11,10 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::download::Download;
-use super::protocol::{HEARTBEAT_INTERVAL, HostMessage};
-
-/// A command is killed once its host has missed this many heartbeats in a row.
-const MAX_MISSED_HEARTBEATS: u32 = 8;
+use super::protocol::{HEARTBEAT_INTERVAL, HostMessage, WAIT_REQUEST};
 
 /// What comes of a process's output.
 pub(super) enum ProcessEvent {
@@ -30,10 +27,21 @@ pub(super) struct Process {
     pub started: Instant,
     /// Lines for its standard input.
     input: mpsc::Sender<Arc<str>>,
-    /// Set whenever bytes come from its standard output.
-    has_output: Arc<AtomicBool>,
-    /// How long it has been silent. Logging in may take any time, so this starts with its first output.
-    silence: Option<Duration>,
+    reader: Arc<ReaderState>,
+    /// Whether any bytes have come from its standard output.
+    pub has_spoken: bool,
+    /// For how long the launcher has waited for more of them.
+    pub silence: Duration,
+    /// For how long the launcher has not asked for more, because its disk has yet to take what came before.
+    pub disk_wait: Duration,
+}
+
+/// What the thread that reads a process's output has been doing.
+#[derive(Default)]
+struct ReaderState {
+    /// Set whenever bytes come.
+    has_read: AtomicBool,
+    is_writing: AtomicBool,
 }
 
 impl Process {
@@ -51,13 +59,15 @@ impl Process {
         else {
             unreachable!("all three are piped")
         };
-        let ((input, lines), has_output) = (mpsc::channel::<Arc<str>>(), Arc::<AtomicBool>::default());
+        let ((input, lines), reader) = (mpsc::channel::<Arc<str>>(), Arc::<ReaderState>::default());
         spawn_thread(move || drop(lines.iter().try_for_each(|line| stdin.write_all(line.as_bytes()))))?;
-        let output = events(ActivityReader(stdout, has_output.clone()), Download::new(out.into()));
-        let (errors, report_error) = (events(stderr, Download::new(out.into())), report.clone());
+        let output = events(stdout, Download::new(out.into()), reader.clone());
+        let (errors, report_error) =
+            (events(stderr, Download::new(out.into()), Arc::default()), report.clone());
         spawn_thread(move || output.chain([ProcessEvent::OutputClosed]).for_each(report))?;
         spawn_thread(move || errors.for_each(report_error))?;
-        Ok(Self { child, started: Instant::now(), input, has_output, silence: None })
+        let (silence, disk_wait) = Default::default();
+        Ok(Self { child, started: Instant::now(), input, reader, has_spoken: false, silence, disk_wait })
     }
 
     /// Queues a line for its standard input. It never blocks.
@@ -65,15 +75,18 @@ impl Process {
         _ = self.input.send(line.into());
     }
 
-    /// Kills a command that has long been silent: `ssh` can wait for hours on a machine that lost power.
-    /// If the host is alive after all, the next command attaches to it.
-    pub fn kill_if_silent(&mut self, elapsed: Duration) {
-        self.silence = match self.has_output.swap(false, Relaxed) {
-            true => Some(Duration::ZERO),
-            false => self.silence.map(|silence| silence + elapsed),
-        };
-        if self.silence.take_if(|silence| *silence > HEARTBEAT_INTERVAL * MAX_MISSED_HEARTBEATS).is_some() {
-            self.kill();
+    /// Adds time to whichever wait is under way. It reads no clock, so a pause of the launcher is nobody's silence.
+    pub fn advance(&mut self, elapsed: Duration) {
+        if self.reader.has_read.swap(false, Relaxed) {
+            (self.has_spoken, self.silence, self.disk_wait) = (true, Duration::ZERO, Duration::ZERO);
+        } else if self.reader.is_writing.load(Relaxed) {
+            let beats = |time: Duration| time.div_duration_f32(HEARTBEAT_INTERVAL) as u64;
+            if beats(self.disk_wait + elapsed) > beats(self.disk_wait) {
+                self.send(WAIT_REQUEST);
+            }
+            self.disk_wait += elapsed;
+        } else {
+            self.silence += elapsed;
         }
     }
 
@@ -91,30 +104,61 @@ impl Process {
         }
     }
 
-    fn kill(&mut self) {
+    pub fn kill(&mut self) {
         _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
         _ = self.child.kill();
     }
 }
 
-fn events(pipe: impl Read, mut download: Download) -> impl Iterator<Item = ProcessEvent> {
-    let lines = BufReader::new(pipe).split(b'\n').map_while(Result::ok).filter(|line| !line.is_empty());
-    lines.filter_map(move |line| match download.filter(HostMessage::from_line(&line)) {
-        Ok(message) => message.map(ProcessEvent::Message),
-        Err(error) => Some(ProcessEvent::DownloadFailed(error)),
+fn events(
+    pipe: impl Read,
+    mut download: Download,
+    state: Arc<ReaderState>,
+) -> impl Iterator<Item = ProcessEvent> {
+    let lines = BufReader::new(ActivityReader(pipe, state.clone())).split(b'\n');
+    lines.map_while(Result::ok).filter(|line| !line.is_empty()).filter_map(move |line| {
+        let message = HostMessage::from_line(&line);
+        state.is_writing.store(true, Relaxed);
+        let rest = download.filter(message);
+        state.is_writing.store(false, Relaxed);
+        rest.map_or_else(
+            |error| Some(ProcessEvent::DownloadFailed(error)),
+            |rest| rest.map(ProcessEvent::Message),
+        )
     })
 }
 
 /// Sets a flag at each read, since on a slow connection a long line may take longer than many heartbeats.
-struct ActivityReader<R>(R, Arc<AtomicBool>);
+struct ActivityReader<R>(R, Arc<ReaderState>);
 
 impl<R: Read> Read for ActivityReader<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|_| self.1.store(true, Relaxed))
+        self.0.read(buffer).inspect(|_| self.1.has_read.store(true, Relaxed))
     }
 }
 
 /// The stacks are small, since there are three threads for each of up to a thousand hosts.
 fn spawn_thread(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     thread::Builder::new().stack_size(256 << 10).spawn(work).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_for_the_launchers_disk_is_not_the_hosts_silence_and_the_host_is_told_of_it() {
+        let ((sender, events), mut command) = (mpsc::channel(), Command::new("head"));
+        command.arg("-n1");
+        let mut process =
+            Process::spawn(command, Path::new("unused"), move |event| drop(sender.send(event))).unwrap();
+        process.reader.is_writing.store(true, Relaxed);
+        process.advance(Duration::from_secs(300));
+        assert_eq!(process.silence, Duration::ZERO);
+        let echo = events.recv_timeout(Duration::from_secs(240)).unwrap();
+        assert!(
+            matches!(echo, ProcessEvent::Message(HostMessage::Text(text)) if text == WAIT_REQUEST.trim_end())
+        );
+        process.wait_or_kill(Instant::now());
+    }
 }

@@ -21,9 +21,11 @@ use crate::preemption::StopSignal;
 
 /// The line with which a launcher asks for a last checkpoint.
 pub(super) const CHECKPOINT_REQUEST: &str = "checkpoint\n";
+/// The line with which a launcher says that it reads nothing only because its disk is slow.
+pub(super) const WAIT_REQUEST: &str = "wait\n";
 /// Any other line stops the host. The end of input does not, since a remote host outlives its launcher.
 pub(super) const STOP_REQUEST: &str = "stop\n";
-pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MARK: &str = "warpsim>";
 
 /// The launcher's first line, which holds all that a host needs.

@@ -24,7 +24,7 @@ const LAST_COMMIT: usize = 2;
 #[derive(Default)]
 pub(super) struct Subscribers {
     state: Mutex<State>,
-    /// Set whenever a launcher has taken a line.
+    /// Set whenever a launcher has taken a line, or has said that it will.
     has_written: Arc<AtomicBool>,
 }
 
@@ -107,6 +107,11 @@ impl Subscribers {
             _ => return,
         };
         state.replay[place] = Some(line);
+    }
+
+    /// Takes note that a launcher is only slow, so that [`Self::close`] goes on waiting for it.
+    pub fn note_sign_of_life(&self) {
+        self.has_written.store(true, Relaxed);
     }
 
     /// Waits until every queue has been written out.

@@ -26,6 +26,8 @@ const WELL_AFTER: Duration = Duration::from_secs(180);
 const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
 /// The longest wait before a restart while the run is stopping.
 const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
+/// A command is killed once it has been silent for this long.
+const MAX_SILENCE: Duration = Duration::from_secs(40);
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -115,8 +117,17 @@ impl Supervisor {
         }
     }
 
-    pub fn kill_if_silent(&mut self, elapsed: Duration) {
-        self.process.iter_mut().for_each(|process| process.kill_if_silent(elapsed));
+    pub fn advance(&mut self, elapsed: Duration) {
+        self.process.iter_mut().for_each(|process| process.advance(elapsed));
+    }
+
+    /// Kills a command that has long been silent: `ssh` can wait for hours on a machine that lost power.
+    /// If the host is alive after all, the next command attaches to it.
+    pub fn kill_if_silent(&mut self) {
+        let Some(process) = &mut self.process else { return };
+        if process.has_spoken && process.silence > MAX_SILENCE {
+            process.kill();
+        }
     }
 
     /// If the process has exited, plans the restart. Returns a warning for the user if the exit was unexpected.
