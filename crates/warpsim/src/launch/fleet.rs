@@ -1,8 +1,10 @@
 //! Which hosts there are, and the command that starts each.
 
+use std::ffi::{OsStr, OsString};
 use std::ops::Range;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use miette::miette;
@@ -23,6 +25,8 @@ const PORTS: Range<u16> = 17_000..32_000;
 pub(crate) struct Fleet {
     pub(super) hosts: Hosts,
     method: LaunchMethod,
+    /// Where this program was when the launch began.
+    program: PathBuf,
 }
 
 enum LaunchMethod {
@@ -35,21 +39,29 @@ enum LaunchMethod {
 }
 
 impl Fleet {
+    fn new(hosts: Hosts, method: LaunchMethod) -> Result<Self, Failure> {
+        let found = std::env::current_exe().while_("finding this program")?;
+        // The kernel adds this to the path once the program has been installed again.
+        let replaced = found.as_os_str().as_bytes().strip_suffix(b" (deleted)").filter(|_| !found.exists());
+        let program = replaced.map_or(found.as_os_str(), OsStr::from_bytes).into();
+        Ok(Self { hosts, method, program })
+    }
+
     pub fn local(count: usize) -> Result<Self, Failure> {
         let hosts = with_random_ports(vec![("127.0.0.1".into(), None); count])?;
-        Ok(Self { hosts, method: LaunchMethod::Local })
+        Self::new(hosts, LaunchMethod::Local)
     }
 
     pub fn slurm(nodes: Vec<Node>) -> Result<Self, Failure> {
         let hosts =
             with_random_ports(nodes.iter().map(|node| (node.address.clone(), node.rack.clone())).collect())?;
-        Ok(Self { hosts, method: LaunchMethod::Slurm(nodes) })
+        Self::new(hosts, LaunchMethod::Slurm(nodes))
     }
 
     pub fn remote(hosts: Hosts, template: &str) -> Result<Self, Failure> {
         let words =
             shlex::split(template).ok_or_else(|| Failure::BadInput(miette!("--launch has an open quote")))?;
-        Ok(Self { hosts, method: LaunchMethod::Template(words) })
+        Self::new(hosts, LaunchMethod::Template(words))
     }
 
     pub fn is_local(&self) -> bool {
@@ -64,9 +76,10 @@ impl Fleet {
         crate::host::count_machines(&self.hosts)
     }
 
-    /// Only plain words follow the program's path, so it matters little whether a shell reads them.
-    pub(super) fn command(&self, host: HostId) -> Result<Command, Failure> {
-        let (program, index) = (std::env::current_exe().while_("finding this program")?, host.0.to_string());
+    /// If `is_for_shell`, the program's path is quoted for a shell behind the template, as `ssh` has one and `env` has
+    /// not. Only plain words follow it.
+    pub(super) fn command(&self, host: HostId, is_for_shell: bool) -> Command {
+        let (program, index) = (&self.program, host.0.to_string());
         let mut command = match &self.method {
             LaunchMethod::Local => {
                 // Not the program's path, at which another build may have been installed since.
@@ -84,8 +97,10 @@ impl Fleet {
                 let fill = |word: &String| {
                     word.replace("{host}", self.hosts[host].name.as_str()).replace("{index}", &index)
                 };
-                let mut words =
-                    template.iter().map(|word| fill(word).into()).chain([program.into_os_string()]);
+                let quoted = shlex::bytes::try_quote(program.as_os_str().as_bytes()).ok();
+                let quoted = quoted.filter(|_| is_for_shell && !template.is_empty());
+                let program = quoted.map_or(program.into(), |quoted| OsString::from_vec(quoted.into()));
+                let mut words = template.iter().map(|word| fill(word).into()).chain([program]);
                 let mut command = Command::new(words.next().expect("the program is a word"));
                 // What ends the launcher's terminal or process group must not end the run.
                 command.args(words).process_group(0);
@@ -93,7 +108,7 @@ impl Fleet {
             }
         };
         command.args(["host", FROM_STDIN, "--hosts", FROM_STDIN, "--index", &index]);
-        Ok(command)
+        command
     }
 }
 

@@ -47,7 +47,10 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
         return forward_stdio(host).while_("attached to a host");
     }
     send_heartbeats(launchers.clone());
-    let ending = serve(me, config, &launchers, &grace_period, models);
+    let ending = match config.only_stop {
+        true => Err(Error::Stopped),
+        false => serve(me, config, &launchers, &grace_period, models),
+    };
     launchers.broadcast(&HostMessage::Finished(ending));
     launchers.close();
     Ok(())
@@ -78,7 +81,7 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, age } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, age, .. } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     let _lock = (!is_local).then(|| directory::lock(&out, false)).transpose()?;

@@ -6,7 +6,7 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `download`, `outage` |
+//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
@@ -19,6 +19,7 @@ mod host_side;
 mod outage;
 mod process;
 mod protocol;
+mod shutdown;
 mod subscribers;
 mod supervisor;
 
@@ -50,8 +51,6 @@ use crate::records::Recorder;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long hosts get to exit by themselves before they are killed.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long hosts that have reached `--until` get to send their parts of the partial result.
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -73,6 +72,8 @@ struct Launcher<'a> {
     outage: OutageTimer,
     /// When work began, or the run last committed.
     worked_at: Option<Instant>,
+    /// Whether another launcher has stopped a host.
+    is_taken_over: bool,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -85,11 +86,15 @@ pub(crate) fn run(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let config = host_config(&fleet, settings, out)?;
+    let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
-    let ending = launcher.run_to_end(config, simulation, launch);
+    let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
+    // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
+    if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
+        launcher.stop_stragglers(config);
+    }
     ending
 }
 
@@ -106,7 +111,15 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
     let secret = secret.derive(flags.finalize().as_bytes());
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
-    Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, compiled, age: Duration::ZERO })
+    Ok(HostConfig {
+        settings,
+        hosts: fleet.hosts.clone(),
+        secret,
+        is_local,
+        compiled,
+        age: Duration::ZERO,
+        only_stop: false,
+    })
 }
 
 impl<'a> Launcher<'a> {
@@ -127,18 +140,19 @@ impl<'a> Launcher<'a> {
             starts: Vec::new(),
             outage: OutageTimer::default(),
             worked_at: None,
+            is_taken_over: false,
         }
     }
 
     fn run_to_end(
         &mut self,
-        mut config: HostConfig,
+        config: &mut HostConfig,
         simulation: &dyn Simulation,
         launch: Instant,
     ) -> Result<(), Failure> {
         loop {
             config.age = launch.elapsed();
-            self.restart_hosts(&config)?;
+            self.restart_hosts(config);
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(ending) = self.handle_events()? {
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
@@ -164,7 +178,7 @@ impl<'a> Launcher<'a> {
     }
 
     /// Notes the hosts that have died, and starts those that are due.
-    fn restart_hosts(&mut self, config: &HostConfig) -> Result<(), Failure> {
+    fn restart_hosts(&mut self, config: &HostConfig) {
         let mut encoded = None;
         for supervisor in &mut self.supervisors {
             supervisor.advance(POLL_INTERVAL);
@@ -179,7 +193,7 @@ impl<'a> Launcher<'a> {
             }
             if supervisor.is_due() {
                 let config = encoded.get_or_insert_with(|| Arc::<str>::from(config.to_line()));
-                let command = self.fleet.command(supervisor.host)?;
+                let command = self.fleet.command(supervisor.host, supervisor.has_shell);
                 let program = command.get_program().to_owned();
                 if let Err(error) = supervisor.start(command, config.clone()) {
                     let error = Error::of_path(format_args!("can't run {program:?}"), &error);
@@ -188,7 +202,6 @@ impl<'a> Launcher<'a> {
                 }
             }
         }
-        Ok(())
     }
 
     /// Fails if most hosts have failed for good, or if none has been up for too long. A stop has its own deadline.
@@ -316,7 +329,10 @@ impl<'a> Launcher<'a> {
                 }
                 return Ok(Some(ending));
             }
-            Err(Error::Stopped) => return Err(Error::Stopped),
+            Err(Error::Stopped) => {
+                self.is_taken_over = true;
+                return Err(Error::Stopped);
+            }
             Err(error) => {
                 self.display.warn(&format!("{host}: {error}"));
                 supervisor.count_failure(error);
@@ -380,13 +396,6 @@ impl<'a> Launcher<'a> {
                 self.display.warn(&error.to_string());
             }
         }
-    }
-
-    /// Stops every host, and leaves no process behind.
-    fn shut_down(mut self) {
-        self.supervisors.iter().for_each(Supervisor::request_stop);
-        let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
-        self.supervisors.iter_mut().for_each(|supervisor| supervisor.wait_or_kill(deadline));
     }
 }
 

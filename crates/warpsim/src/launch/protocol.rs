@@ -40,6 +40,8 @@ pub(super) struct HostConfig {
     pub compiled: Vec<CompiledLocation>,
     /// How long ago the run was launched.
     pub age: Duration,
+    /// Whether the command is only to stop the host, if that is running.
+    pub only_stop: bool,
 }
 
 /// A line from a host.

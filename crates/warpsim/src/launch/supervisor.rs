@@ -42,6 +42,11 @@ pub(super) struct Supervisor {
     restart_at: Instant,
     backoff: Duration,
     has_ever_run: bool,
+    /// Whether a shell is taken to read the host's command. There is no telling, so until the host has run, each try
+    /// assumes the opposite of the last.
+    pub has_shell: bool,
+    /// Whether the host may be running, though perhaps out of the launcher's sight.
+    pub may_be_at_work: bool,
     /// When the host last said something, or was seen to end.
     last_heard: Option<Instant>,
     /// The loss of its machine is not among them.
@@ -72,6 +77,8 @@ impl Supervisor {
             restart_at: Instant::now(),
             backoff: MIN_BACKOFF,
             has_ever_run: false,
+            has_shell: true,
+            may_be_at_work: false,
             last_heard: None,
             failures: None,
             gave_up: None,
@@ -113,6 +120,7 @@ impl Supervisor {
             _ => {}
         }
         if self.state.is_connected {
+            self.may_be_at_work = !self.state.has_finished;
             self.last_heard = Some(Instant::now());
         }
     }
@@ -134,6 +142,7 @@ impl Supervisor {
     pub fn reap(&mut self) -> Option<String> {
         let status = self.process.as_mut().filter(|_| self.state.has_closed_output)?.exit_status()?;
         let (host, was_stable) = (self.host, self.process.take()?.started.elapsed() > STABLE_AFTER);
+        self.has_shell ^= !self.has_ever_run;
         let mut warning = format!("{host} has ended ({status}), and will be started again");
         if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
             warning = format!("{host} ran out of memory");

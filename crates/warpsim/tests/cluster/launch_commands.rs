@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::Command;
 
-use crate::site::{SCENARIO, Site, WARPSIM};
+use rustix::process::Signal;
+
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
 /// Launches through a script, which gets the host's index and then its command.
@@ -31,4 +33,36 @@ fn the_soft_limit_of_open_files_does_not_limit_the_hosts_or_the_workers() {
     command.args(["run", SCENARIO, "--workers", "40"]);
     site.spawn(command, site.disk(0));
     site.await_commit();
+}
+
+#[test]
+fn ctrl_c_also_stops_a_host_whose_connection_hangs() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // Like `ssh`, it leaves the host behind when it is killed. The first connection to host 2 passes only the first line on.
+    let script = r#"index=$1; shift; [ $index = 2 ] && mkdir hung || exec "$@"; head -n1 | setsid "$@""#;
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.await_epoch(3, |_| true);
+    site.await_commit();
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    site.assert_no_process_is_left();
+}
+
+#[test]
+fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
+    for script in [r#"shift; exec sh -c "exec $*""#, r#"shift; exec "$@""#] {
+        let mut site = Site::new(Wiring::loopback(3));
+        let (draft, program) = (site.path("draft"), site.path("my tool's warpsim"));
+        // Another process copies it, since a file that any thread here has open for writing can't be run.
+        let install = || {
+            assert!(Command::new("cp").arg(WARPSIM).arg(&draft).status().unwrap().success());
+            fs::rename(&draft, &program).unwrap();
+        };
+        install();
+        launch_with(&mut site, Command::new(&program), script);
+        site.await_epoch(3, |_| true);
+        site.await_commit();
+        install();
+        site.survive(3, |site| signal(&site.roster()["hosts"][1]["pid"], Signal::KILL));
+    }
 }
