@@ -72,6 +72,12 @@ struct Supervisor {
 impl Host {
     /// Takes part in the run until it is over. `on_start` is given the means to stop it sooner.
     pub fn run(self, folder: &Folder, on_start: impl FnOnce(StopHandle)) -> Result<Ending, Error> {
+        let status_events = self.status_events.clone();
+        let starting =
+            crate::say_if_slow(format!("the disk of {}, or a port", folder.path().display()), move |text| {
+                let status = Status::Announcement(Announcement::Notice(text));
+                _ = status_events.send(StatusEvent { source: Source::Follower, status });
+            });
         let _log = folder.start_log();
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
@@ -80,6 +86,7 @@ impl Host {
         on_start(StopHandle(events.clone()));
         let inside = runtime.enter();
         let mut supervisor = self.prepare(folder, events, &inbox, disk_queue)?;
+        drop(starting);
         let context = &supervisor.context;
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
         let probe = context.spawn(disk_probe::watch(context.clone(), folder.path().into()));

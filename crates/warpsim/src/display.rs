@@ -35,6 +35,11 @@ pub(crate) fn warn(line: &str) {
     let _ = writeln!(io::stderr(), "{line}");
 }
 
+/// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
+pub(crate) fn warn_if_disk_is_slow(folder: &Path) -> impl Sized + use<> {
+    warpsim_cluster::say_if_slow(format!("the disk of {}", folder.display()), |text| warn(&text))
+}
+
 /// Tells the user of a failure, and returns the exit status.
 pub(crate) fn report(failure: Failure) -> u8 {
     let (status, message) = failure.into_exit();

@@ -15,7 +15,7 @@ use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::{Hosts, Secret};
 
-use crate::display::Display;
+use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
@@ -36,6 +36,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     }
     scenario.require_memory(count_machines(&hosts))?;
     let out = common.out();
+    let starting = warn_if_disk_is_slow(&out);
     let _lock = directory::lock(&out, false)?;
     directory::claim(&out, &scenario.job)?;
     let secret =
@@ -43,6 +44,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
 
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
     let place = Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion() };
+    drop(starting);
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }

@@ -6,7 +6,7 @@ use warpsim_cluster::{Folder, Place, Publication, Settings};
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
-use crate::display::Display;
+use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::preemption::{StopSignals, explain_interrupt};
@@ -60,6 +60,7 @@ fn run_in_folder(
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));
+    let starting = warn_if_disk_is_slow(&out);
     let parent =
         arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
     // A what-if that has begun can do without its parent.
@@ -71,6 +72,7 @@ fn run_in_folder(
         directory::remove_drafts(&out);
     }
 
+    drop(starting);
     let mut display = common.display(&scenario);
     let branch = |display: &Display| {
         parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)

@@ -17,6 +17,7 @@ use super::control_socket::{Caller, ControlSocket, forward_stdio};
 use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
+use crate::display::warn_if_disk_is_slow;
 use crate::failure::{Failure, While};
 use crate::partial::Part;
 use crate::records::Stores;
@@ -84,11 +85,15 @@ fn serve(
     let HostConfig { mut settings, hosts, secret, is_local, compiled, age, .. } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
+    let starting = warn_if_disk_is_slow(&out);
     let _lock = (!is_local).then(|| directory::lock(&out, false)).transpose()?;
     directory::claim(&out, &settings.job)?;
+    drop(starting);
     let simulation = scenario::rebuild(&settings.job, models)?;
+    let starting = warn_if_disk_is_slow(&out);
     let folder = Folder::open(&out, me)?;
     let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
+    drop(starting);
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.

@@ -6,7 +6,7 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage` |
+//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
@@ -22,6 +22,7 @@ mod protocol;
 mod shutdown;
 mod subscribers;
 mod supervisor;
+mod waits;
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -34,6 +35,7 @@ use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
 use supervisor::Supervisor;
+use waits::Waits;
 use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
 use warpsim_model::Time;
@@ -42,7 +44,7 @@ use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
 use crate::directory;
-use crate::display::Display;
+use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
@@ -70,6 +72,7 @@ struct Launcher<'a> {
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
     outage: OutageTimer,
+    waits: Waits,
     /// When work began, or the run last committed.
     worked_at: Option<Instant>,
     /// Whether another launcher has stopped a host.
@@ -86,8 +89,10 @@ pub(crate) fn run(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
+    let starting = warn_if_disk_is_slow(out);
     let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
+    drop(starting);
     let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
@@ -139,6 +144,7 @@ impl<'a> Launcher<'a> {
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             outage: OutageTimer::default(),
+            waits: Waits::default(),
             worked_at: None,
             is_taken_over: false,
         }
@@ -154,6 +160,9 @@ impl<'a> Launcher<'a> {
             config.age = launch.elapsed();
             self.restart_hosts(config);
             self.check_for_failure(POLL_INTERVAL)?;
+            if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {
+                self.display.warn(&notice);
+            }
             if let Some(ending) = self.handle_events()? {
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
                     // Hosts that keep their checkpoints in a shared store have no parts to send.
@@ -182,8 +191,8 @@ impl<'a> Launcher<'a> {
         let mut encoded = None;
         for supervisor in &mut self.supervisors {
             supervisor.advance(POLL_INTERVAL);
-            if !self.fleet.is_local() {
-                supervisor.kill_if_silent();
+            if let Some(warning) = (!self.fleet.is_local()).then(|| supervisor.kill_if_stuck()).flatten() {
+                self.display.warn(&warning);
             }
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);
@@ -342,6 +351,7 @@ impl<'a> Launcher<'a> {
     }
 
     fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
+        self.waits.note_news();
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }

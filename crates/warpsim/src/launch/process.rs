@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 
 use super::download::Download;
 use super::protocol::{HEARTBEAT_INTERVAL, HostMessage, WAIT_REQUEST};
@@ -88,6 +88,14 @@ impl Process {
         } else {
             self.silence += elapsed;
         }
+    }
+
+    /// Whether it has been stopped for using the terminal, which only the launcher's own process group may do.
+    pub fn wants_terminal(&self) -> bool {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let status = waitid(WaitId::Pid(Pid::from_child(&self.child)), options).ok().flatten();
+        let stopped_by = status.and_then(|status| status.stopping_signal());
+        [Signal::TTIN, Signal::TTOU].iter().any(|signal| stopped_by == Some(signal.as_raw()))
     }
 
     pub fn exit_status(&mut self) -> Option<ExitStatus> {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
+use warpsim_recovery::timeouts::WAIT_NOTICE;
 use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
 
 use super::failures::Failures;
@@ -28,6 +29,8 @@ const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
 const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
 /// A command is killed once it has been silent for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(40);
+/// Likewise before its first output. This doubles each time, since logging in may rightly take long.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -41,6 +44,7 @@ pub(super) struct Supervisor {
     /// When to start the host if it is not running.
     restart_at: Instant,
     backoff: Duration,
+    login_timeout: Duration,
     has_ever_run: bool,
     /// Whether a shell is taken to read the host's command. There is no telling, so until the host has run, each try
     /// assumes the opposite of the last.
@@ -62,6 +66,7 @@ struct ProcessState {
     is_connected: bool,
     has_finished: bool,
     has_closed_output: bool,
+    is_killed: bool,
     /// The signal that the host has received, and when it said so.
     stop_signal: Option<(StopSignal, Instant)>,
 }
@@ -76,6 +81,7 @@ impl Supervisor {
             state: ProcessState::default(),
             restart_at: Instant::now(),
             backoff: MIN_BACKOFF,
+            login_timeout: LOGIN_TIMEOUT,
             has_ever_run: false,
             has_shell: true,
             may_be_at_work: false,
@@ -111,6 +117,9 @@ impl Supervisor {
                 if !self.has_ever_run || self.has_run_for(WELL_AFTER) {
                     self.failures = None;
                 }
+                if !self.state.is_connected && !self.has_run_for(LOGIN_TIMEOUT) {
+                    self.login_timeout = LOGIN_TIMEOUT;
+                }
                 (self.has_ever_run, self.state.is_connected) = (true, true);
             }
             ProcessEvent::Message(HostMessage::Signalled(signal)) => {
@@ -129,13 +138,34 @@ impl Supervisor {
         self.process.iter_mut().for_each(|process| process.advance(elapsed));
     }
 
-    /// Kills a command that has long been silent: `ssh` can wait for hours on a machine that lost power.
+    /// Kills a command that will not get on, and says why. `ssh` can wait for hours on a machine that lost power.
     /// If the host is alive after all, the next command attaches to it.
-    pub fn kill_if_silent(&mut self) {
-        let Some(process) = &mut self.process else { return };
-        if process.has_spoken && process.silence > MAX_SILENCE {
-            process.kill();
-        }
+    pub fn kill_if_stuck(&mut self) -> Option<String> {
+        let process = self.process.as_mut().filter(|_| !self.state.is_killed)?;
+        let why = if !self.state.is_connected && process.wants_terminal() {
+            "asks a question on the terminal, where it can't be answered. Log in by hand once to accept the machine's \
+             key, and use a key that needs no password"
+        } else if process.has_spoken && process.silence > MAX_SILENCE {
+            "has fallen silent"
+        } else if process.silence > self.login_timeout {
+            self.login_timeout *= 2;
+            "has not logged in"
+        } else {
+            return None;
+        };
+        process.kill();
+        self.state.is_killed = true;
+        Some(format!("the command that starts {} {why}", self.host))
+    }
+
+    /// Whether its command runs, and has missed several heartbeats.
+    pub fn is_silent(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.silence >= WAIT_NOTICE)
+    }
+
+    /// Whether the launcher's disk holds up what the host sends.
+    pub fn awaits_disk(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.disk_wait >= WAIT_NOTICE)
     }
 
     /// If the process has exited, plans the restart. Returns a warning for the user if the exit was unexpected.

@@ -66,3 +66,48 @@ fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
         site.survive(3, |site| signal(&site.roster()["hosts"][1]["pid"], Signal::KILL));
     }
 }
+
+fn await_notice(site: &mut Site, words: &str) {
+    site.wait_until(&format!("it says {words:?}"), |site| site.stderr().contains(words).then_some(()));
+}
+
+#[test]
+fn a_launcher_says_that_it_waits_for_logins_and_for_paused_hosts() {
+    let mut site = Site::new(Wiring::loopback(3));
+    launch_with(
+        &mut site,
+        Command::new(WARPSIM),
+        r#"shift; until [ -e open ]; do sleep 0.1; done; exec "$@""#,
+    );
+    await_notice(&mut site, "waiting for an answer from host 0, host 1, host 2");
+    fs::write(site.path("open"), "").unwrap();
+    site.await_epoch(3, |_| true);
+    let hosts = site.roster()["hosts"].as_array().unwrap().clone();
+    fs::write(site.path("stderr"), "").unwrap();
+    hosts.iter().for_each(|host| signal(&host["pid"], Signal::STOP));
+    await_notice(&mut site, "waiting for an answer from host");
+    hosts.iter().for_each(|host| signal(&host["pid"], Signal::CONT));
+    site.await_commit();
+}
+
+#[test]
+fn a_login_that_asks_a_question_ends_the_launch_with_advice() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // A terminal sends this to a process in the background that reads from it.
+    launch_with(
+        &mut site,
+        Command::new(WARPSIM),
+        "exec env --default-signal=TTIN sh -c 'kill -TTIN $$; sleep 1000'",
+    );
+    assert_eq!(site.await_exit(0), Some(1));
+    assert!(site.stderr().contains("asks a question"), "{}", site.stderr());
+}
+
+#[test]
+fn a_host_says_that_it_waits_for_a_disk_that_hangs_as_it_starts() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // Opening a pipe that nobody writes to hangs, as a disk may.
+    crate::wiring::shell(&format!("mkfifo -m 600 {:?}", site.path("hosts.secret")));
+    site.start(0);
+    await_notice(&mut site, "waiting for the disk of");
+}
