@@ -64,6 +64,9 @@ impl Run {
     }
 }
 
+/// Each takes one of the 15,000 ports from which the hosts of a launch choose.
+const MOST_LOCAL_HOSTS: usize = 15_000;
+
 #[derive(Clone)]
 pub(crate) enum HostsFlag {
     Count(usize),
@@ -76,6 +79,9 @@ impl FromStr for HostsFlag {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text.parse() {
             Ok(0) => Err("a run needs one host at least"),
+            Ok(count) if count > MOST_LOCAL_HOSTS => {
+                Err("one machine does not have the ports for that many hosts")
+            }
             Ok(count) => Ok(Self::Count(count)),
             Err(_) => Ok(Self::File(text.into())),
         }

@@ -111,3 +111,12 @@ fn a_host_says_that_it_waits_for_a_disk_that_hangs_as_it_starts() {
     site.start(0);
     await_notice(&mut site, "waiting for the disk of");
 }
+
+#[test]
+fn more_hosts_than_a_machine_has_ports_for_are_bad_input() {
+    let (mut site, mut command) = (Site::new(Wiring::loopback(1)), Command::new("prlimit"));
+    command.args(["--as=4000000000", WARPSIM, "run", SCENARIO, "--hosts", "4000000000"]);
+    site.spawn(command, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(2));
+    assert!(site.stderr().contains("that many hosts"), "{}", site.stderr());
+}
