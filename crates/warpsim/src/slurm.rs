@@ -12,8 +12,12 @@ use crate::failure::{Failure, While};
 const NODE_LIST: &str = "SLURM_JOB_NODELIST";
 /// Step numbers from here on name the batch script, `salloc`'s shell and the like.
 const SPECIAL_STEPS: usize = 0xffff_fff0;
-/// Defaults for `srun` that would garble a host's lines, echo its configuration, or narrow it to one task's cores.
-const UNWANTED_VARIABLES: [&str; 8] = [
+/// Defaults for `srun` that would garble a host's lines, echo its configuration, narrow it to one task's cores, or
+/// contradict its flags.
+const UNWANTED_VARIABLES: [&str; 11] = [
+    "SLURM_EXACT",
+    "SLURM_EXCLUSIVE",
+    "SLURM_DEBUG",
     "SLURM_LABELIO",
     "SLURM_UNBUFFEREDIO",
     "SLURM_STDINMODE",
@@ -193,6 +197,14 @@ mod tests {
         );
         let rack = |node| racks.get(node).map(String::as_str);
         assert_eq!(["n2", "n9", "n3", "gpu03"].map(rack), [Some("s1"), Some("s1"), None, Some("b1")]);
+    }
+
+    #[test]
+    fn variables_that_contradict_the_flags_of_srun_are_kept_from_it() {
+        let srun = Node { name: "n1".into(), address: "n1".into(), cores: 1, rack: None }.srun();
+        for variable in ["SLURM_EXACT", "SLURM_EXCLUSIVE", "SLURM_DEBUG"] {
+            assert!(srun.get_envs().any(|setting| setting == (variable.as_ref(), None)), "{variable}");
+        }
     }
 
     #[test]
