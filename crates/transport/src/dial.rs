@@ -24,6 +24,8 @@ const BULK_IN_FLIGHT: usize = 128 << 10;
 const NEARBY: Duration = Duration::from_millis(5);
 /// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Likewise if the port is silent, when each try takes a whole timeout.
+const SILENT_SCAN_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause before each further try at a port that has hung up in the handshake.
 const REDIAL_PAUSES: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(25), Duration::from_millis(125)];
@@ -55,11 +57,22 @@ impl Network {
     pub async fn dial(&self, peer: HostId, channel: Channel, limit: Duration) -> Result<Link, DialError> {
         let (location, ports) = (&self.locations[peer.index()], &self.hosts[peer].ports);
         let failed_scan = || location.failed_scan.lock().expect("nothing panics with the lock");
-        let was_scanned = || failed_scan().is_some_and(|at| at.elapsed() < SCAN_INTERVAL);
+        let was_scanned = |interval| failed_scan().is_some_and(|at| at.elapsed() < interval);
         let attempt =
             async |choice: usize| (choice, self.dial_port(peer, ports[choice], channel, limit).await);
         let (expected, mut error) = match attempt(location.choice.load(Relaxed)).await {
-            (_, Err(DialError::NotRunning)) if was_scanned() => return Err(DialError::NotRunning),
+            (_, Err(DialError::NotRunning)) if was_scanned(SCAN_INTERVAL) => {
+                return Err(DialError::NotRunning);
+            }
+            // A port may be silent because a stranger holds it. Control links are opened first, and find the
+            // port for the others, which must not be slow to fail.
+            (expected, Err(DialError::Unreachable(error)))
+                if error.kind() == io::ErrorKind::TimedOut
+                    && channel == Channel::Control
+                    && !was_scanned(SILENT_SCAN_INTERVAL) =>
+            {
+                (expected, DialError::Unreachable(error))
+            }
             (_, outcome @ (Ok(_) | Err(DialError::Unreachable(_)))) => return outcome,
             (expected, Err(error)) => (expected, error),
         };

@@ -136,3 +136,22 @@ async fn a_peer_that_drops_a_handshake_as_it_would_in_a_flood_is_dialled_again()
     });
     dial(pair.mesh(0, "a")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_port_that_a_stranger_keeps_silent_does_not_hide_the_host() {
+    let pair = Pair::new();
+    let squatter = tokio::net::TcpSocket::new_v4().unwrap();
+    squatter.bind(pair.first_address().parse().unwrap()).unwrap();
+    let (_squatter, mut fillers) = (squatter.listen(0).unwrap(), Vec::new());
+    // Once its queue is full, the kernel does not answer.
+    let connect =
+        || tokio::time::timeout(Duration::from_millis(300), TcpStream::connect(pair.first_address()));
+    while let Ok(filler) = connect().await {
+        fillers.push(filler);
+    }
+    pair.listener("a").await;
+    let (network, began) = (pair.mesh(0, "a").network, std::time::Instant::now());
+    while network.dial(HostId(1), Channel::Control, Duration::from_secs(1)).await.is_err() {
+        assert!(began.elapsed() < 3 * TIMEOUT, "the host is never found");
+    }
+}
