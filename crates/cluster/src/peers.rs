@@ -43,7 +43,7 @@ impl Listener {
         })?;
         network.interface().warning.iter().cloned().for_each(&notify);
         let port = wait_for_port(&network, inbox, notify)?;
-        let etcd = Etcd::new(settings, hosts, network.interface().address, credentials, folder)?;
+        let etcd = Etcd::new(settings, hosts, &network, credentials, folder)?;
         Ok(Some(Self { network, etcd, port }))
     }
 

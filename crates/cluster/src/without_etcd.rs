@@ -2,12 +2,11 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
 use warpsim_recovery::{Action, EtcdCluster, EtcdMode};
-use warpsim_transport::{Credentials, Hosts};
+use warpsim_transport::{Credentials, Hosts, Network};
 
 use crate::context::Context;
 use crate::{Error, Settings};
@@ -31,7 +30,7 @@ pub(crate) struct Etcd {
 }
 
 impl Etcd {
-    pub fn new(_: &Settings, _: &Hosts, _: IpAddr, _: Credentials, _: &Path) -> Result<Self, Error> {
+    pub fn new(_: &Settings, _: &Hosts, _: &Network, _: Credentials, _: &Path) -> Result<Self, Error> {
         Err(Error::BadInput(ADVICE.into()))
     }
 

@@ -15,7 +15,7 @@ use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::Secret;
+use crate::{PassKey, Secret};
 
 /// The name in every host's certificate. The secret is what is proved, not the address.
 pub(crate) const CERTIFICATE_NAME: &str = "warpsim";
@@ -25,6 +25,8 @@ const WELL_FORMED: &str = "derived keys and certificates are well formed";
 pub struct Credentials {
     authority: CertifiedIssuer<'static, KeyPair>,
     key: KeyPair,
+    /// For the passes that hellos carry.
+    pub passes: PassKey,
 }
 
 /// Credentials as the text of files, for etcd.
@@ -52,7 +54,7 @@ impl Credentials {
         params.distinguished_name.push(DnType::CommonName, "warpsim run");
         let authority =
             CertifiedIssuer::self_signed(params, key_pair(secret, "authority")).expect(WELL_FORMED);
-        Self { authority, key: key_pair(secret, "host") }
+        Self { authority, key: key_pair(secret, "host"), passes: PassKey(secret.key("passes")) }
     }
 
     fn certificate(&self, names: Vec<String>) -> Certificate {
@@ -71,10 +73,15 @@ impl Credentials {
 
     /// The two sides of a link. Each insists on the other's certificate.
     pub fn tls(&self) -> (ClientConfig, ServerConfig) {
+        self.tls_as(CERTIFICATE_NAME)
+    }
+
+    /// Likewise, for a server that is known by this name.
+    pub(crate) fn tls_as(&self, name: &str) -> (ClientConfig, ServerConfig) {
         let mut roots = RootCertStore::empty();
         roots.add(self.authority.der().clone()).expect(WELL_FORMED);
         let roots = Arc::new(roots);
-        let chain = vec![self.certificate(vec![CERTIFICATE_NAME.into()]).der().clone()];
+        let chain = vec![self.certificate(vec![name.into()]).der().clone()];
         let key = || PrivateKeyDer::Pkcs8(self.key.serialize_der().into());
         let crypto = Arc::new(aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto.clone());

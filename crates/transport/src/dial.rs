@@ -156,16 +156,17 @@ impl Network {
 
     async fn handshake(&self, stream: TcpStream, ours: Hello) -> io::Result<Result<Link, Mismatch>> {
         let name = CERTIFICATE_NAME.try_into().expect("it is a valid name");
-        let stream = match self.connector.connect(name, buffered(stream)).await {
-            Ok(stream) => stream,
-            Err(error) => {
-                return match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-                    Some(rustls::Error::InvalidCertificate(_)) => Ok(Err(Mismatch::Secret)),
-                    Some(_) => Ok(Err(Mismatch::Protocol)),
-                    None => Err(error),
-                };
-            }
-        };
+        let stream =
+            match self.connector.with_alpn(vec![self.passes.issue()]).connect(name, buffered(stream)).await {
+                Ok(stream) => stream,
+                Err(error) => {
+                    return match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                        Some(rustls::Error::InvalidCertificate(_)) => Ok(Err(Mismatch::Secret)),
+                        Some(_) => Ok(Err(Mismatch::Protocol)),
+                        None => Err(error),
+                    };
+                }
+            };
         let socket = stream.get_ref().0.get_ref();
         let round_trip = round_trip::of(socket);
         self.note_round_trip(ours.to, round_trip);
@@ -185,7 +186,7 @@ fn is_hang_up(error: &io::Error) -> bool {
 }
 
 /// A bulk link has no heartbeats, since the peer's disk may take any time. So it uses TCP keepalive.
-fn keep_alive(stream: &TcpStream) {
+pub(crate) fn keep_alive(stream: &TcpStream) {
     _ = sockopt::set_socket_keepalive(stream, true);
     _ = sockopt::set_tcp_keepidle(stream, KEEPALIVE_TIMEOUT / 5);
     _ = sockopt::set_tcp_keepintvl(stream, KEEPALIVE_TIMEOUT / 5);

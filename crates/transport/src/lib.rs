@@ -11,6 +11,7 @@
 
 mod credentials;
 mod dial;
+mod gate;
 mod handshake;
 mod hosts;
 mod interface;
@@ -19,11 +20,13 @@ mod listen;
 mod mesh;
 mod messenger;
 mod network;
+mod relay;
 mod round_trip;
 mod secret;
 
 pub use credentials::{Credentials, Pem};
 pub use dial::DialError;
+pub use gate::PassKey;
 pub use handshake::{Channel, Identity, Mismatch};
 pub use hosts::{Host, HostName, Hosts};
 pub use interface::Interface;
@@ -32,4 +35,5 @@ pub use listen::BindError;
 pub use mesh::{FrameSender, LinkFailure, Mesh, PendingLinks};
 pub use messenger::{Delivery, Messenger};
 pub use network::Network;
+pub use relay::Relay;
 pub use secret::{Secret, random};

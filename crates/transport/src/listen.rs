@@ -1,26 +1,17 @@
 //! Taking a port, and accepting links from the hosts of this run.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinHandle;
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 use warpsim_engine::HostId;
 
+use crate::gate::{Admitted, HANDSHAKE_TIMEOUT};
 use crate::handshake::Hello;
-use crate::link::buffered;
 use crate::{Channel, Link, Network, Secret, round_trip};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
-const MAX_HANDSHAKES: u64 = 2048;
-/// Unfinished handshakes may also take at most `1 / FILES_PER_HANDSHAKE` of the files that this process may open. It
-/// needs the rest for its workers, its checkpoints and its links.
-const FILES_PER_HANDSHAKE: u64 = 4;
 /// How long the holder of a port gets to say who it is.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -72,39 +63,18 @@ impl Network {
         on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
     ) {
         let on_link = Arc::new(on_link);
-        let mut handshakes = VecDeque::<JoinHandle<_>>::new();
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let most = MAX_HANDSHAKES.min(files / FILES_PER_HANDSHAKE) as usize;
-        loop {
-            let accepted = listener.accept().await;
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if (accepted.is_err() || handshakes.len() >= most)
-                && let Some(oldest) = handshakes.pop_front()
-            {
-                oldest.abort();
-                // This waits only until its socket is closed. With a sleep, a flood would fill the kernel's
-                // queue, and keep hosts waiting in it.
-                _ = oldest.await;
+        let gate = self.gate.clone();
+        let on_admitted = move |stream| async move {
+            if let Ok(Ok(Some((theirs, link)))) = timeout(HANDSHAKE_TIMEOUT, self.accept(stream)).await {
+                on_link(theirs.from, theirs.channel, link);
             }
-            let Ok((stream, _)) = accepted else {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-                continue;
-            };
-            let (network, on_link) = (self.clone(), on_link.clone());
-            let handshake = timeout(HANDSHAKE_TIMEOUT, async move {
-                if let Ok(Some((theirs, link))) = network.accept(stream).await {
-                    on_link(theirs.from, theirs.channel, link);
-                }
-            });
-            handshakes.push_back(tokio::spawn(handshake));
-        }
+        };
+        gate.serve(listener, on_admitted).await
     }
 
     /// Returns the link, unless the caller is a stranger. Even then it gets a hello, so that it can tell
     /// its user what differs.
-    async fn accept(&self, stream: TcpStream) -> io::Result<Option<(Hello, Link)>> {
-        stream.set_nodelay(true)?;
-        let stream = self.acceptor.accept(buffered(stream)).await?;
+    async fn accept(&self, stream: Admitted) -> io::Result<Option<(Hello, Link)>> {
         let round_trip = round_trip::of(stream.get_ref().0.get_ref());
         let mut link = Link::new(stream.into(), self.counters.clone());
         let theirs: Hello = link.receive_value().await?;

@@ -8,12 +8,17 @@ use std::time::Instant;
 
 use rustix::net::sockopt;
 use tokio::net::TcpSocket;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 use warpsim_engine::HostId;
 
+use crate::gate::Gate;
 use crate::handshake::Hello;
 use crate::link::Counters;
-use crate::{Channel, Credentials, Hosts, Identity, Interface};
+use crate::{Channel, Credentials, Hosts, Identity, Interface, PassKey};
+
+/// Strangers at a host's port may take at most `1 / FILES_PER_STRANGER` of the files that this process may open. It
+/// needs the rest for its workers, its checkpoints and its links.
+const FILES_PER_STRANGER: u64 = 4;
 
 /// One host's access to the others.
 pub struct Network {
@@ -21,7 +26,8 @@ pub struct Network {
     pub(crate) hosts: Hosts,
     pub(crate) locations: Vec<PeerLocation>,
     pub(crate) connector: TlsConnector,
-    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) passes: PassKey,
+    pub(crate) gate: Arc<Gate>,
     pub(crate) counters: Arc<Counters>,
     /// See [`Self::round_trip`].
     pub(crate) round_trip_us: AtomicU64,
@@ -58,7 +64,8 @@ impl Network {
             hosts,
             locations,
             connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
+            passes: credentials.passes,
+            gate: Gate::new(server, credentials.passes, FILES_PER_STRANGER),
             counters: Arc::default(),
             round_trip_us: AtomicU64::new(u64::MAX),
             interface,

@@ -155,3 +155,37 @@ async fn a_port_that_a_stranger_keeps_silent_does_not_hide_the_host() {
         assert!(began.elapsed() < 3 * TIMEOUT, "the host is never found");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replayed_hello_is_answered_only_at_a_fixed_rate_and_keeps_no_host_out() {
+    use tokio::io::AsyncReadExt;
+
+    // A stranger that holds a host's port first is sent a real hello.
+    let (pair, mut hello) = (Pair::new(), vec![0; 1 << 14]);
+    let squatter = tokio::net::TcpListener::bind(pair.first_address()).await.unwrap();
+    let dialler = tokio::spawn(dial(pair.mesh(0, "a")));
+    let (mut caller, _) = squatter.accept().await.unwrap();
+    caller.read_exact(&mut hello[..5]).await.unwrap();
+    hello.truncate(5 + usize::from(u16::from_be_bytes([hello[3], hello[4]])));
+    caller.read_exact(&mut hello[5..]).await.unwrap();
+    dialler.abort();
+    _ = dialler.await;
+    caller.read_to_end(&mut Vec::new()).await.unwrap();
+    drop((caller, squatter));
+
+    pair.listener("a").await;
+    let (began, mut answers, mesh) = (std::time::Instant::now(), 0, pair.mesh(0, "a"));
+    for count in 1..=3000 {
+        let mut stream = TcpStream::connect(pair.first_address()).await.unwrap();
+        stream.write_all(&hello).await.unwrap();
+        answers += stream.read(&mut [0]).await.unwrap_or(0) as u128;
+        if count % 500 == 0 {
+            mesh.network.dial(HostId(1), Channel::Bulk, TIMEOUT).await.unwrap();
+        }
+    }
+    assert!(
+        (1..=260 + began.elapsed().as_millis() / 2).contains(&answers),
+        "{answers} in {:?}",
+        began.elapsed()
+    );
+}

@@ -28,13 +28,17 @@ pub struct Client {
 
 impl Client {
     pub fn new(settings: &Settings, hosts: &Hosts, credentials: &Credentials) -> Result<Self, Error> {
-        let mut tls = credentials.tls().0;
-        tls.alpn_protocols = vec![b"h2".into()];
+        let (tls, passes) = (credentials.tls().0, credentials.passes);
+        let own_http = move || {
+            let mut tls = tls.clone();
+            tls.alpn_protocols = vec![b"h2".into(), passes.issue()];
+            reqwest::Client::builder().tls_backend_preconfigured(tls)
+        };
         Ok(Self {
             key: settings.etcd_key.clone(),
             hosts: hosts.clone(),
             site: (!settings.etcd.is_empty()).then(|| Site::new(&settings.etcd)).transpose()?,
-            own_http: Box::new(move || reqwest::Client::builder().tls_backend_preconfigured(tls.clone())),
+            own_http: Box::new(own_http),
             connection: Mutex::default(),
             turn: AtomicUsize::new(0),
         })

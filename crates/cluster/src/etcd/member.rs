@@ -1,24 +1,32 @@
 //! The etcd member that this host runs, if it is given one.
+//!
+//! The host itself holds the member's two ports, from start to end, and relays them to sockets in a private folder.
+//! So no stranger can take a port between two members, or crowd one, which etcd does nothing against.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::net::IpAddr;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use warpsim_recovery::{EtcdCluster, EtcdMember, Input, Ports, timeouts};
-use warpsim_transport::{Credentials, Hosts};
+use warpsim_recovery::{EtcdCluster, EtcdMember, HostId, Input, Ports, timeouts};
+use warpsim_transport::{Credentials, Hosts, Relay};
 
 use crate::context::Context;
 use crate::{Error, Folder, die_with_parent};
 
 /// Members take free ports from here: below those of outgoing connections, and above the hosts' own.
 const PORTS: Range<u16> = 12_000..16_000;
+/// The member's sockets. etcd wants their names to look like addresses.
+const CLIENT_SOCKET: &str = "client:0";
+const PEER_SOCKET: &str = "peer:0";
 /// A founding member waits a second for each peer that listens but does not answer yet, so they start in turn.
 const STAGGER: Duration = Duration::from_millis(80);
 /// The least time between two notices that etcd can't run here.
@@ -49,11 +57,11 @@ pub fn peer_url(hosts: &Hosts, member: &EtcdMember) -> String {
     url(hosts, member, member.ports.peer)
 }
 
-/// Reserves a free TCP port. Nothing listens on it while no member runs, so the UDP port of the same number is held as
-/// a lock against this machine's other hosts.
-fn reserve(address: IpAddr, port: u16) -> Option<(u16, UdpSocket)> {
-    let token = UdpSocket::bind((address, port)).ok()?;
-    TcpListener::bind((address, port)).ok().map(|_| (port, token))
+/// Connects to one of a member's sockets. It is named through a file descriptor, since a socket's path may have about
+/// 100 bytes at most.
+fn connect(folder: &Path, socket: &str) -> io::Result<UnixStream> {
+    let folder = File::open(folder)?;
+    UnixStream::connect(format!("/proc/self/fd/{}/{socket}", folder.as_raw_fd()))
 }
 
 /// The member to run in place of the last, if any, and whom to tell if it stops.
@@ -66,12 +74,10 @@ pub struct MemberRunner {
     orders: mpsc::Sender<Order>,
     /// It is closed when the thread ends.
     has_ended: mpsc::Receiver<()>,
-    _reservations: [UdpSocket; 2],
 }
 
 struct Launcher {
     hosts: Hosts,
-    address: IpAddr,
     credentials: Credentials,
     folder: PathBuf,
 }
@@ -79,6 +85,7 @@ struct Launcher {
 impl MemberRunner {
     pub fn new(
         hosts: &Hosts,
+        me: HostId,
         address: IpAddr,
         credentials: Credentials,
         folder: PathBuf,
@@ -87,18 +94,24 @@ impl MemberRunner {
         let first = (warpsim_transport::random() % PORTS.len() as u64) as usize;
         let candidates = PORTS.cycle().skip(first).take(PORTS.len());
         let unlisted = candidates.filter(|port| hosts.0.iter().all(|host| !host.ports.contains(port)));
-        let mut free = unlisted.filter_map(|port| reserve(address, port));
+        let mut free = unlisted.filter_map(|port| Some((port, Relay::bind((address, port).into()).ok()?)));
         let Some(((client, one), (peer, other))) = free.next().zip(free.next()) else {
             return Err(Error::Other(format!("there are no two free ports for etcd in {PORTS:?}")));
         };
+        for (relay, socket, protocols) in [(one, CLIENT_SOCKET, &["h2"][..]), (other, PEER_SOCKET, &[])] {
+            let folder = folder.clone();
+            relay.spawn(&credentials, &hosts[me].name.to_string(), protocols, move || {
+                connect(&folder, socket)
+            });
+        }
         let (launcher, (orders, queue)) =
-            (Launcher { hosts: hosts.clone(), address, credentials, folder }, mpsc::channel());
+            (Launcher { hosts: hosts.clone(), credentials, folder }, mpsc::channel());
         let (running, has_ended) = mpsc::channel();
         thread::spawn(move || {
             launcher.serve(&queue);
             drop(running);
         });
-        Ok(Self { ports: Ports { client, peer }, orders, has_ended, _reservations: [one, other] })
+        Ok(Self { ports: Ports { client, peer }, orders, has_ended })
     }
 
     pub fn run(&self, member: Option<(EtcdCluster, EtcdMember)>, context: &Arc<Context>) {
@@ -184,7 +197,6 @@ impl Launcher {
         let members = Vec::from_iter(
             cluster.members().map(|it| format!("{}={}", name_of(it), peer_url(&self.hosts, it))),
         );
-        let listen_url = |port| format!("https://{}", SocketAddr::new(self.address, port));
         let mut etcd = Command::new("etcd");
         etcd.current_dir(&self.folder).env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         etcd.args(FLAGS.split_whitespace()).args([
@@ -194,29 +206,12 @@ impl Launcher {
             format!("--initial-cluster-state={}", if cluster.version == 1 { "new" } else { "existing" }),
             format!("--initial-advertise-peer-urls={}", peer_url(&self.hosts, member)),
             format!("--advertise-client-urls={}", url(&self.hosts, member, member.ports.client)),
-            format!("--listen-peer-urls={}", listen_url(member.ports.peer)),
-            format!("--listen-client-urls={}", listen_url(member.ports.client)),
+            format!("--listen-peer-urls=unix://{PEER_SOCKET}"),
+            format!("--listen-client-urls=unix://{CLIENT_SOCKET}"),
         ]);
-        for flag in ["client-cert-auth", "trusted-ca-file=ca.pem", "cert-file=cert.pem", "key-file=key.pem"] {
-            etcd.args([format!("--{flag}"), format!("--peer-{flag}")]);
-        }
-        // A peer may dial from any of its addresses. The setting's name depends on etcd's version,
-        // and an unknown variable, unlike an unknown flag, is no error.
-        etcd.env("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
-        etcd.env("ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
+        // These are for the connections that it opens.
+        etcd.args(["--peer-trusted-ca-file=ca.pem", "--peer-cert-file=cert.pem", "--peer-key-file=key.pem"]);
         etcd.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
         etcd
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_other_host_takes_a_port_while_its_member_is_starting() {
-        let here = IpAddr::from([127, 0, 0, 1]);
-        let (port, _token) = PORTS.into_iter().find_map(|port| reserve(here, port)).unwrap();
-        assert!(reserve(here, port).is_none() && TcpListener::bind((here, port)).is_ok());
     }
 }

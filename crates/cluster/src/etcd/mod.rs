@@ -6,7 +6,6 @@ mod grpc;
 mod member;
 mod site;
 
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -15,7 +14,7 @@ use client::Client;
 use member::MemberRunner;
 pub use member::require_program;
 use warpsim_recovery::{Action, EtcdCluster, EtcdMode, Input, timeouts};
-use warpsim_transport::{Credentials, Hosts};
+use warpsim_transport::{Credentials, Hosts, Network};
 
 use crate::context::Context;
 use crate::folder::ETCD_DATA;
@@ -42,7 +41,7 @@ impl Etcd {
     pub fn new(
         settings: &Settings,
         hosts: &Hosts,
-        address: IpAddr,
+        network: &Network,
         credentials: Credentials,
         folder: &Path,
     ) -> Result<Self, Error> {
@@ -58,7 +57,15 @@ impl Etcd {
         let client = Arc::new(Client::new(settings, hosts, &credentials)?);
         let runner = site
             .is_empty()
-            .then(|| MemberRunner::new(hosts, address, credentials, folder.join(ETCD_DATA)))
+            .then(|| {
+                MemberRunner::new(
+                    hosts,
+                    network.me(),
+                    network.interface().address,
+                    credentials,
+                    folder.join(ETCD_DATA),
+                )
+            })
             .transpose()?;
         let mode = runner.as_ref().map_or(EtcdMode::Site, |runner| EtcdMode::Own(runner.ports));
         Ok(Self { mode, client, folder: folder.into(), runner })

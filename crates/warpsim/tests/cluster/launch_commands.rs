@@ -46,6 +46,7 @@ fn ctrl_c_also_stops_a_host_whose_connection_hangs() {
     signal(&site.pid(0), Signal::INT);
     assert_eq!(site.await_exit(0), Some(1));
     site.assert_no_process_is_left();
+    assert!(!site.disk(0).join("result.json").exists(), "a host has gone on to the end");
 }
 
 #[test]

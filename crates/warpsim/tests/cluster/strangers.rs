@@ -57,7 +57,14 @@ fn listeners_of(processes: Vec<Value>) -> BTreeSet<SocketAddr> {
 /// Waits until every etcd member is up, and returns all the ports.
 fn await_ports(site: &mut Site) -> BTreeSet<SocketAddr> {
     site.wait_until("all ports are open", |site| {
-        (site.etcd_members().len() == HOSTS).then(|| listeners(site)).filter(|ports| ports.len() >= PORTS)
+        let has_sockets = |(_, pid): &(usize, Value)| {
+            ["client:0", "peer:0"]
+                .iter()
+                .all(|socket| fs::exists(format!("/proc/{pid}/cwd/{socket}")).unwrap_or(false))
+        };
+        (site.etcd_members().into_iter().filter(has_sockets).count() == HOSTS)
+            .then(|| listeners(site))
+            .filter(|ports| ports.len() >= PORTS)
     })
 }
 
@@ -220,4 +227,45 @@ fn secrets_and_keys_are_only_in_files_that_no_other_user_can_read() {
         assert!(modes.len() >= secret_files + HOSTS, "{modes:?}");
         assert!(modes.iter().all(|(mode, _)| mode & 0o077 == 0), "{modes:?}");
     }
+}
+
+#[test]
+fn the_ports_of_etcd_are_held_while_no_member_runs() {
+    let mut site = Site::new(Wiring::loopback(HOSTS));
+    site.start(0);
+    let address: Ipv4Addr = site.wiring.address(0).parse().unwrap();
+    site.wait_until("it holds three ports", |site| (listeners(site).len() == 3).then_some(()));
+    let is_etcds = |port: &SocketAddr| (12_000..16_000).contains(&port.port()) && port.ip() == address;
+    let ports = Vec::from_iter(listeners(&site).into_iter().filter(is_etcds));
+    assert!(ports.len() == 2 && ports.iter().all(|port| std::net::TcpListener::bind(port).is_err()));
+    (1..HOSTS).for_each(|host| site.start(host));
+    site.await_commit();
+}
+
+#[test]
+fn idle_connections_do_not_take_the_files_that_etcd_needs() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let mut site = Site::new(Wiring::loopback(HOSTS));
+    for host in 0..HOSTS {
+        let (plain, mut limited) = (site.host_command(host), Command::new("prlimit"));
+        limited.arg("--nofile=256").arg(plain.get_program()).args(plain.get_args());
+        site.spawn(limited, site.disk(host));
+    }
+    site.await_commit();
+    let connections = |port| (0..300).map(move |_| TcpStream::connect(port).unwrap());
+    let ports = site
+        .wait_until("all ports are open", |site| Some(listeners(site)).filter(|ports| ports.len() >= PORTS));
+    let _idle: Vec<_> = ports.into_iter().flat_map(connections).collect();
+    for (_, pid) in site.etcd_members() {
+        let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().count();
+        assert!(files < 200, "a member has {files} files open");
+    }
+    // A new leader and a new member need new connections.
+    let leader = site.leader();
+    site.survive(HOSTS, |site| {
+        site.kill(leader);
+        site.start(leader);
+    });
+    site.finish();
 }

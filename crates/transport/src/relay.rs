@@ -1,0 +1,53 @@
+//! A port that a host holds for another program, which so never meets a stranger.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::net::UnixStream;
+
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::Credentials;
+use crate::dial::keep_alive;
+use crate::gate::{Admitted, Gate};
+
+/// Strangers at the port may take at most `1 / FILES_PER_STRANGER` of the files that this process may open.
+const FILES_PER_STRANGER: u64 = 16;
+
+/// Ends TLS, and passes each connection that has shown the secret on to a Unix socket.
+pub struct Relay(TcpListener);
+
+impl Relay {
+    /// Takes the port, if it is free.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(4096).map(Self)
+    }
+
+    /// Serves for as long as the runtime lasts, as `name` and offering these protocols (ALPN). `connect` may block.
+    pub fn spawn(
+        self,
+        credentials: &Credentials,
+        name: &str,
+        protocols: &[&str],
+        connect: impl FnOnce() -> io::Result<UnixStream> + Clone + Send + 'static,
+    ) {
+        let (_, mut config) = credentials.tls_as(name);
+        config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
+        let gate = Gate::new(config, credentials.passes, FILES_PER_STRANGER);
+        tokio::spawn(gate.serve(self.0, move |outside| relay(outside, connect)));
+    }
+}
+
+async fn relay(
+    mut outside: Admitted,
+    connect: impl FnOnce() -> io::Result<UnixStream> + Send + 'static,
+) -> io::Result<()> {
+    keep_alive(outside.get_ref().0.get_ref());
+    let inside = tokio::task::spawn_blocking(connect).await??;
+    inside.set_nonblocking(true)?;
+    tokio::io::copy_bidirectional(&mut outside, &mut tokio::net::UnixStream::from_std(inside)?)
+        .await
+        .map(drop)
+}

@@ -1,0 +1,12 @@
+# S3: a stranger's hold on ports hid a host, or stopped all commits
+
+**How it showed.** Another user who kept port 7411 silent hid hosts that had taken 7412. One who took the six ports that three hosts had chosen for etcd stopped every commit.
+
+**Cause.** A dial that timed out did not try the peer's other ports. A host held only the UDP ports of etcd's numbers, and never chose others.
+
+**Fix.** A control link tries the other ports after a timeout too, every 5 s. A host now listens on etcd's ports itself for as long as it runs, and relays them to Unix sockets in the member's private folder.
+
+**Test.** `a_port_that_a_stranger_keeps_silent_does_not_hide_the_host`, `the_ports_of_etcd_are_held_while_no_member_runs`.
+
+**Cost.** A dial to a silent machine takes twice as long now and then. DIR's file system must allow socket files, unless the site runs etcd. A member is out of reach while its host is paused.
+Someone who takes all 16 of a host's ports before it starts still keeps it waiting, as it says; a port in the hosts file gets round that.
