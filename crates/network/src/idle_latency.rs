@@ -1,35 +1,78 @@
-//! How long a message would take in an idle network, which its slowdown is measured against.
+//! How long a message would take in an idle network, which its slowdown and its delay are measured against.
 
-use warpsim_model::{Bytes, Time};
+use warpsim_model::{Bandwidth, Bytes, Time};
 
 use crate::ids::EndpointId;
+use crate::link::LinkKind;
 use crate::{Network, shortest_path};
+
+/// One link of a packet's path.
+#[derive(Clone, Copy)]
+pub struct Stage {
+    pub link: LinkKind,
+    pub rate: Bandwidth,
+    /// How many full packets of the same message cross it first.
+    pub ahead: u64,
+}
 
 /// By one of the shortest paths, with no host costs, and with all links at their full rate.
 pub fn of(ends @ [from, to]: [EndpointId; 2], size: Bytes, network: &Network) -> Option<Time> {
-    let Network { links, transport, .. } = network;
     if let Some(switch) = network.servers.switch_between(from, to) {
         return Some(switch.latency + switch.bandwidth.time_for(size));
     }
-    let (is_sprayed, cuts_through) = match &network.ethernet {
-        Some(fabric) => (fabric.nic.is_sprayed(), fabric.switch.cuts_through_to.is_some()),
-        None => (!network.routing.keeps_flows_together(), true),
+    let (ahead, bytes) = last_packet(size, network);
+    let path = shortest_path::links(ends, &*network.topology, &network.placement)?;
+    let stages = path.into_iter().map(|link| Stage { link, rate: network.links.full_rate(link), ahead });
+    Some(along(stages, bytes, network))
+}
+
+/// The packet that completes a message in an idle network: how many are ahead of it in its plane, and its wire bytes.
+pub fn last_packet(size: Bytes, network: &Network) -> (u64, Bytes) {
+    let is_sprayed = match &network.ethernet {
+        Some(fabric) => fabric.nic.is_sprayed(),
+        None => !network.routing.keeps_flows_together(),
     };
     // The first plane has the most to carry, and the last packet if it has more packets than all others.
-    let planes = if is_sprayed { network.placement.planes.into() } else { 1 };
-    let (packets, full) = (transport.packets(size), u64::from(transport.largest_packet()));
+    let (planes, transport) =
+        (if is_sprayed { network.placement.planes.into() } else { 1 }, &network.transport);
+    let packets = transport.packets(size);
     let short_by = if (packets - 1) % planes == 0 { packets * u64::from(transport.mtu) - size.0 } else { 0 };
-    let bytes = Bytes(packets.div_ceil(planes) * full - short_by);
+    ((packets - 1) / planes, Bytes(u64::from(transport.largest_packet()) - short_by))
+}
 
-    let path = shortest_path::links(ends, &*network.topology, &network.placement)?;
-    let rates = || path.iter().map(|&kind| links.full_rate(kind));
-    let latencies = path.iter().fold(Time::ZERO, |sum, &kind| sum + links[kind].latency);
-    let cut_through =
-        latencies + network.router.delay * (path.len() as u64 - 1) + rates().min()?.time_for(bytes);
-    if cuts_through {
-        return Some(cut_through);
+/// From when a message begins to leave until a packet of it, of so many wire `bytes`, has all arrived.
+pub fn along(path: impl IntoIterator<Item = Stage>, bytes: Bytes, network: &Network) -> Time {
+    let full = Bytes(network.transport.largest_packet().into());
+    // When the message's first packet and this one start on the link, and how much later than the first the one before
+    // this one does. The slowest link so far decides that.
+    let (mut first, mut own, mut spread) = (Time::ZERO, Time::ZERO, Time::ZERO);
+    let mut previous: Option<Stage> = None;
+    for stage in path {
+        if let Some(previous) = previous {
+            first = first.saturating_add(hop(previous, stage, full, network));
+            own = own.saturating_add(hop(previous, stage, bytes, network));
+        }
+        if let Some(gaps) = stage.ahead.checked_sub(1) {
+            let each = stage.rate.time_for(full);
+            spread = spread.max(Time(each.0.saturating_mul(gaps)));
+            own = own.max(first.saturating_add(spread).saturating_add(each));
+        }
+        previous = Some(stage);
     }
-    // A switch that stores and forwards adds one packet's time on each link but the slowest.
-    let first = || rates().map(|rate| rate.time_for(bytes.min(Bytes(full))));
-    Some(first().fold(cut_through, Time::saturating_add) - first().max()?)
+    previous
+        .map_or(own, |last| own.saturating_add(last.rate.time_for(bytes) + network.links[last.link].latency))
+}
+
+/// The least time from a packet's start on one link to its start on the next.
+fn hop(input: Stage, output: Stage, bytes: Bytes, network: &Network) -> Time {
+    // A packet that cuts through may leave so long before its tail has come.
+    let head_start = match &network.ethernet {
+        None => output.rate.time_for(bytes),
+        Some(fabric) => {
+            fabric.switch.cuts_through_to.map_or(Time::ZERO, |link| link.bandwidth.time_for(bytes))
+        }
+    };
+    network.links[input.link].latency
+        + network.router.delay
+        + input.rate.time_for(bytes).saturating_sub(head_start)
 }

@@ -1,7 +1,8 @@
 //! Round trips in an empty network, and a warning of a `retransmit_after` that is shorter than one.
 
-use warpsim_model::{Inputs, Time};
+use warpsim_model::{Bytes, Inputs, Time};
 
+use crate::idle_latency::{Stage, along};
 use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::{Network, shortest_path};
@@ -38,12 +39,11 @@ pub struct RoundTrip {
 
 /// The round trip between two endpoints while nothing else is sent, if there is a path.
 pub fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<RoundTrip> {
-    let Network { topology, placement, links, router, transport, .. } = network;
+    let Network { topology, placement, links, transport, .. } = network;
     let path = shortest_path::links([from, to], &**topology, placement)?;
-    let path = Vec::from_iter(path.into_iter().map(|kind| links[kind]));
-    let one_way = path.iter().fold(router.delay * (path.len() as u64 - 1), |sum, link| sum + link.latency);
-    let slowest = path.iter().min_by_key(|link| link.bandwidth)?;
-    let on_the_wire =
-        slowest.time_for(transport.largest_packet()) + slowest.time_for(transport.wire_bytes(0));
-    Some(RoundTrip { time: one_way * 2 + on_the_wire, hops: path.len() as u16 - 1 })
+    let stages = || path.iter().map(|&link| Stage { link, rate: links[link].bandwidth, ahead: 0 });
+    let ack = network.ethernet.as_ref().map_or(transport.wire_bytes(0), |fabric| fabric.ack_bytes);
+    let there = along(stages(), Bytes(transport.largest_packet().into()), network);
+    let time = there.saturating_add(along(stages().rev(), Bytes(ack.into()), network));
+    Some(RoundTrip { time, hops: (path.len() - 1).try_into().unwrap_or(u16::MAX) })
 }

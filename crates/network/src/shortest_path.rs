@@ -1,25 +1,54 @@
 //! One of the shortest paths between two endpoints.
 
-use crate::ids::EndpointId;
+use std::collections::VecDeque;
+
+use crate::ids::{EndpointId, RouterId};
 use crate::link::LinkKind;
 use crate::placement::Placement;
-use crate::topology::{Topology, Trip};
+use crate::topology::{Topology, Trip, wires};
 
-/// No longer path is followed, since a graph works out a table at each router on the way.
-const MOST_HOPS: usize = 256;
+/// A graph works out a table at each router that it is asked about, so the rest of a longer path is searched for.
+const MOST_TABLES: usize = 256;
 
-/// Its links, those of the endpoints first, if there is a path.
+/// Its links, in the order in which a packet crosses them, if there is a path.
 pub fn links(
     [from, to]: [EndpointId; 2],
     topology: &dyn Topology,
     placement: &Placement,
 ) -> Option<Vec<LinkKind>> {
-    let mut path = Vec::from([from, to].map(|end| placement.attachment(end, 0, topology).2));
+    let [first, last] = [from, to].map(|end| placement.attachment(end, 0, topology).2);
+    let mut path = vec![first];
     let mut trip = Trip { at: placement.home(from).0, to: placement.home(to).0, salt: 0 };
-    while trip.at != trip.to && path.len() < MOST_HOPS {
+    while trip.at != trip.to {
+        if path.len() == MOST_TABLES && topology.table_bytes() > 0 {
+            path.extend(search(trip, topology)?);
+            break;
+        }
         let wire = topology.wire(trip.at, topology.next_hops(trip).iter().last()?)?;
         path.push(wire.link);
         trip.at = wire.router;
+    }
+    path.push(last);
+    Some(path)
+}
+
+/// The links between a trip's two routers, found breadth first from its end.
+fn search(Trip { mut at, to, .. }: Trip, topology: &dyn Topology) -> Option<Vec<LinkKind>> {
+    let mut onward = vec![None; topology.shape().routers as usize];
+    let mut frontier = VecDeque::<RouterId>::from([to]);
+    while onward[at.index()].is_none() {
+        for (_, back) in wires(topology, frontier.pop_front()?) {
+            if onward[back.router.index()].is_none() {
+                onward[back.router.index()] = Some(back.port);
+                frontier.push_back(back.router);
+            }
+        }
+    }
+    let mut path = Vec::new();
+    while at != to {
+        let wire = topology.wire(at, onward[at.index()]?)?;
+        path.push(wire.link);
+        at = wire.router;
     }
     Some(path)
 }

@@ -17,7 +17,7 @@ pub struct Fabric {
     pub switch: SwitchDesign,
     pub nic: NicDesign,
     header: u32,
-    ack_bytes: u32,
+    pub ack_bytes: u32,
     /// Whether the routing is a plain hash among the shortest paths, and what goes into every hash.
     pub is_ecmp: bool,
     pub salt: u64,
