@@ -118,12 +118,15 @@ impl Evidence {
         }
     }
 
-    /// Shares out the `delay` of a message that was over at `end`, and returns the root with the largest share. A loss
-    /// counts as a wait until then.
+    /// Shares out the `delay` of a message that was over at `end`, and returns the root with the largest share, if
+    /// there is any delay. A loss counts as a wait until then.
     ///
     /// Congestion control turns a queue in the network into a wait at the source, so all of the delay is shared out, and
     /// not only the last packet's. But no root is charged more than packets were seen to wait for it.
     pub fn share_out(mut self, delay: Time, end: Time, mut charge: impl FnMut(Root, Time)) -> Option<Root> {
+        if delay == Time::ZERO {
+            return None;
+        }
         for (root, time) in self.losses {
             add(&mut self.waits, root, end.saturating_sub(time).0.max(1));
         }

@@ -1,5 +1,6 @@
 //! The record of a data packet on its way, and of the message that it is part of.
 
+use foldhash::HashMap;
 use smallvec::SmallVec;
 use warpsim_model::Time;
 
@@ -8,6 +9,7 @@ use super::blame::Evidence;
 use super::crossing::LinkId;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId};
+use crate::link::LinkKind;
 use crate::report::Transmission;
 
 pub struct Flight {
@@ -33,6 +35,7 @@ pub enum Fate {
 #[derive(Clone, Copy)]
 pub struct Hop {
     pub link: LinkId,
+    pub kind: LinkKind,
     pub ready: Time,
     pub start: Time,
     pub root: Option<Root>,
@@ -45,6 +48,8 @@ pub struct OpenMessage {
     /// When its next packet could leave, if nothing else were in the way.
     pub ready: Time,
     pub evidence: Evidence,
+    /// How many of its packets have come over each link. They are counted only where links differ in bandwidth.
+    pub crossings: HashMap<LinkId, u64>,
 }
 
 /// A message that has arrived, with the hops of the packet that completed it.

@@ -8,7 +8,7 @@ use std::slice::from_ref;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use warpsim_model::kernel::Envelope;
-use warpsim_model::{Bytes, LpId, Time, touch};
+use warpsim_model::{LpId, Time, touch};
 
 use super::back_pressure::{Blocker, Links, Reason, Root};
 use super::blame::{Accounts, Charge, Evidence};
@@ -17,6 +17,7 @@ use super::flight::{Fate, Flight, Hop, Journey, OpenMessage};
 use crate::Network;
 use crate::ethernet::frame::Signal;
 use crate::event::{Announcement, Event};
+use crate::idle_latency::{self, Stage};
 use crate::ids::EndpointId;
 use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
@@ -92,7 +93,8 @@ impl<'a> Tracer<'a> {
             if let Event::Manifest(Announcement { source, manifest }) = sent.event {
                 let (packets, evidence) =
                     (self.network.transport.packets(manifest.size), Evidence::default());
-                let message = OpenMessage { manifest, packets, ready: manifest.created, evidence };
+                let (ready, crossings) = (manifest.created, HashMap::default());
+                let message = OpenMessage { manifest, packets, ready, evidence, crossings };
                 self.open_at(source).insert(manifest.first, message);
             }
         }
@@ -227,7 +229,7 @@ impl<'a> Tracer<'a> {
             Some(root) => self.tell(root.link.0, News::Blamed(root, Charge::Victim(link))),
             None => {}
         }
-        flight.hops.push(Hop { link, ready, start, root });
+        flight.hops.push(Hop { link, kind: crossing.kind, ready, start, root });
         flight.ready = arrival;
         self.tell(sent.to, News::Approaching(packet, flight));
     }
@@ -261,7 +263,9 @@ impl<'a> Tracer<'a> {
 
     /// Adds what a packet has met to its message's evidence.
     fn on_end(&mut self, flight: &Flight) {
-        let Some(OpenMessage { evidence, .. }) = self.open_at(flight.packet.source).get_mut(&flight.message)
+        let is_mixed = self.network.links.mixed;
+        let Some(OpenMessage { evidence, crossings, .. }) =
+            self.open_at(flight.packet.source).get_mut(&flight.message)
         else {
             return;
         };
@@ -269,6 +273,9 @@ impl<'a> Tracer<'a> {
             hop.root.inspect(|&root| evidence.note_wait(root, hop.start - hop.ready));
         }
         match flight.fate {
+            Fate::Uneventful if is_mixed => {
+                flight.hops.iter().for_each(|hop| *crossings.entry(hop.link).or_default() += 1);
+            }
             Fate::Uneventful => {}
             Fate::Lost(root, time) => evidence.note_loss(root, time),
             Fate::Completed(destination, now) => self.complete(flight, destination, now),
@@ -277,12 +284,8 @@ impl<'a> Tracer<'a> {
 
     fn complete(&mut self, last: &Flight, destination: EndpointId, now: Time) {
         let Some(message) = self.open_at(last.packet.source).remove(&last.message) else { return };
-        let (network, OpenMessage { manifest, packets, evidence, .. }) = (self.network, message);
-        // In an idle network, its last packet would have waited only for its other packets.
-        let before_last = Bytes((packets - 1) * u64::from(network.transport.largest_packet()));
-        let due = manifest.created + network.injection_bandwidth.time_for(before_last);
-        let waits = last.hops.iter().skip(1).map(|hop| hop.start - hop.ready);
-        let delay = waits.fold(last.packet.sent.saturating_sub(due), Time::saturating_add);
+        let delay = (now - message.manifest.created).saturating_sub(self.time_alone(&message, &last.hops));
+        let OpenMessage { manifest, evidence, .. } = message;
         let (lost, root) = (evidence.lost, self.charge(evidence, delay, now, true));
         let rank = (Reverse(now - manifest.created), (last.packet.source, last.message));
         if self.slowest.len() < self.wanted || self.slowest.last_key_value().is_some_and(|(&it, _)| rank < it)
@@ -291,6 +294,23 @@ impl<'a> Tracer<'a> {
                 .insert(rank, Journey { destination, manifest, hops: last.hops.to_vec(), lost, root });
             self.keep_only_the_slowest();
         }
+    }
+
+    /// What a message would take in an idle network, if its last packet made these `hops`. That packet would wait only for
+    /// the host, and for the others that took the same links. `links.slow` is left out, so that it can be blamed.
+    fn time_alone(&self, message: &OpenMessage, hops: &[Hop]) -> Time {
+        let (network, size) = (self.network, message.manifest.size);
+        let (ahead, bytes) = idle_latency::last_packet(size, network);
+        let stages = hops.iter().map(|hop| {
+            let crossed = network.links.mixed.then(|| message.crossings.get(&hop.link).copied().unwrap_or(0));
+            Stage {
+                link: hop.kind,
+                rate: network.links.full_rate(hop.kind),
+                ahead: crossed.unwrap_or(ahead).min(ahead),
+            }
+        });
+        let (work, handshake) = network.host.sending(size);
+        idle_latency::along(stages, bytes, network).saturating_add(work + handshake)
     }
 
     fn charge(&mut self, evidence: Evidence, delay: Time, end: Time, arrived: bool) -> Option<Root> {

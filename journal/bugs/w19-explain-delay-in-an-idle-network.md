@@ -1,0 +1,19 @@
+# W19: `explain` found congestion in an idle network
+
+**How it showed.** One message of 1 MiB, alone on a path with a link of a quarter of its sender's rate, was said to be
+delayed by congestion for three quarters of its latency. In a tapered network large messages could so outrank the real
+cause.
+
+**Cause.** The tracer reckoned a message's idle time at the rate of injection, whatever links it crossed. It also
+counted the host's own costs, and a short last packet's wait behind its own message, as delay.
+
+**Fix.** The delay is the latency less `idle_latency::along` on the last packet's path, and less the host's costs. Where
+bandwidths differ, the tracer counts how many of the message's packets took each link, so that a message that is sprayed
+over several slow links is not excused as if it had only one. `links.slow` is still blamed. A message with no delay has
+no cause.
+
+**Test.** `a_lone_message_has_no_delay_whatever_its_links` and `a_sprayed_message_is_not_excused_by_its_slow_links`, in
+the `explain` suite.
+
+**Cost.** Delays fall where bandwidths differ or hosts have costs. `messages` of a cause no longer counts those that
+were not delayed. A replay with mixed bandwidths keeps a small map for each open message.
