@@ -29,6 +29,7 @@ use crate::loss::drop_packet;
 use crate::packet::{Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
 use crate::report::DropSite;
+use crate::routing::Origin;
 use crate::state::AnyState;
 use crate::topology::Previous;
 use crate::{Context, Network};
@@ -187,10 +188,14 @@ impl Router {
         network: &Network,
         cx: &mut Context,
     ) -> Result<(), Impossible> {
-        let from_router = arrived.input.0 < self.first_endpoint_port;
+        let origin = match arrived.input.0 < self.first_endpoint_port {
+            true => Origin::Router,
+            false if cx.sender() == cx.me() => Origin::EndpointAgain,
+            false => Origin::Endpoint,
+        };
         let (view, state) = (&mut RouteView { ports: &self.ports.all, network, cx }, &mut self.routing);
         let Some(way) =
-            network.routing.route(&*network.topology, view, state, (self.id, goal), arrived, from_router)
+            network.routing.route(&*network.topology, view, state, (self.id, goal), arrived, origin)
         else {
             self.discard(arrived, network, cx);
             return Ok(());
@@ -236,7 +241,9 @@ impl Router {
             if self.has_mixed_links {
                 let lag = self.ports.lag(arrived.input, hop.output, hop.bytes, network, cx);
                 if lag > Time::ZERO {
-                    cx.schedule(lag, Event::Arrival(*arrived));
+                    // It keeps its waypoint. A second draw would favour those that lie behind slower links.
+                    let again = if packet.leg == Leg::Outbound { packet } else { arrived };
+                    cx.schedule(lag, Event::Arrival(*again));
                     return Ok(());
                 }
             }

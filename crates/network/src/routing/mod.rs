@@ -15,6 +15,6 @@ mod tie_break;
 pub use self::context::RouteContext;
 pub(crate) use self::context::Switch;
 pub(crate) use self::detour::Detours;
-pub(crate) use self::route::Routing;
+pub(crate) use self::route::{Origin, Routing};
 pub(crate) use self::rule::AnyRule;
 pub use self::rule::{Blueprint, Departure, Rule};

@@ -27,6 +27,15 @@ pub struct Routing {
     salt: u64,
 }
 
+/// Where a packet has come to a router from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Router,
+    Endpoint,
+    /// From an endpoint, and it has been routed here before: whether it goes by a waypoint is settled.
+    EndpointAgain,
+}
+
 /// How a packet goes on from a router.
 #[derive(Clone, Copy)]
 pub struct Way {
@@ -110,9 +119,9 @@ impl Routing {
         state: &mut AnyState,
         (at, goal): (RouterId, RouterId),
         packet: &Packet,
-        from_router: bool,
+        origin: Origin,
     ) -> Option<Way> {
-        self.follow(topology, switch, state, (at, goal), (packet, from_router), || self.salt(packet))
+        self.follow(topology, switch, state, (at, goal), (packet, origin), || self.salt(packet))
     }
 
     /// The same for a switch that has no virtual channels, and a salt of its own.
@@ -126,7 +135,8 @@ impl Routing {
         from_router: bool,
     ) -> Option<Way> {
         packet.class = if packet.leg == Leg::Inbound { self.classes_per_leg } else { 0 };
-        self.follow(topology, switch, state, (at, to), (&packet, from_router), || salt)
+        let origin = if from_router { Origin::Router } else { Origin::Endpoint };
+        self.follow(topology, switch, state, (at, to), (&packet, origin), || salt)
     }
 
     /// Whether the rule gives all of a flow's packets the same salt.
@@ -141,7 +151,7 @@ impl Routing {
         switch: &mut impl Switch,
         state: &mut AnyState,
         (at, goal): (RouterId, RouterId),
-        (packet, from_router): (&Packet, bool),
+        (packet, origin): (&Packet, Origin),
         salt: impl FnOnce() -> u64,
     ) -> Option<Way> {
         let (mut leg, mut waypoint) = (packet.leg, packet.waypoint());
@@ -156,12 +166,12 @@ impl Routing {
         }
 
         let cx = &mut RouteContext { topology, switch, at, flow: (packet.source, packet.destination) };
-        let (salt, mut previous) = (salt(), from_router.then_some(previous));
+        let (salt, mut previous) = (salt(), (origin == Origin::Router).then_some(previous));
         if leg == Leg::Detour {
             return self.detour(packet, Trip { at, to: goal, salt }, cx);
         }
         let mut departure = Departure::default();
-        if !from_router && self.traits.waypoints_from.is_some() {
+        if origin == Origin::Endpoint && self.traits.waypoints_from.is_some() {
             departure = self.rule.depart(state, goal, salt, cx);
             (leg, waypoint) = departure.waypoint.map_or((leg, waypoint), |chosen| (Leg::Outbound, chosen));
         }
