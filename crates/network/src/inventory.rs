@@ -36,8 +36,8 @@ impl Inventory {
         let max_radix = routers().map(|router| topology.radix(router)).max().unwrap_or(0);
         let outputs = routers().flat_map(|router| wires(&**topology, router));
         let global = outputs.filter(|(_, wire)| links[wire.link].tier == Tier::Global).count() as u64 / 2;
-        // The narrowest cut is through the highest tier that there is.
-        let top = links.kinds().iter().map(|link| link.tier).max();
+        let cuts = topology.bisections().into_iter().filter(|&(count, _)| count > 0);
+        let cuts = cuts.filter_map(|(count, tier)| count.checked_mul(links.bandwidth(tier).ok()?.0));
         Self {
             routers: shape.routers,
             max_radix,
@@ -50,9 +50,7 @@ impl Inventory {
                 Some(fabric) => fabric.switch.buffer_bytes(max_radix),
                 None => routers().map(|router| buffer_bytes(router, network)).max().unwrap_or(0),
             },
-            bisection_bandwidth_bps: topology
-                .bisection_links()
-                .and_then(|cut| cut.checked_mul(links.bandwidth(top?).ok()?.0)),
+            bisection_bandwidth_bps: cuts.min(),
         }
     }
 }

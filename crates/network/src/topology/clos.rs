@@ -244,12 +244,13 @@ impl Topology for Clos {
         Some(PortId((ports.start + share_of(ports.len() as u32, hash)) as u16))
     }
 
-    /// Half of the uplinks of the narrowest tier that has more than one group.
-    fn bisection_links(&self) -> Option<u64> {
-        let halves = self.levels.iter().filter_map(|level| {
+    /// Half of the uplinks of each tier that has more than one group.
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        let halves = self.levels.iter().enumerate().map(|(number, level)| {
+            let tier = if number + 2 == self.levels.len() { Tier::Global } else { Tier::Local };
             let groups = u64::from(level.width.split(level.routers.len() as u32).0);
-            (groups > 1).then(|| uplinks(level) / groups * (groups / 2))
+            (uplinks(level) / groups * (groups / 2), tier)
         });
-        halves.min()
+        halves.collect()
     }
 }

@@ -218,12 +218,11 @@ impl Topology for Dragonfly {
         self.group_size.get() - 1 + self.global_links.ports + self.endpoints_at(router)
     }
 
-    fn bisection_links(&self) -> Option<u64> {
-        let links = match self.groups {
-            1 => links_between_halves(self.group_size.get()),
-            _ => self.global_links.bisection(),
-        };
-        (links > 0).then_some(links)
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        match self.groups {
+            1 => vec![(links_between_halves(self.group_size.get()), Tier::Local)],
+            _ => vec![(self.global_links.bisection(), Tier::Global)],
+        }
     }
 
     fn unused_ports(&self) -> Option<Warning> {

@@ -194,9 +194,9 @@ impl Topology for DragonflyPlus {
     }
 
     /// Between halves of the groups, or at the uplinks of half the leaves.
-    fn bisection_links(&self) -> Option<u64> {
+    fn bisections(&self) -> Vec<(u64, Tier)> {
         let uplinks = u64::from(self.first_spine / 2) * u64::from(self.spines.get());
-        [self.global_links.bisection(), uplinks].into_iter().filter(|&links| links > 0).min()
+        vec![(self.global_links.bisection(), Tier::Global), (uplinks, Tier::Local)]
     }
 
     fn unused_ports(&self) -> Option<Warning> {

@@ -193,8 +193,9 @@ impl Topology for FatTree {
         })
     }
 
-    /// Half of the leaves' uplinks, since no tier above them is narrower.
-    fn bisection_links(&self) -> Option<u64> {
-        Some(u64::from(self.leaves / 2) * u64::from(self.half.get()))
+    /// Half of the leaves' uplinks, or half of the links to the top tier, which are as many.
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        let links = u64::from(self.leaves / 2) * u64::from(self.half.get());
+        vec![(links, Tier::Global), (if self.middles > 0 { links } else { 0 }, Tier::Local)]
     }
 }

@@ -9,6 +9,7 @@ use super::lattice::{Axis, Lattice, LatticeKeys, Offset};
 use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::ids::{PortId, RouterId};
+use crate::link::Tier;
 use crate::port_set::PortSet;
 
 pub const ABOUT_TORUS: &str = "A grid whose rows close into rings.";
@@ -146,7 +147,7 @@ impl Topology for Grid {
         self.lattice.offsets(Trip { at, to, salt: 0 }).map(links).sum()
     }
 
-    fn bisection_links(&self) -> Option<u64> {
-        self.lattice.bisection_links(self.shape.routers, |axis| 1 + u64::from(self.is_ring(axis)))
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        self.lattice.bisections(self.shape.routers, |axis| 1 + u64::from(self.is_ring(axis)))
     }
 }

@@ -7,6 +7,7 @@ use super::lattice::{Lattice, LatticeKeys, Offset};
 use super::shape::{Shape, links_between_halves};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::ids::{PortId, RouterId};
+use crate::link::Tier;
 use crate::port_set::PortSet;
 
 pub const ABOUT: &str = "A grid whose rows are fully connected.";
@@ -72,7 +73,7 @@ impl Topology for HyperX {
         self.lattice.offsets(Trip { at, to, salt: 0 }).count() as u32
     }
 
-    fn bisection_links(&self) -> Option<u64> {
-        self.lattice.bisection_links(self.shape.routers, |axis| links_between_halves(axis.length.get()))
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        self.lattice.bisections(self.shape.routers, |axis| links_between_halves(axis.length.get()))
     }
 }

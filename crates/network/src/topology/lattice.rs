@@ -123,9 +123,12 @@ impl Lattice {
         Ok((Self { axes, link: blueprint.link_if(routers > 1, Tier::Local)?, first_dimensions }, shape))
     }
 
-    /// The fewest links that a plane across the middle of one axis cuts, if it cuts `in_row(axis)` in each row.
-    pub fn bisection_links(&self, routers: u32, in_row: impl Fn(&Axis) -> u64) -> Option<u64> {
-        self.axes.iter().map(|axis| u64::from(routers / axis.length.get()) * in_row(axis)).min()
+    /// The links that a plane across the middle of each axis cuts, if it cuts `in_row(axis)` in each row.
+    pub fn bisections(&self, routers: u32, in_row: impl Fn(&Axis) -> u64) -> Vec<(u64, Tier)> {
+        self.axes
+            .iter()
+            .map(|axis| (u64::from(routers / axis.length.get()) * in_row(axis), Tier::Local))
+            .collect()
     }
 
     /// The axis that a port belongs to, and the router's coordinate on it.

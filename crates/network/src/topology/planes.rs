@@ -11,7 +11,7 @@ use super::shape::{Shape, Size};
 use super::wiring::{Previous, Topology, Trip, Wire};
 use crate::divisor::Divisor;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::LinkKind;
+use crate::link::{LinkKind, Tier};
 use crate::port_set::PortSet;
 
 /// The keys that every kind of topology has.
@@ -144,8 +144,8 @@ impl Topology for Planes {
         self.one.radix(self.twin(router))
     }
 
-    fn bisection_links(&self) -> Option<u64> {
-        self.one.bisection_links()?.checked_mul(self.count.into())
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        self.one.bisections().into_iter().map(|(links, tier)| (links * u64::from(self.count), tier)).collect()
     }
 
     fn unused_ports(&self) -> Option<Warning> {

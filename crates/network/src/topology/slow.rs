@@ -8,7 +8,7 @@ use super::shape::Shape;
 use super::wiring::{Previous, Topology, Trip, Wire, wires};
 use crate::ids::{EndpointId, PortId, RouterId};
 use crate::keys::Keys;
-use crate::link::{LinkKind, Links};
+use crate::link::{LinkKind, Links, Tier};
 use crate::port_set::PortSet;
 
 pub struct Slowed {
@@ -126,8 +126,8 @@ impl Topology for Slowed {
         self.whole.radix(router)
     }
 
-    fn bisection_links(&self) -> Option<u64> {
-        self.whole.bisection_links()
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        self.whole.bisections()
     }
 
     fn unused_ports(&self) -> Option<Warning> {

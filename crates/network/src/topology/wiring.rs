@@ -4,7 +4,7 @@ use warpsim_model::Warning;
 
 use super::shape::Shape;
 use crate::ids::{EndpointId, PortId, RouterId};
-use crate::link::LinkKind;
+use crate::link::{LinkKind, Tier};
 use crate::port_set::PortSet;
 
 /// A wiring of routers. It answers from formulas where it can, since every worker has a copy.
@@ -104,9 +104,10 @@ pub trait Topology: Send + Sync {
         wired.count() as u32 + self.endpoints_at(router)
     }
 
-    /// How many links join two halves of the network where fewest do, if a formula gives that.
-    fn bisection_links(&self) -> Option<u64> {
-        None
+    /// The cuts into two halves that may be the narrowest, if formulas give them: how many links each crosses, and their tier.
+    /// One of no links is passed over.
+    fn bisections(&self) -> Vec<(u64, Tier)> {
+        Vec::new()
     }
 
     /// A warning, if the sizes asked for leave a tenth or more of some kind of port unwired.
