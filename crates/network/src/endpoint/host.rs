@@ -23,8 +23,8 @@ pub struct HostState {
     pub messages_received: u64,
     /// Payload.
     pub bytes_received: u64,
-    /// Of the messages received.
-    total_latency: Time,
+    /// Of the messages received. Their sum is in picoseconds, and outgrows a [`Time`].
+    total_latency: u128,
     worst_latency: Time,
 }
 
@@ -43,7 +43,7 @@ impl HostState {
             chassis,
             messages_received: 0,
             bytes_received: 0,
-            total_latency: Time::ZERO,
+            total_latency: 0,
             worst_latency: Time::ZERO,
         }
     }
@@ -94,7 +94,7 @@ impl HostState {
     ) -> Result<(), Impossible> {
         let Manifest { entry, tag, created, .. } = manifest;
         self.messages_received += 1;
-        self.total_latency = self.total_latency.saturating_add(cx.now() - created);
+        self.total_latency += u128::from((cx.now() - created).0);
         self.worst_latency = self.worst_latency.max(cx.now() - created);
         cx.observe(Observation::Completed(Message::new(source, nic.id(), manifest, cx.now())));
         let pattern = &network.traffic[entry.index()];
@@ -134,7 +134,7 @@ impl HostState {
 
     /// The mean and the greatest latency of the messages received, in picoseconds, if there were any.
     pub fn latencies(&self) -> [Option<u64>; 2] {
-        let mean = self.total_latency.0.checked_div(self.messages_received);
+        let mean = self.total_latency.checked_div(self.messages_received.into()).map(|mean| mean as u64);
         [mean, mean.map(|_| self.worst_latency.0)]
     }
 

@@ -128,7 +128,7 @@ impl<'a> Findings<'a> {
             "inventory": network.inventory(),
             "endpoints": shape.endpoints,
             "routers": shape.routers,
-            "completion_time_ps": totals.last_delivery.0,
+            "completion_time_ps": messages.last_delivery.0,
             "messages": self.counts(messages),
             "packets": {
                 "sent": packets.sent,
@@ -164,7 +164,7 @@ impl<'a> Findings<'a> {
     fn lines(&self, network: &Network) -> Vec<String> {
         let Self { totals, window, packets, messages, accepted_load, mean_hops, cycle, patterns, .. } = self;
         let Sample { sent, delivered, dropped, retransmitted, .. } = packets;
-        let last = roughly(totals.last_delivery.0 as f64);
+        let last = roughly(messages.last_delivery.0 as f64);
         let mut lines = vec![
             format!(
                 "messages         {} of {} delivered, the last at {last}",

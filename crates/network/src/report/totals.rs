@@ -18,6 +18,7 @@ statistics! {
     pub struct Tally => Totals {
         /// By the start of each interval in which anything happened.
         pub(super) series: Series<SampleTally>,
+        /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
         pub(super) hops: Sum,
         /// The wire bytes delivered in the measuring window.
