@@ -144,7 +144,7 @@ impl FromScenario for Network {
     }
 
     fn inventory(&self) -> Option<Value> {
-        Some(json!(Inventory::new(self)))
+        Some(json!(Inventory::new(self, 0)))
     }
 
     fn warnings(&self) -> Vec<Warning> {

@@ -29,9 +29,11 @@ struct LinkCounts {
 }
 
 impl Inventory {
-    pub fn new(network: &Network) -> Self {
+    /// For a run whose detours have needed so many virtual channels.
+    pub fn new(network: &Network, channels_needed: u16) -> Self {
         let Network { topology, links, .. } = network;
         let shape = topology.shape();
+        let channels = network.routing.channels.built(channels_needed);
         let routers = || (0..shape.routers).map(RouterId);
         let max_radix = routers().map(|router| topology.radix(router)).max().unwrap_or(0);
         let outputs = routers().flat_map(|router| wires(&**topology, router));
@@ -48,7 +50,7 @@ impl Inventory {
             },
             buffer_bytes_per_router: match &network.ethernet {
                 Some(fabric) => fabric.switch.buffer_bytes(max_radix),
-                None => routers().map(|router| buffer_bytes(router, network)).max().unwrap_or(0),
+                None => routers().map(|router| buffer_bytes(router, channels, network)).max().unwrap_or(0),
             },
             bisection_bandwidth_bps: cuts.min(),
         }
@@ -56,12 +58,12 @@ impl Inventory {
 }
 
 /// All of a credit router's buffers. An unused port counts as having the largest.
-fn buffer_bytes(router: RouterId, network: &Network) -> u64 {
-    let (Network { topology, links, routing, .. }, buffers) = (network, &network.router.buffers);
+fn buffer_bytes(router: RouterId, channels: u16, network: &Network) -> u64 {
+    let (Network { topology, links, .. }, buffers) = (network, &network.router.buffers);
     let between_routers = wires(&**topology, router).map(|(_, wire)| links[wire.link].tier);
     let tiers = between_routers.chain((0..topology.endpoints_at(router)).map(|_| Tier::Endpoint));
     let own = tiers.filter_map(|tier| buffers.own(tier).ok()).chain(std::iter::repeat(buffers.largest()));
-    let channels = u64::from(routing.channels.count) * network.priorities.count() as u64;
+    let channels = u64::from(channels) * network.priorities.count() as u64;
     let input = |own: u32| channels * u64::from(own) + u64::from(buffers.shared);
     own.take(topology.radix(router) as usize).map(input).sum()
 }

@@ -109,6 +109,8 @@ pub enum Observation {
     Delivered(Delivery),
     /// It arrived again.
     Duplicate,
+    /// A hop of a detour is safe from deadlock only if routers have so many virtual channels.
+    ChannelsNeeded(u16),
     /// A data packet reached its receiver marked, or only its header did.
     Marked(Time),
     Trimmed(Time),

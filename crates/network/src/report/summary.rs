@@ -1,7 +1,7 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{Bytes, FromScenario, Histogram, Output, Summary, Time};
+use warpsim_model::{Bytes, Histogram, Output, Summary, Time};
 
 use super::series::Sample;
 use super::tables;
@@ -11,6 +11,7 @@ use super::warnings::{self, Ending};
 use super::window::Window;
 use crate::Network;
 use crate::ids::EntryId;
+use crate::inventory::Inventory;
 use crate::link::utilisation;
 use crate::rounding::roughly;
 use crate::traffic::Conclusion;
@@ -125,7 +126,7 @@ impl<'a> Findings<'a> {
         let mut json = json!({
             "outcome": self.outcome(),
             "warnings": warnings::all(totals, packets, window.length(totals.last_delivery), *ending, network),
-            "inventory": network.inventory(),
+            "inventory": Inventory::new(network, totals.channels_needed),
             "endpoints": shape.endpoints,
             "routers": shape.routers,
             "completion_time_ps": messages.last_delivery.0,

@@ -30,6 +30,8 @@ statistics! {
         /// Delivered by way of a waypoint, and round dead links.
         pub(super) indirect: Sum,
         pub(super) detoured: Sum,
+        /// The most virtual channels that any detour needed.
+        pub(super) channels_needed: Max<u16>,
         /// The messages that were given up because of `transport.max_trims`.
         pub(super) trimmed_out: Sum,
         /// Left in routers' buffers at the end.
@@ -118,6 +120,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Lost { .. } => {}
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
+        Observation::ChannelsNeeded(channels) => totals.channels_needed.record(channels),
         Observation::Marked(time) => totals.sample(time, network).marked += 1,
         Observation::Trimmed(time) => totals.sample(time, network).trimmed += 1,
         Observation::Paused(time) => totals.sample(time, network).pauses += 1,

@@ -45,6 +45,7 @@ pub fn all(
         Some("Many packets were lost, so the cause may be the faults or `links.loss`, and not the load.")
     };
     let mut warnings = network.warnings();
+    warnings.extend(network.routing.channels.warning(totals.channels_needed));
     warnings.extend(window_limited);
     warnings.extend(buffer_limited);
     warnings.extend(retransmissions::warning(packets, totals.duplicates, network));

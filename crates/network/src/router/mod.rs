@@ -28,7 +28,7 @@ use crate::ids::{Channel, PortId, RouterId};
 use crate::loss::drop_packet;
 use crate::packet::{Leg, Packet};
 use crate::port::{Buffered, Far, Hop, Port, PortCounters};
-use crate::report::DropSite;
+use crate::report::{DropSite, Observation};
 use crate::routing::Origin;
 use crate::state::AnyState;
 use crate::topology::Previous;
@@ -200,6 +200,9 @@ impl Router {
             self.discard(arrived, network, cx);
             return Ok(());
         };
+        if way.leg == Leg::Detour {
+            cx.observe(Observation::ChannelsNeeded(network.routing.channels.needed_for(way.class)));
+        }
         // Reading a copy that has just been changed stalls the processor, so only a packet that needs one gets it.
         let (mut packet, mut turned) = (arrived, None);
         if (way.leg, way.waypoint) != (arrived.leg, arrived.waypoint()) {

@@ -1,6 +1,6 @@
 //! From the classes that routing asks for to the virtual channels that the routers have.
 
-use warpsim_model::{Inputs, Invalid, mix};
+use warpsim_model::{Inputs, Invalid, Warning, mix};
 
 use crate::ids::Channel;
 use crate::keys::Keys;
@@ -16,7 +16,7 @@ pub struct Channels {
     /// How many classes the routing needs while no link is dead. Detours take those above.
     pub classes: u8,
     /// How many channels a router must be built with for each priority class: as many as the scenario gives, or
-    /// else as it needs.
+    /// else as it needs unless a detour is long.
     pub count: u8,
     /// How many channels share the flows of each of those classes.
     copies: u8,
@@ -57,6 +57,29 @@ impl Channels {
             ));
         }
         Ok(Self { classes, count, copies: (count.saturating_sub(spare) / classes).max(1), last: count - 1 })
+    }
+
+    /// How many channels routers need for a detour to have this class to itself.
+    pub fn needed_for(&self, class: u8) -> u16 {
+        u16::from(class) + u16::from(self.classes) * u16::from(self.copies - 1) + 1
+    }
+
+    /// How many a router must be built with, if a run's detours have [`needed`](Self::needed_for) so many. By default they get
+    /// all that they need.
+    pub fn built(&self, needed: u16) -> u16 {
+        needed.min(u16::from(self.last) + 1).max(self.count.into())
+    }
+
+    /// The warning for a run whose detours have needed so many.
+    pub fn warning(&self, needed: u16) -> Option<Warning> {
+        let built = self.built(needed);
+        (needed > built).then(|| Warning {
+            code: "too_few_channels",
+            text: format!(
+                "Detours needed {needed} virtual channels, and routers have {built}. Their highest classes shared the last one, \
+                 so the design may deadlock. Without `router.virtual_channels`, detours get as many as a router can have."
+            ),
+        })
     }
 
     /// The channel that a packet takes between two routers.

@@ -48,7 +48,8 @@ pub struct Graph {
 struct Vertex {
     wires: Vec<Wire>,
     endpoints: u32,
-    /// Whether each of the wires leads to a router with a higher number.
+    rank: u32,
+    /// Whether each of the wires leads to a router of a higher rank.
     ascends: Vec<bool>,
     /// In a large graph it is worked out when the router first routes, so that no host needs all the tables.
     table: OnceLock<PathTable>,
@@ -94,6 +95,7 @@ impl Graph {
         // No shortest path is longer than twice the depth, and at most every other router is a valley.
         graph.shape.classes =
             whole.iter().map(|found| found.depth + 1).max().unwrap_or(1).min(u8::MAX.into());
+        graph.rank_routers(&whole);
         graph.cluster(&whole, blueprint);
         let is_to_be_run = blueprint.inputs.was_validated();
         if is_to_be_run && u64::from(graph.shape.routers) * graph.shape.links <= MOST_SEARCHED_AHEAD {
@@ -129,9 +131,7 @@ impl Graph {
             let ports = cable.ends.map(|end| routers[end as usize].wires.len() as u32);
             for (near, far) in [(0, 1), (1, 0)] {
                 let wire = Wire::to(cable.ends[far], ports[far], kind(Tier::Local, cable.ratings[near])?);
-                let router = &mut routers[cable.ends[near] as usize];
-                router.wires.push(wire);
-                router.ascends.push(cable.ends[far] > cable.ends[near]);
+                routers[cable.ends[near] as usize].wires.push(wire);
             }
         }
         let mut attached: Vec<_> =
@@ -170,6 +170,23 @@ impl Graph {
             between_clusters: None,
         };
         Ok(Self { shape, routers, endpoints, endpoint_links, arrangement: Vec::new() })
+    }
+
+    /// Ranks the routers by their depth, and those of one depth by a search among themselves. A long path then has few
+    /// valleys. By the file's numbers it could have more than there can be channels.
+    fn rank_routers(&mut self, whole: &[Found]) {
+        let mut numbers = vec![0; self.routers.len()];
+        whole.iter().for_each(|found| numbers[found.router.index()] = found.depth);
+        let is_level = |wire: &Wire| {
+            let back = self.routers[wire.router.index()].wires[wire.port.index()];
+            numbers[wire.router.index()] == numbers[back.router.index()]
+        };
+        let order = self.components(whole.iter().map(|found| found.router.0), is_level);
+        (0..).zip(order).for_each(|(rank, found)| numbers[found.router.index()] = rank);
+        for (router, &rank) in self.routers.iter_mut().zip(&numbers) {
+            router.rank = rank;
+            router.ascends = router.wires.iter().map(|wire| numbers[wire.router.index()] > rank).collect();
+        }
     }
 
     /// Cuts at the longest latency that leaves no more than half of the routers in one cluster.
@@ -262,6 +279,10 @@ impl Topology for Graph {
 
     fn endpoints_at(&self, router: RouterId) -> u32 {
         self.routers[router.index()].endpoints
+    }
+
+    fn rank(&self, router: RouterId) -> u32 {
+        self.routers[router.index()].rank
     }
 
     fn table_bytes(&self) -> u64 {

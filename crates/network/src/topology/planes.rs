@@ -140,6 +140,10 @@ impl Topology for Planes {
         self.one.distance_bound(self.twin(from), self.twin(to))
     }
 
+    fn rank(&self, router: RouterId) -> u32 {
+        self.one.rank(self.twin(router))
+    }
+
     fn radix(&self, router: RouterId) -> u32 {
         self.one.radix(self.twin(router))
     }

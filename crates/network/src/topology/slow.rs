@@ -122,6 +122,10 @@ impl Topology for Slowed {
         self.whole.distance_bound(from, to)
     }
 
+    fn rank(&self, router: RouterId) -> u32 {
+        self.whole.rank(router)
+    }
+
     fn radix(&self, router: RouterId) -> u32 {
         self.whole.radix(router)
     }

@@ -98,6 +98,11 @@ pub trait Topology: Send + Sync {
         0
     }
 
+    /// A router's place in the order that [valleys](class_after_valleys) go by. No two of a plane have the same.
+    fn rank(&self, router: RouterId) -> u32 {
+        router.0
+    }
+
     /// How many ports a router is built with, counting those for its endpoints and any that are left unwired.
     fn radix(&self, router: RouterId) -> u32 {
         let wired = (0..self.ports(router)).filter(|&port| self.wire(router, PortId(port)).is_some());
@@ -170,9 +175,10 @@ pub fn wires(topology: &dyn Topology, router: RouterId) -> impl Iterator<Item = 
     (0..topology.ports(router)).map(PortId).filter_map(move |port| Some((port, topology.wire(router, port)?)))
 }
 
-/// The class after a hop on any path at all: it rises at each router that is numbered below both of
-/// its neighbours on the path. Within a class, numbers only rise and then fall, which no cycle does.
+/// The class after a hop on any path at all: it rises at each router that [ranks](Topology::rank) below both of
+/// its neighbours on the path. Within a class, ranks only rise and then fall, which no cycle does.
 pub fn class_after_valleys(topology: &dyn Topology, at: RouterId, previous: Previous, output: PortId) -> u8 {
-    let above = |port| topology.wire(at, port).is_some_and(|wire| wire.router > at);
+    let above =
+        |port| topology.wire(at, port).is_some_and(|wire| topology.rank(wire.router) > topology.rank(at));
     previous.class.saturating_add((above(previous.input) && above(output)).into())
 }
