@@ -90,11 +90,13 @@ impl<N: AnyNic> Endpoint<N> {
             return Ok(());
         };
         self.host.bytes_received += u64::from(packet.payload());
+        let port = self.nic.ports().nth({ packet.input }.index());
         cx.observe(Observation::Delivered(Delivery {
             time: cx.now(),
             latency: cx.now() - packet.transmission,
             payload: packet.payload(),
             hops: packet.hops,
+            link: port.expect("a packet comes to a port").0.link,
             leg: packet.leg,
             measured: network.recording.window.contains(progress.created),
         }));

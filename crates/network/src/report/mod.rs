@@ -1,5 +1,6 @@
 //! What a run measures, and how that becomes `result.json`, the tables and the terminal's summary.
 
+mod arrival;
 pub mod bottleneck;
 mod deadlock;
 pub mod ethernet;
@@ -27,6 +28,7 @@ use self::window::Window;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::keys::Keys;
+use crate::link::LinkKind;
 use crate::packet::Leg;
 use crate::scenario::{self, Measure, NamedWindow, Record};
 use crate::traffic::{Activity, AnyPattern};
@@ -185,6 +187,8 @@ pub struct Delivery {
     pub latency: Time,
     pub payload: u32,
     pub hops: u16,
+    /// The one that it came over.
+    pub link: LinkKind,
     pub leg: Leg,
     /// Whether its message was created in the measuring window.
     pub measured: bool,

@@ -4,15 +4,14 @@ use serde_json::{Value, json};
 use warpsim_model::{Bytes, Histogram, Output, Summary, Time};
 
 use super::series::Sample;
-use super::tables;
 use super::totals::{Messages, Totals};
 use super::utilisation::publish_as_shares;
 use super::warnings::{self, Ending};
 use super::window::Window;
+use super::{arrival, tables};
 use crate::Network;
 use crate::ids::EntryId;
 use crate::inventory::Inventory;
-use crate::link::utilisation;
 use crate::rounding::roughly;
 use crate::traffic::Conclusion;
 
@@ -62,9 +61,11 @@ impl<'a> Findings<'a> {
             _ => pattern.conclude(totals.patterns.get(&entry).unwrap_or(&Default::default())),
         });
         Self {
-            // A packet counts whole where its last bit arrives, so a short window can hold more than fits in it.
-            accepted_load: utilisation(totals.accepted, totals.capacity, window.length(totals.last_delivery))
-                .min(1.0),
+            accepted_load: arrival::load(
+                totals.accepted,
+                totals.capacity,
+                window.length(totals.last_delivery),
+            ),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
             patterns: patterns.collect(),
             cycle,

@@ -2,6 +2,7 @@
 
 use warpsim_model::{Cell, Column, Output, Table, TableId, Time};
 
+use super::arrival;
 use super::bottleneck::LinkName;
 use super::records::{NODES, node, record_message, record_of};
 use super::series::Sample;
@@ -10,7 +11,7 @@ use crate::Network;
 use crate::endpoint::{AnyNic, Endpoint};
 use crate::event::Event;
 use crate::ids::PortId;
-use crate::link::{Tier, utilisation};
+use crate::link::Tier;
 use crate::placement::Node;
 use crate::port::{Far, Port, PortCounters};
 use crate::router::Router;
@@ -188,23 +189,26 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     let (series, every) = (output.statistics.series.clone(), network.recording.sample_every);
     let fills_gaps = series.last_start().0 / every.0 <= MOST_SAMPLES;
-    let mut next = Time::ZERO;
+    // The rate is that of the packets that arrive throughout an interval.
+    let (mut next, mut rate) = (Time::ZERO, 0);
     for (start, sample) in series.iter() {
         while fills_gaps && next < start {
-            record_sample(next, Sample::default(), network, output);
+            record_sample(next, Sample::default(), rate, network, output);
             next += every;
         }
-        record_sample(start, sample, network, output);
+        let (throughout, begun) = (rate - sample.rate_ended, sample.rate_begun);
+        record_sample(start, sample, throughout, network, output);
+        rate = throughout + begun;
         next = start.saturating_add(every);
     }
 }
 
-fn record_sample(start: Time, sample: Sample, network: &Network, output: &mut Output<Totals>) {
+fn record_sample(start: Time, sample: Sample, rate: u128, network: &Network, output: &mut Output<Totals>) {
     let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max, .. } = sample;
-    let wire_bytes = payload + delivered * u64::from(network.transport.header);
     let passed = output.stopped_at().filter(|&stop| stop > start).map_or(Time::MAX, |stop| stop - start);
+    let length = network.recording.sample_every.min(passed);
     let load =
-        utilisation(wire_bytes, output.statistics.capacity, network.recording.sample_every.min(passed));
+        arrival::load(sample.arrived + rate * u128::from(length.0), output.statistics.capacity, length);
     let row = [
         start.0.into(),
         sent.into(),

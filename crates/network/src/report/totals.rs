@@ -2,6 +2,7 @@
 
 use warpsim_model::{Distribution, Keyed, Max, Output, Series, Sum, Time, statistics};
 
+use super::arrival::Arrival;
 use super::bottleneck::BottleneckTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
@@ -21,8 +22,8 @@ statistics! {
         /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
         pub(super) hops: Sum,
-        /// The wire bytes delivered in the measuring window.
-        pub(super) accepted: Sum,
+        /// The amount of data that has [arrived](Arrival) in the measuring window.
+        pub(super) accepted: Sum<u128>,
         /// What has come through scale-up switches.
         pub(super) scale_up_messages: Sum,
         pub(super) scale_up_bytes: Sum,
@@ -90,7 +91,7 @@ impl Tally {
 
     #[inline(always)]
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
-        let Delivery { time, latency, payload, hops, leg, measured } = delivery;
+        let Delivery { time, latency, payload, hops, leg, measured, .. } = delivery;
         let sample = self.sample(time, network);
         sample.delivered += 1;
         sample.payload += u64::from(payload);
@@ -100,12 +101,29 @@ impl Tally {
         self.hops += u64::from(hops);
         self.indirect += u64::from(matches!(leg, Leg::Outbound | Leg::Inbound));
         self.detoured += u64::from(leg == Leg::Detour);
-        if network.recording.window.contains(time) {
-            self.accepted += u64::from(network.transport.wire_bytes(payload));
-        }
+        self.accept(Arrival::of(delivery, network), network);
         if measured {
             self.packet_latency.record(latency.0);
         }
+    }
+
+    /// Shares a packet's bits out. The intervals between its first and its last, which can be many, get only its rate.
+    #[inline(always)]
+    fn accept(&mut self, arrival: Arrival, network: &Network) {
+        let (window, every) = (network.recording.window, network.recording.sample_every);
+        self.accepted += arrival.within(window.from()..window.end());
+        let last = Time(arrival.last_bit.0 - arrival.last_bit.0 % every.0);
+        if arrival.first_bit >= last {
+            self.sample(last, network).arrived += arrival.amount;
+            return;
+        }
+        let second = every * (arrival.first_bit.0 / every.0 + 1);
+        let sample = self.sample(arrival.first_bit, network);
+        sample.arrived += arrival.within(Time::ZERO..second);
+        sample.rate_begun += arrival.rate;
+        let sample = self.sample(last, network);
+        sample.arrived += arrival.within(last..Time::MAX);
+        sample.rate_ended += arrival.rate;
     }
 }
 

@@ -12,7 +12,6 @@ use warpsim_model::{Bytes, Keyed, Max, Sum, Time, Warning, statistics};
 
 use super::stall::{SenderStalls, WindowStall};
 use crate::ids::EndpointId;
-use crate::link::BIT_PICOSECONDS_PER_BYTE;
 use crate::rounding::roughly;
 use crate::{Network, round_trip};
 
@@ -87,9 +86,15 @@ impl StallTally {
 }
 
 impl Stalls {
-    /// For a measuring `window` of this length, in which so many wire bytes were `accepted` by endpoints whose links
+    /// For a measuring `window` of this length, in which this [amount](super::arrival::Arrival) was `accepted` by endpoints whose links
     /// carry `capacity` bits a second.
-    pub fn warning(&self, accepted: u64, capacity: u128, window: Time, network: &Network) -> Option<Warning> {
+    pub fn warning(
+        &self,
+        accepted: u128,
+        capacity: u128,
+        window: Time,
+        network: &Network,
+    ) -> Option<Warning> {
         let (mut lost, mut longest, mut needed) = (0.0, Time::ZERO, 0);
         for (class, &ClassTotals { picoseconds, flow }) in &self.classes {
             if class.is_uncongested(flow, network) {
@@ -101,7 +106,7 @@ impl Stalls {
         }
         let stalled: u128 = self.classes.values().map(|class| class.picoseconds).sum();
         let mean_bandwidth = capacity as f64 / f64::from(network.topology.shape().endpoints);
-        let sending = accepted as f64 * BIT_PICOSECONDS_PER_BYTE as f64 / mean_bandwidth;
+        let sending = accepted as f64 / mean_bandwidth;
         let share = lost / (stalled as f64 + sending).max(1.0);
         let (waited, sender) = self.worst_sender;
         let share_of_one = ((waited.0 as f64).min(lost) / window.0.max(1) as f64).min(1.0);

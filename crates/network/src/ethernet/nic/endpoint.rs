@@ -122,6 +122,7 @@ impl Endpoint {
                     latency: now - frame.sent(),
                     payload: frame.payload(),
                     hops: frame.hops.into(),
+                    link: self.sender.ports[frame.input.index()].link,
                     leg: frame.leg(),
                     measured: network.recording.window.contains(manifest.created),
                 }));
