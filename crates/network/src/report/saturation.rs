@@ -5,7 +5,8 @@
 //! idle, and the slowest messages get slower from quarter to quarter.
 //!
 //! Queues grow even under a load that a link can just carry, as a random walk does: with the square root of the time
-//! since they were empty. Only growth well beyond that counts. Less is left to [`not_steady`](super::steadiness).
+//! since they were empty. Only growth well beyond that counts. Less is left to [`not_steady`](super::steadiness). So is
+//! growth while a stream's first messages are still on the wires.
 
 use super::bottleneck::LinkName;
 use super::quarters::{FEWEST_MESSAGES, Quarter};
@@ -22,6 +23,9 @@ pub const LEAST_GROWTH: f64 = 0.01;
 const WALKS_OF_A_SOURCE: f64 = 2.0;
 /// The unluckiest of a network's queues may gain so many standard deviations of a random walk.
 const DEVIATIONS_OF_A_LINK: f64 = 3.0;
+
+/// Messages have queued if they take so many times as long as their own transmission and the slowest packet.
+const QUEUED: f64 = 2.0;
 
 /// A stream whose queues grew throughout the measuring window.
 pub struct Saturation {
@@ -57,9 +61,10 @@ impl Saturation {
                 && pattern.volume().start < edges[1]
                 && its.last_delivery > edges[3]
         });
-        let sign = shortfall(&messages.quarters, ages, load).or_else(|| {
-            slower_tail(&messages.quarters, ages, load).filter(|_| full_link.is_some() && !has_job)
-        })?;
+        let fills_a_link = full_link.is_some() && !has_job;
+        let sign = shortfall(&messages.quarters, ages, load)
+            .filter(|_| fills_a_link || !is_filling_wires(entry, messages, totals, network))
+            .or_else(|| slower_tail(&messages.quarters, ages, load).filter(|_| fills_a_link))?;
         Some(Self { entry, sign, full_link })
     }
 
@@ -102,6 +107,20 @@ impl Growth {
         // Less than a message for each source is the network filling up.
         (quarters.chunks(2).all(grows) && this.backlog >= 1.0).then_some(this)
     }
+}
+
+/// Whether a stream's [`Growth`] is only that of the messages on the wires, as in an idle network: it began so shortly before
+/// the window that its first messages can be on their way, and latency does not show any queues.
+pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, network: &Network) -> bool {
+    let Some(load) = network.traffic[entry.index()].offered_load() else { return false };
+    let Some(Growth { carried, .. }) = Growth::of(&messages.quarters, load) else { return false };
+    let (edges, [first, .., last]) = (network.recording.quarters[entry.index()].edges, &messages.quarters);
+    let is_young = (edges[0] - load.period.start).0 < messages.latency.max();
+    // A queue adds at least the share that is not carried, of the time that passes. Half of that is asked for.
+    let rises = last.exceeds(first, (1.0 - carried) * (edges[3] - edges[0]).0 as f64 / 2.0, u32::MAX);
+    // Messages that share a link can all finish late, whenever they were created.
+    let is_slow = messages.latency.mean() > QUEUED * (totals.packet_latency.max() as f64 + load.wire_time);
+    is_young && !rises && !is_slow
 }
 
 /// Whether queues grew over these quarters, taken together.

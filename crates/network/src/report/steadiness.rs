@@ -4,7 +4,7 @@
 
 use warpsim_model::{Time, Warning};
 
-use super::saturation::{Growth, LEAST_GROWTH, Saturation};
+use super::saturation::{Growth, LEAST_GROWTH, Saturation, is_filling_wires};
 use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
@@ -68,8 +68,11 @@ impl Stream<'_> {
         }
         // A saturated network never settles, so all that can be asked is that the first messages have crossed it.
         let is_saturated = Saturation::of(entry, messages, totals, network).is_some();
-        let crossing =
-            Time(if is_saturated { totals.packet_latency.min() } else { messages.latency.quantile(0.5) });
+        let crossing = match is_saturated {
+            true => Time(totals.packet_latency.min().max(network.round_trip().0 / 2)),
+            false if is_filling_wires(entry, messages, totals, network) => Time(messages.latency.max()),
+            false => Time(messages.latency.quantile(0.5)),
+        };
         let (window, warm) = (network.recording.window, period.start + crossing);
         let length = window.length(totals.last_delivery);
         let has_warm_up = warm.saturating_sub(window.from()).0 as f64 > NEGLIGIBLE * length.0 as f64;

@@ -1,0 +1,17 @@
+# N2: an idle network was called `saturated`
+
+**How it showed.** A stream of 40 small messages at a load of 0.1, over long links, got `saturated`, which says that the
+accepted load is sound. That load was a fraction of the true one, and `not_steady` was left out.
+
+**Cause.** More messages are created than delivered while the wires fill, and that was taken for growing queues. A
+saturated stream's warm-up was then taken to end with its quickest packet.
+
+**Fix.** In a stream that is younger than its slowest message, growth counts only if something shows queues: latency
+rises with it, messages take far longer than packets, or a link is never idle. Otherwise the window includes the
+warm-up. A saturated stream's warm-up lasts until the longest idle path has been crossed. Asking only that latency rise
+was rejected, since flows that share a link can all finish late together.
+
+**Test.** `warnings::a_light_load_is_never_saturation_however_short_its_stream` and
+`a_short_overload_over_long_links_is_still_saturation`, in the network suite.
+
+**Cost.** Only warnings change. A saturated run whose window begins within the first crossing now gets `not_steady` too.
