@@ -23,6 +23,8 @@ pub struct Faults {
     events: BTreeSet<(LpId, Time, Fault)>,
     /// When each of the scenario's `[[faults]]` is due.
     pub due: Vec<Time>,
+    /// The numbers of those that plant a design bug.
+    pub bugs: Vec<usize>,
 }
 
 impl Faults {
@@ -37,6 +39,9 @@ impl Faults {
             let path = format!("faults.{number}");
             planner.add(fault, Keys(&path), Random::new(given.seed, STREAMS + number))?;
             planner.faults.due.push(fault.at);
+            if !matches!(fault.kind, FaultKind::LinkDown | FaultKind::RouterDown) {
+                planner.faults.bugs.push(number as usize);
+            }
             let lacks = match fault.kind {
                 FaultKind::DuplicateAck if given.transport.kind != TransportKind::Reliable => {
                     "the transport \"reliable\", the only one in which a second acknowledgement is impossible"

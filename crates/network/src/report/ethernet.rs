@@ -36,6 +36,7 @@ fn measure(
     let window = network.recording.window.so_far(output.stopped_at());
     let bytes = port.measured_bytes(window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
+    output.statistics.last_sending.record(port.free_at);
     output.statistics.bottleneck.add_busy(name, &network.links[port.link], [bytes, port.bytes_sent], window);
     bytes
 }

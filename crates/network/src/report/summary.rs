@@ -21,7 +21,7 @@ pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Su
     tables::record_latency(network, output);
     tables::record_outages(end, network, output);
     let stopped_at = output.stopped_at();
-    let findings = Findings::new(&mut output.statistics, end, stopped_at, network);
+    let findings = Findings::new(&mut output.statistics, stopped_at, network);
     let json = [("network".to_owned(), findings.json(network))].into_iter().collect();
     Summary { json, text: findings.lines(network).join("\n") }
 }
@@ -42,7 +42,7 @@ struct Findings<'a> {
 }
 
 impl<'a> Findings<'a> {
-    fn new(totals: &'a mut Totals, end: Time, stopped_at: Option<Time>, network: &Network) -> Self {
+    fn new(totals: &'a mut Totals, stopped_at: Option<Time>, network: &Network) -> Self {
         for entry in (0..).map(EntryId).take(network.traffic.len()) {
             totals.entries.entry(entry).or_default();
         }
@@ -53,8 +53,8 @@ impl<'a> Findings<'a> {
         let cycle = Vec::from_iter(totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)));
         let ending = match stopped_at {
             Some(_) => Ending::Partial,
-            None if cycle.is_empty() => Ending::Drained(end),
-            None => Ending::Deadlocked(end),
+            None if cycle.is_empty() => Ending::Drained,
+            None => Ending::Deadlocked,
         };
         let patterns = (0..).map(EntryId).zip(&network.traffic).map(|(entry, pattern)| match ending {
             Ending::Partial => None,

@@ -21,6 +21,8 @@ statistics! {
         pub(super) series: Series<SampleTally>,
         /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
+        /// When the last bit of any kind left any port.
+        pub(super) last_sending: Max<Time>,
         pub(super) hops: Sum,
         /// The amount of data that has [arrived](Arrival) in the measuring window.
         pub(super) accepted: Sum<u128>,

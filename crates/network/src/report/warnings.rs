@@ -16,10 +16,10 @@ const HEAVY_LOSS: f64 = 0.01;
 pub enum Ending {
     /// It was stopped, and could go on.
     Partial,
-    /// Packets wait for each other, and its last real event was at this time.
-    Deadlocked(Time),
-    /// Nothing is left in the network, and its last real event was at this time.
-    Drained(Time),
+    /// Packets wait for each other.
+    Deadlocked,
+    /// Nothing is left in the network.
+    Drained,
 }
 
 /// Those that are known without running, and those that the run has shown in a measuring `window` of this length.
@@ -31,8 +31,7 @@ pub fn all(
     network: &Network,
 ) -> Vec<Warning> {
     let window_limited = totals.window_stalls.warning(totals.accepted, totals.capacity, window, network);
-    let buffer_limited =
-        totals.bottleneck.warning(network).filter(|_| !matches!(ending, Ending::Deadlocked(_)));
+    let buffer_limited = totals.bottleneck.warning(network).filter(|_| !matches!(ending, Ending::Deadlocked));
     let cause = if buffer_limited.is_some() {
         Some("The buffers are too small for this load: raise `router.buffer`.")
     } else if window_limited.is_some() {
@@ -52,18 +51,18 @@ pub fn all(
     warnings.extend(retransmissions::collapse(totals.trimmed_out, network));
     match ending {
         // The slowest messages have yet to arrive, so there is no telling a trend.
-        Ending::Partial => {}
+        Ending::Partial => return warnings,
         // No choice of window or load mends a deadlock, and the outcome has said all that matters.
-        Ending::Deadlocked(end) => warnings.extend(late_faults::warning(end, network)),
-        Ending::Drained(end) => {
+        Ending::Deadlocked => {}
+        Ending::Drained => {
             warnings.extend(steadiness::warning(totals, network));
             let saturation = Saturation::find(totals, network);
             warnings.extend(saturation.map(|found| Warning { code: "saturated", text: found.text(cause) }));
-            // Idle timers outlast the traffic. But after a loss, more may have been sent than ever arrived.
-            let is_intact = packets.dropped == 0 && packets.retransmitted == 0;
-            warnings
-                .extend(late_faults::warning(if is_intact { totals.last_delivery } else { end }, network));
         }
     }
+    // Acknowledgements and retries follow the last delivery, and idle timers outlast those.
+    let end = totals.last_sending.max(totals.last_delivery);
+    warnings.extend(late_faults::missed_bugs(end, network));
+    warnings.extend(late_faults::warning(end, network));
     warnings
 }
