@@ -335,7 +335,7 @@ pub enum FaultKind {
     /// exit status 3.
     DuplicateAck,
     /// A design bug: a router's next credit is returned twice. The run halts, at the latest when the buffer
-    /// has drained.
+    /// has drained or the run has ended.
     DuplicateCredit,
     /// A design bug: a router's next greeting repeats an old number. The run halts.
     StaleHello,

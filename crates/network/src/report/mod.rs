@@ -2,6 +2,7 @@
 
 mod arrival;
 pub mod bottleneck;
+mod credits;
 mod deadlock;
 pub mod ethernet;
 mod late_faults;

@@ -16,6 +16,7 @@ use crate::rounding::roughly;
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
+    output.statistics.audit.check(network);
     publish_as_shares(&tables::tables(network), network, output);
     tables::record_series(network, output);
     tables::record_latency(network, output);

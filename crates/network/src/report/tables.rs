@@ -120,12 +120,21 @@ fn measure(
     bytes
 }
 
+/// While a run goes on, credits are on their way, so they can't be audited.
+fn count_credits(port: &Port, output: &mut Output<Tally>) {
+    let owed = port.credits.final_total(output);
+    output.statistics.credits_owed += u64::from(owed);
+    if output.stopped_at().is_none() {
+        output.statistics.audit.add_sender(port, owed);
+    }
+}
+
 pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
     for (number, (port, counters)) in
         (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {
         let [_, to] = node(port.peer.lp(), network);
-        output.statistics.credits_owed += u64::from(port.credits.final_total(output));
+        count_credits(port, output);
         let measured =
             measure((Node::Router(router.id), PortId(number as u16)), (port, counters), network, output);
         let row = [
@@ -146,6 +155,7 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
     }
     output.statistics.stuck += router.buffered().iter().filter(|stuck| !stuck.packet.is_ack()).count() as u64;
     output.statistics.waits.add(router, network);
+    output.statistics.audit.add_router(router, network);
 }
 
 /// An endpoint with several planes has one row, with their sums and their mean utilisation.
@@ -154,7 +164,7 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
     let [mean_latency, worst_latency] = endpoint.host.latencies();
     let (mut wire_bytes, mut measured, mut stalls) = (0, 0, 0);
     for (number, (port, counters)) in (0..).map(PortId).zip(endpoint.nic.ports()) {
-        output.statistics.credits_owed += u64::from(port.credits.final_total(output));
+        count_credits(port, output);
         wire_bytes += port.bytes_sent;
         measured += measure((Node::Endpoint(id), number), (port, counters), network, output);
         stalls += u64::from(counters.stalls);

@@ -4,6 +4,7 @@ use warpsim_model::{Distribution, Keyed, Max, Output, Series, Sum, Time, statist
 
 use super::arrival::Arrival;
 use super::bottleneck::BottleneckTally;
+use super::credits::AuditTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
 use super::series::SampleTally;
@@ -41,6 +42,7 @@ statistics! {
         pub(super) stuck: Sum,
         /// The bytes that senders have not been credited at the end.
         pub(super) credits_owed: Sum,
+        pub(super) audit: AuditTally,
         pub(super) waits: WaitTally,
         /// Those that still wait at the end for a message, without which their job can't go on.
         pub(super) waiting_endpoints: Sum,
