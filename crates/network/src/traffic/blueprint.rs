@@ -128,6 +128,16 @@ impl<'a> Blueprint<'a> {
         self.fabric.placement.bandwidth_of(endpoint, self.fabric.topology, self.fabric.links)
     }
 
+    /// The mean and the greatest of those bandwidths, among some endpoints.
+    pub(super) fn bandwidths(&self, endpoints: impl Iterator<Item = EndpointId>) -> Option<[Bandwidth; 2]> {
+        let (mut count, mut sum, mut most) = (0, 0, Bandwidth(0));
+        let compared = if self.fabric.links.mixed { usize::MAX } else { 1 };
+        for bandwidth in endpoints.take(compared).map(|endpoint| self.bandwidth_of(endpoint)) {
+            (count, sum, most) = (count + 1, sum + u128::from(bandwidth.0), most.max(bandwidth));
+        }
+        Some([Bandwidth(sum.checked_div(count)? as u64), most])
+    }
+
     /// No message may be larger.
     pub fn largest_message(&self) -> Bytes {
         self.mtu() * (1 << 31)

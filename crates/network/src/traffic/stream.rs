@@ -172,18 +172,20 @@ impl<D: Destinations> Stream<D> {
         let volume =
             Volume { messages: all, packets: all * cost.packets, at_once: 0.0, wire_time, start, end };
         let bit_picoseconds = load.map(|_| gap * entry.given_bandwidth().0 as f64);
-        let bandwidth = entry.bandwidth_of(members.at(0));
-        let offered_load =
-            bit_picoseconds.map(|bit_picoseconds| bit_picoseconds / bandwidth.0 as f64).map(|gap| {
-                OfferedLoad {
-                    period: start..start + length.at_full_load(gap),
-                    sources: members.count,
-                    gap,
-                    burstiness: sizes.burstiness(),
-                    wire_time: cost.wire_time,
-                    length_key: length.key(),
-                }
-            });
+        let senders = (0..members.count).filter(|&rank| destinations.sends(rank, &members));
+        let bandwidths = entry.bandwidths(senders.map(|rank| members.at(rank)));
+        // The senders with the fastest links are the first to run out of messages.
+        let offered_load = bit_picoseconds.zip(bandwidths).map(|(bit_picoseconds, bandwidths)| {
+            let [gap, shortest_gap] = bandwidths.map(|bandwidth| bit_picoseconds / bandwidth.0 as f64);
+            OfferedLoad {
+                period: start..start + length.at_full_load(shortest_gap),
+                sources: members.count,
+                gap,
+                burstiness: sizes.burstiness(),
+                wire_time: cost.wire_time,
+                length_key: length.key(),
+            }
+        });
         Ok(Self { members, period, messages, sizes, bit_picoseconds, destinations, offered_load, volume })
     }
 
