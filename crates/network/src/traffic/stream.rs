@@ -199,7 +199,8 @@ impl<D: Destinations> Stream<D> {
     /// The timer's tag is the endpoint's rank.
     #[inline]
     fn await_next(&self, source: &mut Source, delay: Time, rank: u32, host: &mut dyn Host) {
-        if host.now().saturating_add(delay) < self.period.end {
+        // A count of messages is never cut short. If they outlast virtual time, the engine says so.
+        if self.period.end == Time::MAX || host.now().saturating_add(delay) < self.period.end {
             host.set_timer(delay, rank);
         } else {
             source.messages_left = 0;
