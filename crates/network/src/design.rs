@@ -35,7 +35,7 @@ impl FromScenario for Network {
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let classes = priority_classes(&given)?;
         let priorities = Priorities::new(if is_ethernet { &[] } else { &classes });
-        let router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
+        let mut router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
         let buffers = Tier::ALL.map(|tier| router.buffers.assured(tier));
         let mut links = Links::new(
             given.links.clone(),
@@ -44,23 +44,30 @@ impl FromScenario for Network {
             transport.largest_packet(),
         )?;
         let kinds = Kinds::installed();
-        let (routing, keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
+        let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
-        let rule = (routing.build)(
-            &keys,
-            &routing::Blueprint { largest_packet, buffer: Bytes(router.buffers.smallest().into()) },
-        )?;
+        let rule = |router: &RouterDesign| {
+            let buffer = Bytes(router.buffers.smallest().into());
+            (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
+        };
+        let paths = rule(&router)?.traits().paths;
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
         let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
         }
         let injection_bandwidth = links.bandwidth(Tier::Endpoint)?.min(links.endpoint_limit) * planes.into();
-        let blueprint = &mut topology::Blueprint { paths: rule.traits().paths, links: &mut links, inputs };
+        let blueprint = &mut topology::Blueprint { paths, links: &mut links, inputs };
         let topology = Planes::of((kind.build)(&keys, blueprint)?, planes)?;
         let topology = topology::slow::apply(topology, &mut links)?;
         let servers = Servers::new(given.servers, kind.name, &*topology)?;
-        links.report_unused_latencies(inputs);
+        links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
+        if !is_ethernet && given.router.dynamic_threshold.is_some() && router.buffers.shared == 0 {
+            inputs.ignore("router.dynamic_threshold", "no buffer is shared");
+        }
+        // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
+        router.buffers.fit_to(&links);
+        let rule = rule(&router)?;
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
         let overhead = hello.map_or(overhead, |hello| hello.lead);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Bandwidth, Inputs, Invalid, Portable, Time};
+use warpsim_model::{Bandwidth, Bytes, Inputs, Invalid, Portable, Time};
 
+use crate::by_tier::ByTier;
 use crate::keys::Keys;
 use crate::scenario;
 
@@ -115,6 +116,8 @@ pub struct Links {
     buffers: [Result<u32, Invalid>; 3],
     /// For each tier, whether any link has the latency that the scenario gives it.
     uses_latency: [bool; 3],
+    /// The same for its bandwidth.
+    uses_bandwidth: [bool; 3],
     /// What a router adds to the round trip of a credit.
     router_delay: Time,
     largest_packet: u32,
@@ -142,6 +145,7 @@ impl Links {
             given,
             buffers,
             uses_latency: [false; 3],
+            uses_bandwidth: [false; 3],
             router_delay,
             largest_packet,
             endpoint_limit: *BANDWIDTHS.end(),
@@ -161,20 +165,40 @@ impl Links {
         Keys("links").required(key, *bandwidth)
     }
 
+    /// The same, for a link that is to have it.
+    pub fn use_bandwidth(&mut self, tier: Tier) -> Result<Bandwidth, Invalid> {
+        self.uses_bandwidth[tier as usize] = true;
+        self.bandwidth(tier)
+    }
+
+    /// Whether the topology has any links of a tier.
+    pub fn has(&self, tier: Tier) -> bool {
+        self.kinds.iter().any(|link| link.tier == tier)
+    }
+
     fn given_latencies(&self) -> [Option<Time>; 3] {
         let scenario::Latency { endpoint, local, global } = self.given.latency;
         [endpoint, local, global]
     }
 
-    /// Once the topology is built: reports the scenario's latencies that no link has.
-    pub fn report_unused_latencies(&self, inputs: &mut dyn Inputs) {
-        for (tier, name) in Tier::NAMES.iter().enumerate() {
-            if self.given_latencies()[tier].is_some() && !self.uses_latency[tier] {
-                let reason = match self.kinds.iter().any(|link| link.tier as usize == tier) {
-                    true => format!("the topology's file gives each {name} link a latency of its own"),
-                    false => format!("this topology has no {name} links"),
-                };
-                inputs.ignore(&format!("links.latency.{name}"), &reason);
+    /// Once the topology is built: reports the scenario's latencies, bandwidths and `buffers` that no link has.
+    pub fn report_unused_keys(&self, buffers: Option<ByTier<Bytes>>, inputs: &mut dyn Inputs) {
+        for (tier, name) in Tier::ALL.into_iter().zip(Tier::NAMES) {
+            let has_latency = self.given_latencies()[tier as usize].is_some();
+            // Traffic is reckoned at an endpoint's bandwidth, even if no link has it.
+            let has_bandwidth = self.given.bandwidth.names(tier) && tier != Tier::Endpoint;
+            for (table, key, is_unused) in [
+                ("links", "latency", has_latency && !self.uses_latency[tier as usize]),
+                ("links", "bandwidth", has_bandwidth && !self.uses_bandwidth[tier as usize]),
+                ("router", "buffer", buffers.is_some_and(|buffers| buffers.names(tier)) && !self.has(tier)),
+            ] {
+                if is_unused {
+                    let reason = match self.has(tier) {
+                        true => format!("the topology's file gives each {name} link a {key} of its own"),
+                        false => format!("this topology has no {name} links"),
+                    };
+                    inputs.ignore(&format!("{table}.{key}.{name}"), &reason);
+                }
             }
         }
     }
@@ -182,8 +206,8 @@ impl Links {
     /// The scenario's own link for a tier, if the topology has any such links.
     pub fn standard(&mut self, tier: Tier, used: bool) -> Result<LinkKind, Invalid> {
         if used {
-            let latency = self.latency(tier)?;
-            self.custom(tier, latency, self.bandwidth(tier)?)
+            let (latency, bandwidth) = (self.latency(tier)?, self.use_bandwidth(tier)?);
+            self.custom(tier, latency, bandwidth)
         } else {
             Ok(LinkKind::default())
         }
@@ -262,7 +286,7 @@ impl Index<LinkKind> for Links {
 
 #[cfg(test)]
 mod tests {
-    use warpsim_model::{Bytes, Random};
+    use warpsim_model::Random;
 
     use super::*;
 

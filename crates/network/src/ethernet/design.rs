@@ -95,6 +95,12 @@ impl Fabric {
     fn warn_of_mismatches(&self, given: &Scenario, parts: Parts, inputs: &mut dyn Inputs) {
         let (needs, name) = (self.nic.control.needs(), self.nic.control_name);
         let (is_roce, is_lossless) = (self.nic.protocol == Protocol::Roce, self.switch.is_lossless());
+        if given.transport.control_weight.is_some() && is_lossless {
+            inputs.ignore("transport.control_weight", "under PFC control always goes first");
+        }
+        if given.transport.max_trims.is_some() && !self.switch.trims {
+            inputs.ignore("transport.max_trims", "these switches trim no packets");
+        }
         let reorders = "go-back-N takes a packet that is out of order for a loss, and this reorders packets";
         for (applies, key, problem, fix) in [
             (

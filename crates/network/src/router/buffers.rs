@@ -7,7 +7,7 @@ use warpsim_model::{Bytes, Invalid};
 
 use crate::by_tier::ByTier;
 use crate::keys::Keys;
-use crate::link::Tier;
+use crate::link::{Links, Tier};
 use crate::priority::Priorities;
 use crate::scenario::{self, RouterKind};
 
@@ -60,6 +60,11 @@ impl Buffers {
     /// One size for every tier, and no pool.
     pub fn all(size: u32) -> Self {
         Self { own: [Some(size); 3], ..Self::default() }
+    }
+
+    /// Forgets the sizes for tiers that have no links, so that they have no effect.
+    pub fn fit_to(&mut self, links: &Links) {
+        self.own = Tier::ALL.map(|tier| self.own[tier as usize].filter(|_| links.has(tier)));
     }
 
     /// What each channel at the end of such a link has to itself.

@@ -53,8 +53,8 @@ impl Blueprint<'_> {
     }
 
     /// The bandwidth that `[links]` gives a tier.
-    pub fn given_bandwidth(&self, tier: Tier) -> Result<Bandwidth, Invalid> {
-        self.links.bandwidth(tier)
+    pub fn given_bandwidth(&mut self, tier: Tier) -> Result<Bandwidth, Invalid> {
+        self.links.use_bandwidth(tier)
     }
 
     /// The latency of a link that it has handed out.
