@@ -18,7 +18,7 @@ const STREAMS: u64 = 1 << 32;
 
 #[derive(Default)]
 pub struct Faults {
-    /// When each end of each link is down.
+    /// When each end of each link is down. Faults that overlap make one outage.
     outages: BTreeMap<(LpId, PortId), Vec<Range<Time>>>,
     events: BTreeSet<(LpId, Time, Fault)>,
     /// When each of the scenario's `[[faults]]` is due.
@@ -212,7 +212,14 @@ impl Planner<'_> {
     }
 
     fn take_down(&mut self, lp: LpId, port: PortId, outage: &Range<Time>) {
-        self.faults.outages.entry((lp, port)).or_default().push(outage.clone());
+        let outages = self.faults.outages.entry((lp, port)).or_default();
+        outages.push(outage.clone());
+        outages.sort_by_key(|outage| outage.start);
+        outages.dedup_by(|later, earlier| {
+            let touches = later.start <= earlier.end;
+            earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
+            touches
+        });
     }
 }
 
