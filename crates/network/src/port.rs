@@ -126,7 +126,7 @@ pub struct PortCounters {
     pub meter: Meter,
     /// How many packets found no credit.
     pub stalls: u32,
-    /// The most bytes that ever waited for the link, booked or not.
+    /// The most bytes that were ever yet to be sent, booked or not, when a packet had to wait.
     pub peak_queue: u32,
     /// [`Port::waiting`], however large.
     pub waiting: u64,
@@ -224,7 +224,7 @@ impl Port {
         bytes: u32,
         network: &Network,
     ) {
-        self.note_queue(counters, was_free_at.saturating_sub(now), network);
+        self.note_queue(counters, was_free_at.saturating_sub(now), bytes, network);
         let window = network.recording.window;
         if self.free_at > window.edge(self.edges_passed) {
             counters.meter.read(self.booked(), was_free_at, bytes, network);
@@ -259,12 +259,17 @@ impl Port {
         self.fragile && network.faults.is_down(self.peer.lp(), self.peer_port, time)
     }
 
-    /// Keeps [`PortCounters::peak_queue`] up to date, where the link is booked so far `ahead`.
+    /// Keeps [`PortCounters::peak_queue`] up to date, where the link is booked so far `ahead` of a packet of so many `bytes`.
+    /// Those are zero if it is counted as [waiting](Self::waiting) already.
     #[inline]
-    pub fn note_queue(&mut self, counters: &mut PortCounters, ahead: Time, network: &Network) {
-        let queue = network.links[self.link].bytes_in(ahead) + counters.waiting;
+    pub fn note_queue(&mut self, counters: &mut PortCounters, ahead: Time, bytes: u32, network: &Network) {
+        let link = &network.links[self.link];
+        let queue =
+            link.bytes_in(ahead) + counters.waiting + if ahead > Time::ZERO { bytes.into() } else { 0 };
         counters.peak_queue = counters.peak_queue.max(queue.try_into().unwrap_or(u32::MAX));
         if self.waiting == 0 && !self.fragile {
+            // A larger packet would set a record with less ahead of it.
+            let ahead = ahead.saturating_sub(link.time_for(network.transport.largest_packet() - bytes));
             self.uneventful_wait =
                 self.uneventful_wait.max(ahead.0.saturating_add(1).try_into().unwrap_or(u32::MAX));
         }

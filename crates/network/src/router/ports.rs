@@ -171,7 +171,7 @@ impl Ports {
         if backlog == Time::ZERO {
             cx.schedule(busy_for, Event::Wake(hop.output));
         }
-        port.note_queue(&mut self.counters[hop.output.index()], busy_for + backlog, network);
+        port.note_queue(&mut self.counters[hop.output.index()], busy_for + backlog, hop.bytes, network);
         egress.push(Buffered { packet: *packet, hop }, network.links[port.link].time_for(hop.bytes), network);
     }
 
@@ -256,7 +256,7 @@ impl Ports {
         let (port, counters) = self.add_waiting(output, bytes.into());
         counters.stalls = counters.stalls.saturating_add(is_stalled.into());
         port.credits.await_credit(cx);
-        port.note_queue(counters, port.free_at.saturating_sub(cx.now()), network);
+        port.note_queue(counters, port.free_at.saturating_sub(cx.now()), 0, network);
         Ok(())
     }
 
