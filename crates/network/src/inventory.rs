@@ -49,7 +49,7 @@ impl Inventory {
                 global,
             },
             buffer_bytes_per_router: match &network.ethernet {
-                Some(fabric) => fabric.switch.buffer_bytes(max_radix),
+                Some(fabric) => fabric.switch.buffer_bytes(max_radix, network.parts()),
                 None => routers().map(|router| buffer_bytes(router, channels, network)).max().unwrap_or(0),
             },
             bisection_bandwidth_bps: cuts.min(),

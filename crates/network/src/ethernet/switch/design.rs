@@ -221,9 +221,9 @@ impl SwitchDesign {
     }
 
     /// The data that a switch with so many ports can hold.
-    pub fn buffer_bytes(&self, radix: u32) -> u64 {
+    pub fn buffer_bytes(&self, radix: u32, parts: Parts) -> u64 {
         match self.buffer {
-            Buffer::Private => self.size * u64::from(radix) * u64::from(self.classes),
+            Buffer::Private => self.size * u64::from(radix) * classes_in_use(parts),
             Buffer::Shared | Buffer::Lossless(_) => self.size,
         }
     }
@@ -239,8 +239,7 @@ impl SwitchDesign {
             parts.placement.endpoints_at(router).map(|endpoint| topology.endpoint_link_at(router, endpoint));
         let links = wires(topology, router).map(|(_, wire)| wire.link).chain(to_endpoints);
         let each = links.map(|link| u64::from(pfc.headroom[link.index()].given) + pfc.reserved);
-        let in_use = parts.classes.iter().fold(0u8, |bits, class| bits | 1 << class);
-        each.sum::<u64>() * u64::from(in_use.count_ones().max(1))
+        each.sum::<u64>() * classes_in_use(parts)
     }
 
     fn check_pools(&self, parts: Parts) -> Result<(), Invalid> {
@@ -257,6 +256,10 @@ impl SwitchDesign {
             _ => Ok(()),
         }
     }
+}
+
+fn classes_in_use(parts: Parts) -> u64 {
+    parts.classes.iter().fold(0u8, |bits, class| bits | 1 << class).count_ones().max(1).into()
 }
 
 /// The size of a private queue, or of the shared buffer.
