@@ -93,6 +93,7 @@ impl Link {
     #[inline(always)]
     pub fn time_for(&self, bytes: u32) -> Time {
         let byte_time = u128::from(self.byte_time[1]) << 64 | u128::from(self.byte_time[0]);
+        debug_assert!(bytes < 1 << 25, "more than a packet can overflow: use `Bandwidth::time_for`");
         Time(((byte_time * u128::from(bytes) + ((1 << TIME_FRACTION) - 1)) >> TIME_FRACTION) as u64)
     }
 

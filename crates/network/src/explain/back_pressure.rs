@@ -8,7 +8,7 @@ use std::slice::from_ref;
 
 use foldhash::HashMap;
 use warpsim_model::kernel::Envelope;
-use warpsim_model::{LpId, Time, touch};
+use warpsim_model::{Bytes, LpId, Time, touch};
 
 use super::crossing::{Cargo, Crossing, LinkId, Wiring, departure};
 use crate::Network;
@@ -190,7 +190,7 @@ impl Links {
         let lacking =
             if network.ethernet.is_some() { 0 } else { design.pipe.saturating_sub(design.buffer + pool) };
         let blocker = self.inputs.get(&crossing.link).and_then(|input| input.blocker);
-        match blocker.filter(|blocker| blocker.wait > design.time_for(lacking)) {
+        match blocker.filter(|blocker| blocker.wait > design.bandwidth.time_for(Bytes(lacking.into()))) {
             Some(blocker) if lacking == 0 || blocker.left + blocker.wait >= ready => Some(blocker.root),
             _ => (lacking > 0).then(|| own(Reason::ShortOfCredit)),
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use warpsim_model::{Portable, Time};
+use warpsim_model::{Bytes, Portable, Time};
 
 use crate::ethernet::frame::Frame;
 use crate::ethernet::port::Port;
@@ -46,7 +46,7 @@ impl ControlQueues {
     #[cold]
     fn queue(&mut self, frame: &Frame, output: PortId, port: &Port, network: &Network, cx: &mut Context) {
         let queued = self.0.get(&output).map_or(0, |queue| queue.bytes);
-        if !has_room(port, network.links[port.link].time_for(queued), network, cx) {
+        if !has_room(port, network.links[port.link].bandwidth.time_for(Bytes(queued.into())), network, cx) {
             return port.tail_drop(frame, cx);
         }
         let queue = self.0.entry(output).or_default();

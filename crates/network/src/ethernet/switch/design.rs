@@ -156,8 +156,9 @@ impl SwitchDesign {
         let control_queue = control_queue.transpose()?;
         let limits = links.kinds().iter().zip(links.shares()).map(|(link, &share)| Limits {
             queue: ((size as f64 * share) as u32).max(packet as u32),
-            control_backlog: control_queue
-                .map_or(Time::MAX, |bytes| link.time_for((bytes.0 as f64 * share).ceil() as u32)),
+            control_backlog: control_queue.map_or(Time::MAX, |bytes| {
+                link.bandwidth.time_for(Bytes((bytes.0 as f64 * share).ceil() as u64))
+            }),
             marking: marking
                 .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
                 .map_or(Marking::NEVER, |marking| marking.scaled(share)),
