@@ -12,7 +12,7 @@ use crate::packet::Leg;
 /// A data packet, or a control packet. Every hop copies it, and the digest reads it, as it lies in memory.
 /// Three of its fields mean different things in different kinds, and have a method for each meaning.
 #[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
-#[repr(C, packed(2))]
+#[repr(C, packed)]
 pub struct Frame {
     source: [u8; 3],
     /// From the lowest bit up: its kind, its priority class and its leg.
@@ -31,7 +31,7 @@ pub struct Frame {
     payload_or_offset: u16,
     waypoint: [u8; 3],
     /// How many switches it has crossed.
-    pub hops: u8,
+    pub hops: u16,
     /// The port by which it enters the device that it is sent to.
     pub input: PortId,
 }
@@ -104,7 +104,7 @@ impl Frame {
 
     /// The frame as it crosses its next link. A copy that was changed afterwards would go by way of the stack.
     #[inline(always)]
-    pub fn on_link(&self, input: PortId, hops: u8) -> Self {
+    pub fn on_link(&self, input: PortId, hops: u16) -> Self {
         Self { input, hops, ..*self }
     }
 

@@ -147,7 +147,7 @@ impl Port {
                 due -= fastest.time_for(bytes);
             }
         }
-        let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops));
+        let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops.into()));
         cx.send_over(self.peer, due - cx.now(), || Event::Frame(onward));
     }
 
