@@ -67,7 +67,7 @@ fn read_column(file: &SerializedFileReader<File>, place: usize, words: &[&str]) 
         let group = file.get_row_group(group)?;
         let rows = group.metadata().num_rows() as usize;
         cells.extend(match group.get_column_reader(place)? {
-            ColumnReader::Int64ColumnReader(reader) => read_chunk(reader, rows, |value| value as f64),
+            ColumnReader::Int64ColumnReader(reader) => read_chunk(reader, rows, |value| value as u64 as f64),
             ColumnReader::DoubleColumnReader(reader) => read_chunk(reader, rows, |value| value),
             ColumnReader::ByteArrayColumnReader(reader) => read_chunk(reader, rows, label),
             _ => Err(ParquetError::General("a column is of a type that warpsim does not write".into())),

@@ -51,10 +51,15 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             "the model recorded a row of {width} cells in `{name}`, which has {columns} columns"
         )));
     }
+    // Signed numbers are safer to subtract, so they are used wherever they can hold the run's times.
+    let is_past_signed_times = i64::try_from(conclusion.totals.end.0).is_err();
     let fields = table
         .columns
         .iter()
-        .map(|column| field(column.name, physical(column.kind)))
+        .map(|column| match column.kind {
+            ColumnKind::Integer if is_past_signed_times => unsigned_field(column.name),
+            kind => field(column.name, physical(kind)),
+        })
         .collect::<Result<_>>()?;
     let schema = Type::group_type_builder(table.name).with_fields(fields).build()?;
     let mut properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
@@ -109,6 +114,12 @@ fn physical(kind: ColumnKind) -> Physical {
 pub(crate) fn field(name: &str, physical: Physical) -> Result<Arc<Type>> {
     let logical = (physical == Physical::BYTE_ARRAY).then_some(LogicalType::String);
     let field = Type::primitive_type_builder(name, physical).with_logical_type(logical);
+    field.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
+}
+
+fn unsigned_field(name: &str) -> Result<Arc<Type>> {
+    let logical = LogicalType::Integer { bit_width: 64, is_signed: false };
+    let field = Type::primitive_type_builder(name, Physical::INT64).with_logical_type(Some(logical));
     field.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
 }
 
