@@ -186,24 +186,30 @@ impl Network {
         let kinds = kinds.collect::<Result<Vec<_>, _>>()?;
         let common = kinds.iter().map(|(_, keys)| keys.parse()).collect::<Result<Vec<_>, _>>()?;
         let numbering = &self.placement.numbering;
-        let (entries, pool) = traffic::settle(&common, self.seed, (numbering, self.servers.size), inputs)?;
-        let fabric = Fabric {
-            topology: &*self.topology,
-            placement: &self.placement,
-            pool: &pool,
-            links: &self.links,
-            bandwidth: self.injection_bandwidth,
-            servers: &self.servers,
-            host: &self.host,
-            mtu: self.transport.mtu,
-            header: self.transport.header,
-            acknowledges: self.transport.reliable,
-        };
+        let rpcs = kinds.iter().enumerate().filter(|(_, (kind, _))| kind.name == "rpc");
+        let servers = rpcs.map(|(number, (_, keys))| Ok((number, keys.parse()?)));
+        let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
+        let (entries, mut pool) =
+            traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
+            let fabric = Fabric {
+                topology: &*self.topology,
+                placement: &self.placement,
+                pool: &pool,
+                links: &self.links,
+                bandwidth: self.injection_bandwidth,
+                servers: &self.servers,
+                host: &self.host,
+                mtu: self.transport.mtu,
+                header: self.transport.header,
+                acknowledges: self.transport.reliable,
+            };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
             self.traffic.push((kind.build)(&keys, &mut blueprint)?);
-            self.traffic_scopes.push(blueprint.scope);
+            let scope = blueprint.scope;
+            scope.selections.iter().for_each(|members| pool.take(members));
+            self.traffic_scopes.push(scope);
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ pub struct Scope {
     /// That of what it draws at time zero, unless those are the endpoints' own random numbers.
     pub seed: Option<u64>,
     /// Its `endpoints`, and then those that its other keys select.
-    selections: Vec<Members>,
+    pub selections: Vec<Members>,
 }
 
 /// One `[[traffic]]` entry, with what all kinds have in common already checked.

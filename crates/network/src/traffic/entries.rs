@@ -34,6 +34,12 @@ pub struct EntryKeys {
     seed: Option<u64>,
 }
 
+/// The key with which an `rpc` entry selects more endpoints.
+#[derive(Deserialize, JsonSchema)]
+pub struct ServerKeys {
+    servers: Option<Selection>,
+}
+
 pub struct Entry {
     pub name: Option<String>,
     pub(super) start: Time,
@@ -43,9 +49,10 @@ pub struct Entry {
     pub(super) seed: Option<u64>,
 }
 
-/// Checks the entries' common keys. The pool that it returns knows which endpoints they have taken.
+/// Checks the entries' common keys, and the `servers` of those that have any. The pool that it returns knows which endpoints they have taken.
 pub fn settle<'a>(
     given: &[EntryKeys],
+    servers: &[(usize, ServerKeys)],
     seed: u64,
     (numbering, per_server): (&'a Numbering, u32),
     inputs: &mut dyn Inputs,
@@ -57,6 +64,12 @@ pub fn settle<'a>(
     let mut order = Vec::from_iter(0..given.len());
     order.sort_by_key(|&number| given[number].endpoints.is_random());
     let (mut pool, mut entries) = (Pool::new(numbering, per_server), Vec::new());
+    for (number, ServerKeys { servers }) in servers {
+        if let Some(fixed) = servers.as_ref().filter(|servers| !servers.is_random()) {
+            let path = format!("traffic.{number}.servers");
+            pool.take(&pool.select(fixed, Keys(&path), &mut Random::new(seed, 0), inputs)?);
+        }
+    }
     for number in order {
         let (EntryKeys { name, start, endpoints, .. }, path) = (&given[number], format!("traffic.{number}"));
         if let Some(name) = name {

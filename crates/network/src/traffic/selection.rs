@@ -27,7 +27,7 @@ pub struct Selection {
     list: Option<Vec<u64>>,
     /// A file with such a list, parted by spaces, commas or lines. Default: none.
     file: Option<String>,
-    /// So many, drawn from those that no other entry has selected, and ranked in ascending order. They are whole
+    /// So many, drawn from those that no other selection has, such as `endpoints` or `servers`, and ranked in ascending order. They are whole
     /// servers if the number allows that. Default: none.
     random: Option<u64>,
 }
@@ -51,7 +51,7 @@ impl<'a> Pool<'a> {
     }
 
     /// Keeps later draws off these endpoints. An entry that has all of them is background traffic, and keeps none.
-    pub(super) fn take(&mut self, members: &Members) {
+    pub fn take(&mut self, members: &Members) {
         if members.count < self.numbering.count() {
             self.taken.extend(members.iter());
         }
