@@ -46,6 +46,8 @@ pub struct Blueprint<'a> {
     pub keys: Keys<'a>,
     /// Its `endpoints`.
     pub members: Members,
+    /// Whether the scenario says how many those are.
+    pub(super) is_counted: bool,
     /// Its `start`.
     pub start: Time,
     /// Its own random numbers, for what all endpoints must agree on.
@@ -59,9 +61,9 @@ pub struct Blueprint<'a> {
 
 impl<'a> Blueprint<'a> {
     pub(crate) fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
-        let Entry { name, start, members, random, seed } = entry;
+        let Entry { name, start, members, is_counted, random, seed } = entry;
         let scope = Scope { start, seed, selections: vec![members.clone()] };
-        Self { keys, members, start, random, inputs, name, fabric, scope }
+        Self { keys, members, is_counted, start, random, inputs, name, fabric, scope }
     }
 
     /// What sentences call the entry: its `name`, or its number.

@@ -44,6 +44,7 @@ pub struct Entry {
     pub name: Option<String>,
     pub(super) start: Time,
     pub(super) members: Members,
+    pub(super) is_counted: bool,
     pub(super) random: Random,
     /// See [`Scope::seed`](super::Scope::seed).
     pub(super) seed: Option<u64>,
@@ -80,7 +81,17 @@ pub fn settle<'a>(
         let members = pool.select(endpoints, Keys(&format!("{path}.endpoints")), &mut random, inputs)?;
         pool.take(&members);
         let start = Keys(&path).delay("start", *start)?;
-        entries.push((number, Entry { name: name.clone(), start, members, random, seed: own_seed }));
+        entries.push((
+            number,
+            Entry {
+                name: name.clone(),
+                start,
+                members,
+                is_counted: endpoints.is_counted(),
+                random,
+                seed: own_seed,
+            },
+        ));
     }
     entries.sort_by_key(|&(number, _)| number);
     Ok((entries.into_iter().map(|(_, entry)| entry).collect(), pool))

@@ -43,6 +43,11 @@ impl Selection {
     pub(super) fn is_random(&self) -> bool {
         self.random.is_some()
     }
+
+    /// Whether it says how many endpoints it has, and does not just take as many as fit.
+    pub(super) fn is_counted(&self) -> bool {
+        self.count.or(self.random).is_some() || self.list.is_some() || self.file.is_some()
+    }
 }
 
 impl<'a> Pool<'a> {

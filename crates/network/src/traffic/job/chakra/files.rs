@@ -69,6 +69,24 @@ impl Files {
         Ok(files)
     }
 
+    /// A trace with no groups does not say how many ranks it has, so only the scenario can tell that its last file is missing.
+    pub fn check_count(&self, entry: &mut Blueprint) -> Result<(), Invalid> {
+        let (ranks, endpoints) = (self.ranks, entry.members.count);
+        if ranks == endpoints || !self.groups.is_empty() {
+            return Ok(());
+        }
+        let problem = format!("{endpoints} endpoints take part, but there is no {}", self.path(ranks));
+        let fix = format!(
+            "if the trace has just {ranks} ranks, select so many, as with `endpoints = {{ count = {ranks} }}`"
+        );
+        let doubt = entry.keys.invalid("file", problem, fix);
+        if entry.is_counted {
+            return Err(doubt);
+        }
+        entry.inputs.warn(doubt);
+        Ok(())
+    }
+
     pub fn path(&self, rank: u32) -> String {
         format!("{}.{rank}.et", self.stem)
     }

@@ -30,6 +30,7 @@ pub fn job(path: &str, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Job<
     choice::check_servers(given.algorithm, entry)?;
     let files = Files::find(path, entry)?;
     let graph = linking::link(&files, given, entry)?;
+    files.check_count(entry)?;
     let mut estimate = Estimate::default();
     for node in &graph.nodes {
         match node.task {

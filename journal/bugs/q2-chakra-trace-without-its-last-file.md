@@ -1,0 +1,15 @@
+# Q2: a Chakra trace that lacked its last file ran with fewer ranks
+
+**How it showed.** A trace of four ranks whose collectives name no group ran as one of three, with no word, when
+`x.3.et` was missing.
+
+**Cause.** The ranks are counted by looking for files. Only a group or a message that named the missing rank gave it
+away.
+
+**Fix.** The files of such a trace are exactly those of a whole trace of three ranks, so no reading of them can tell.
+The scenario can: if `endpoints` gives a number of endpoints, a trace with no groups and fewer files is refused. If it
+gives none, and endpoints are left over, there is a warning that names the file and says how to state the number.
+
+**Test.** `chakra::a_trace_with_no_groups_must_have_a_file_for_each_endpoint`, in the network suite.
+
+**Cost.** A scenario that counted out more endpoints than such a trace has ranks is now refused, and must select fewer.
