@@ -37,7 +37,7 @@ struct Queue {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize, Portable, IntoBytes, FromBytes, Immutable)]
-#[repr(C)]
+#[repr(C, packed)]
 struct Cell {
     frame: Frame,
     bytes: u16,
@@ -93,7 +93,8 @@ impl Queues {
         let queue = &mut self.queues[place];
         let cell = &mut self.cells[queue.head as usize];
         let (frame, bytes) = (cell.frame, u32::from(cell.bytes));
-        let next = std::mem::replace(&mut cell.next, self.free);
+        let next = cell.next;
+        cell.next = self.free;
         self.free = std::mem::replace(&mut queue.head, next);
         self.cells.get(next as usize).into_iter().for_each(prefetch_one);
         queue.bytes -= bytes;
