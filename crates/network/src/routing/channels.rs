@@ -72,12 +72,14 @@ impl Channels {
 
     /// The warning for a run whose detours have needed so many.
     pub fn warning(&self, needed: u16) -> Option<Warning> {
-        let built = self.built(needed);
+        let (built, others) = (self.built(needed), u16::from(self.classes) * u16::from(self.copies));
         (needed > built).then(|| Warning {
             code: "too_few_channels",
             text: format!(
-                "Detours needed {needed} virtual channels, and routers have {built}. Their highest classes shared the last one, \
-                 so the design may deadlock. Without `router.virtual_channels`, detours get as many as a router can have."
+                "Detours needed {} virtual channels of their own, and had {}. Their highest classes shared a channel, so the \
+                 design may deadlock. Without `router.virtual_channels`, detours get as many as a router can have.",
+                needed - others,
+                built.saturating_sub(others),
             ),
         })
     }

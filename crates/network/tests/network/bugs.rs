@@ -62,3 +62,40 @@ fn a_fault_that_is_due_after_the_last_real_event_changes_nothing_but_the_warning
         assert_eq!(late, plain);
     }
 }
+
+#[test]
+fn one_that_never_strikes_is_named() {
+    let study = mesh("[4]").with("hello = { every = '1s', dead_after = 2 }");
+    let study = study.flow(0, 1, "messages = 100, size = '1200B', arrivals = 'together'");
+    assert!(!study.run().warns_of("bug_never_struck"));
+    for bug in
+        ["'duplicate-ack', endpoint = 0", "'duplicate-credit', router = 3", "'stale-hello', router = 1"]
+    {
+        assert!(
+            study.fault(&format!("kind = {bug}, at = '3us'")).run().warns_of("bug_never_struck"),
+            "{bug}"
+        );
+    }
+}
+
+#[test]
+fn a_credit_too_many_is_found_in_a_deadlock() {
+    let ring = Study::whole(
+        "seed = 1
+        topology = { kind = 'torus', dimensions = [8], endpoints_per_router = 2 }
+        links = { bandwidth = '100Gbps', latency = { endpoint = '25ns', local = '100ns' } }
+        router = { delay = '100ns', buffer = '16KiB', virtual_channels = 1 }
+        traffic = [{ kind = 'uniform', load = 0.9, messages = 200, size = '4KiB' }]",
+    );
+    let (sound, mut audits) = (ring.run(), 0);
+    assert!(sound.deadlocked());
+    for (router, at) in (0..8).flat_map(|router| (1..9).map(move |step| (router, 1000 * step))) {
+        match ring.fault(&format!("kind = 'duplicate-credit', router = {router}, at = '{at}ns'")).try_run() {
+            Ok(outcome) => assert_eq!(outcome.count("credits_owed_bytes"), sound.count("credits_owed_bytes")),
+            Err(diagnostic) => {
+                audits += u32::from(diagnostic.reason.contains(&format!("router {router} has not returned")))
+            }
+        }
+    }
+    assert!(audits > 0);
+}

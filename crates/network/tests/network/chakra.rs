@@ -97,3 +97,23 @@ fn a_cycle_is_refused_within_a_rank_or_through_others() {
         "a cycle of 2",
     );
 }
+
+#[test]
+fn a_trace_with_no_groups_must_have_a_file_for_each_endpoint() {
+    let sum = [Node::collective(ALLREDUCE, 8, "")];
+    let among = |endpoints: &str| {
+        trace(&[&sum, &sum, &sum])
+            .traffic(&format!("kind = 'trace', file = 'x.0.et', endpoints = {{ {endpoints} }}"))
+    };
+    for endpoints in ["count = 4", "list = [3, 2, 1, 0]", "random = 4"] {
+        assert_refused(among(endpoints), "there is no x.3.et");
+    }
+    for (endpoints, warnings) in [("", 1), ("count = 3", 0)] {
+        let mut study = among(endpoints);
+        study.build().unwrap();
+        assert_eq!(
+            study.warnings.iter().filter(|warning| warning.problem.contains("x.3.et")).count(),
+            warnings
+        );
+    }
+}

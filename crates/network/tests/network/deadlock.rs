@@ -60,3 +60,50 @@ fn too_few_channels_draw_a_warning() {
         );
     }
 }
+
+/// A ring of routers that are numbered low and high by turns, with an endpoint each. Router 0 is left for a hub.
+fn zigzag(routers: u32, first: u32) -> String {
+    let number = |place: u32| first + place % routers / 2 + place % 2 * routers / 2;
+    (0..routers)
+        .map(|place| format!("{},{}\n{},e{place}\n", number(place), number(place + 1), number(place)))
+        .collect()
+}
+
+#[test]
+fn a_long_ring_does_not_deadlock_however_it_is_numbered() {
+    let study =
+        Study::new("topology = { kind = 'graph', file = 'ring' }\nrouter.buffer = '1250B'").with(UNRELIABLE);
+    let study = study.traffic(
+        "kind = 'shift', by = 549, start = '5us', arrivals = 'together', messages = 4, size = '1200B'",
+    );
+    assert!(study.file(&zigzag(1100, 0)).run().delivered_everything());
+    let spokes: String = (1..=1100).map(|router| format!("0,{router}\n")).collect();
+    let wheel = study
+        .file(&(spokes + &zigzag(1100, 1)))
+        .with(HELLO)
+        .fault("kind = 'router-down', router = 0, at = '0ns'");
+    let outcome = wheel.flow(0, 549, "start = '5us', arrivals = 'together', messages = 1, size = '1B'").run();
+    assert!(outcome.delivered_everything() && !outcome.warns_of("too_few_channels"));
+}
+
+#[test]
+fn the_channels_that_detours_use_are_counted_and_a_lack_of_them_is_named() {
+    // Each router of a line is joined to a hub, every other one by way of a second hub. So that one ranks higher.
+    let line = (2..26).map(|router| format!("{},{router}\n{router},e{}\n", router % 2, router - 2));
+    let links = (3..26).map(|router| format!("{},{router}\n", router - 1));
+    let wiring: String = ["0,1\n".to_owned()].into_iter().chain(line).chain(links).collect();
+    let study = Study::new("topology = { kind = 'graph', file = 'wiring' }").file(&wiring).with(HELLO);
+    let study = study.flow(0, 23, "start = '5us', arrivals = 'together', messages = 1, size = '1B'").with(
+        "faults = [{ kind = 'router-down', router = 0, at = '0ns' }, { kind = 'router-down', router = 1, at = '0ns' }]",
+    );
+    let channels = |outcome: &Outcome| {
+        outcome.count("inventory/buffer_bytes_per_router")
+            / outcome.count("inventory/max_radix")
+            / (32 * 1024)
+    };
+    // Three classes for shortest paths, one for the detour, and one more for each of its eleven valleys.
+    let default = study.run();
+    assert_eq!((channels(&default), default.warns_of("too_few_channels")), (15, false));
+    let short = study.with("router.virtual_channels = 6").run();
+    assert_eq!((channels(&short), short.warns_of("too_few_channels")), (6, true));
+}

@@ -113,3 +113,15 @@ fn every_design_passes_the_check_mode_while_it_fails() {
         assert_eq!(study.check(), study.run());
     }
 }
+
+#[test]
+fn faults_that_overlap_make_one_outage() {
+    let fault = |from, to| {
+        format!("{{ kind = 'link-down', routers = [0, 1], at = '{from}us', repair_at = '{to}us' }}")
+    };
+    let faults = [fault(3, 8), fault(1, 5), fault(4, 6), fault(10, 11)].join(", ");
+    let outcome = mesh("[2]").uniform(200, 0.5).with(&format!("faults = [{faults}]")).run();
+    let rows = outcome.rows("outages", ["router", "down_ps", "up_ps"]);
+    assert_eq!(rows[..2], [[0, 1_000_000, 8_000_000], [0, 10_000_000, 11_000_000]]);
+    assert_eq!(rows.len(), 4);
+}

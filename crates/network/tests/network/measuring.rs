@@ -94,3 +94,41 @@ fn a_response_time_includes_the_wait_for_the_server() {
     );
     assert!(switch(2).uniform(1, 0.1).run().json["traffic"][0].get("response_time_ps").is_none());
 }
+
+#[test]
+fn the_steady_window_does_not_depend_on_which_endpoints_are_slow() {
+    let study = mesh("[4, 4]").with("topology.kind = 'hyperx'").with(STEADY).uniform(1000, 0.1);
+    let [first, other] = [0, 5]
+        .map(|router| study.with(&format!("links.slow = [{{ router = {router}, factor = 0.25 }}]")).run());
+    assert_eq!(window(&first), window(&other));
+    assert_near(first.real("accepted_load"), 0.1, 0.05);
+}
+
+#[test]
+fn an_endpoints_mean_latency_survives_a_long_backlog() {
+    let study = switch(2).with(UNRELIABLE).with("links.bandwidth = '1Mbps'\noutput.sample_every = '1000s'");
+    let study = study.with("transport.mtu = '1MiB'\nrouter.buffer = '4MiB'");
+    let outcome = study.flow(0, 1, "messages = 4000, arrivals = 'together', size = '1MiB'").run();
+    let [_, mean] = outcome.rows("endpoints", ["endpoint", "mean_message_latency_ps"])[1];
+    assert_near(mean as f64, outcome.real("message_latency_ps/mean"), 1e-9);
+}
+
+#[test]
+fn a_packet_counts_towards_the_load_while_it_arrives() {
+    // One of two endpoints receives without a break, from 50 ns to 1,050 ns.
+    let study = switch(2).with(UNRELIABLE).flow(0, 1, "messages = 10, arrivals = 'together', size = '1200B'");
+    for every in [7_000, 30_000, 100_000, 130_000] {
+        let outcome = study.with(&format!("output.sample_every = '{every}ps'")).run();
+        for [start, load] in outcome.rows("time_series", ["time_ps", "accepted_load"]) {
+            let busy = (start + every).min(1_050_000).saturating_sub(start.max(50_000));
+            assert!(
+                (f64::from_bits(load) - busy as f64 / every as f64 / 2.0).abs() < 1e-12,
+                "at {start} of {every}"
+            );
+        }
+    }
+    for (from, to) in [(140, 160), (160, 180), (160, 440)] {
+        let outcome = study.with(&format!("output.measure = {{ from = '{from}ns', to = '{to}ns' }}")).run();
+        assert_near(outcome.real("accepted_load"), 0.5, 1e-12);
+    }
+}

@@ -78,3 +78,34 @@ fn radix_and_bisection_follow_the_textbook_formulas() {
         assert_eq!(inventory["bisection_bandwidth_bps"], json!(bandwidth), "{study}");
     }
 }
+
+#[test]
+fn the_bisection_is_the_cut_with_the_least_bandwidth() {
+    let clos = "kind = 'clos', children = [8, 4, 4], parents = [1, 2, 8]";
+    let tree = "kind = 'fat-tree', radix = 4, tiers = 3";
+    let plus = "kind = 'dragonfly-plus', groups = 2, leaves_per_group = 2, endpoints_per_router = 1, global_links_per_router = 8";
+    for (topology, [local, global], gbps) in [
+        (clos, [100, 400], 16 * 100),
+        (clos, [400, 100], 32 * 100),
+        (tree, [100, 400], 8 * 100),
+        (tree, [400, 100], 8 * 100),
+        (plus, [100, 400], 4 * 100),
+        (plus, [800, 100], 16 * 100),
+    ] {
+        let study = Study::new(&format!(
+            "topology = {{ {topology} }}
+            links.bandwidth = {{ endpoint = '1Gbps', local = '{local}Gbps', global = '{global}Gbps' }}"
+        ));
+        assert_eq!(study.run().count("inventory/bisection_bandwidth_bps"), gbps * 1_000_000_000, "{study}");
+    }
+}
+
+#[test]
+fn the_completion_time_is_that_of_the_last_whole_message() {
+    let entry =
+        |size| format!("{{ kind = 'shift', by = 1, arrivals = 'together', messages = 1, size = '{size}' }}");
+    let study = broken_pair().with(&format!("traffic = [{}, {}]", entry("1200B"), entry("1MB")));
+    let outcome = study.fault("kind = 'link-down', routers = [0, 1], at = '10us', repair_at = '30us'").run();
+    assert_eq!(outcome.count("messages/failed"), 2);
+    assert_eq!(outcome.count("completion_time_ps"), outcome.count("traffic/0/completion_time_ps"));
+}

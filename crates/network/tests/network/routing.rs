@@ -97,3 +97,22 @@ fn spare_virtual_channels_relieve_head_of_line_blocking() {
     let (one, four) = (study.run(), study.with("router.virtual_channels = 4").run());
     assert!(four.real("accepted_load") > 1.05 * one.real("accepted_load"), "{}\n{}", one.text, four.text);
 }
+
+#[test]
+fn waypoints_are_uniform_where_bandwidths_differ() {
+    let study = Study::new(DRAGONFLY).with(UNRELIABLE).with("routing.kind = 'valiant'");
+    let study = study.flow(0, 70, "messages = 5000, size = '1200B', load = 0.05");
+    // A packet that draws only once draws the same whatever the bandwidths.
+    let bytes = |local: u32, global: u32| {
+        let links = format!(
+            "links.bandwidth = {{ endpoint = '100Gbps', local = '{local}Gbps', global = '{global}Gbps' }}"
+        );
+        study.with(&links).run().rows("links", ["router", "port", "wire_bytes"])
+    };
+    let even = bytes(100, 100);
+    for uneven in [bytes(400, 100), bytes(100, 400)] {
+        for (even, uneven) in even.iter().zip(uneven).filter(|(link, _)| link[0] == 0 && link[2] > 0) {
+            assert_near(uneven[2] as f64, even[2] as f64, 0.05);
+        }
+    }
+}

@@ -34,6 +34,11 @@ pub fn switch(endpoints: u32) -> Study {
     mesh("[1]").with(&format!("topology.endpoints_per_router = {endpoints}"))
 }
 
+/// The same with Ethernet switches, and nothing that slows a lone flow.
+pub fn ethernet(study: &Study) -> Study {
+    study.with("router.kind = 'ethernet'\ntransport = { kind = 'uet', congestion_control = 'none' }")
+}
+
 /// Each kind of topology, in awkward shapes too, under each routing that suits it.
 pub fn every_design() -> Vec<Study> {
     let lattice = |kind, dimensions| {
@@ -85,6 +90,8 @@ pub struct Study {
     file: String,
     named_files: BTreeMap<String, Vec<u8>>,
     pub warnings: Vec<Invalid>,
+    /// The keys that were said to have no effect.
+    pub ignored: Vec<String>,
 }
 
 impl Study {
@@ -98,6 +105,7 @@ impl Study {
             file: String::new(),
             named_files: BTreeMap::new(),
             warnings: Vec::new(),
+            ignored: Vec::new(),
         }
     }
 
@@ -146,7 +154,7 @@ impl Study {
 
     pub fn try_run(&self) -> Result<Outcome, Box<Diagnostic>> {
         let network = self.clone().build().unwrap();
-        Ok(self.outcome(&network, sequential::simulate(&network)?))
+        self.outcome(&network, sequential::simulate(&network)?)
     }
 
     pub fn run(&self) -> Outcome {
@@ -156,16 +164,18 @@ impl Study {
     /// Runs it in the check mode.
     pub fn check(&self) -> Outcome {
         let network = self.clone().build().unwrap();
-        self.outcome(
-            &network,
-            check::simulate(&network).unwrap_or_else(|failure| panic!("{failure:#?} in\n{self}")),
-        )
+        let ledger = check::simulate(&network).unwrap_or_else(|failure| panic!("{failure:#?} in\n{self}"));
+        self.outcome(&network, ledger).unwrap()
     }
 
     /// Every run of every test must account for all its packets and credits.
-    fn outcome(&self, network: &Network, ledger: Ledger<<Network as Model>::Statistics>) -> Outcome {
+    fn outcome(
+        &self,
+        network: &Network,
+        ledger: Ledger<<Network as Model>::Statistics>,
+    ) -> Result<Outcome, Box<Diagnostic>> {
         let totals = ledger.totals;
-        let (mut summary, output) = ledger.conclude(network).unwrap();
+        let (mut summary, output) = ledger.conclude(network)?;
         let tables = network.tables().into_iter().enumerate().map(|(id, table)| {
             let names: Vec<_> = table.columns.iter().map(|column| column.name).collect();
             let cells = output.rows().cells(TableId(id));
@@ -189,7 +199,7 @@ impl Study {
             outcome.deadlocked() && outcome.count("pauses") == 0,
             "credits are not conserved in\n{self}"
         );
-        outcome
+        Ok(outcome)
     }
 }
 
@@ -213,6 +223,10 @@ impl Inputs for Study {
 
     fn warn(&mut self, warning: Invalid) {
         self.warnings.push(warning);
+    }
+
+    fn ignore(&mut self, key: &str, _: &str) {
+        self.ignored.push(key.to_owned());
     }
 }
 
@@ -242,6 +256,10 @@ impl Outcome {
 
     pub fn count(&self, path: &str) -> u64 {
         self.real(path) as u64
+    }
+
+    pub fn warns_of(&self, code: &str) -> bool {
+        self.json["warnings"].as_array().unwrap().iter().any(|warning| warning["code"] == code)
     }
 
     pub fn deadlocked(&self) -> bool {

@@ -140,3 +140,23 @@ fn the_events_that_the_progress_bar_expects_are_nearly_right_even_past_saturatio
         assert!((0.7..1.1).contains(&share), "{share} of the events of\n{study}");
     }
 }
+
+#[test]
+fn a_random_selection_avoids_the_servers_of_rpcs() {
+    let rpc = |client: u32, servers: &str| {
+        format!(
+            "{{ kind = 'rpc', endpoints.list = [{client}], servers = {servers}, exponent = 0, requests = 60, \
+             request_size = '1B', response_size = '1B' }}"
+        )
+    };
+    let job = "{ kind = 'alltoall', endpoints.random = 4, size = '1B' }";
+    let entries =
+        [job.to_owned(), rpc(0, "{ random = 3 }"), rpc(1, "{ random = 3 }"), rpc(2, "{ first = 13 }")];
+    let study =
+        switch(18).with(&format!("traffic = [{}]\noutput.records = ['messages']", entries.join(", ")));
+    for seed in 0..5 {
+        let mut uses = study.with(&format!("seed = {seed}")).run().rows("messages", ["source", "traffic"]);
+        uses.dedup();
+        assert!(uses.windows(2).all(|pair| pair[0][0] != pair[1][0]), "{uses:?}");
+    }
+}

@@ -69,3 +69,16 @@ fn with_no_end_to_the_window_the_rows_of_links_still_stay_out_of_the_ledger() {
     let (open, closed) = (ledger_bytes("{}"), ledger_bytes("{ to = '1ms' }"));
     assert!(open < closed + 1000, "{open} bytes against {closed}");
 }
+
+#[test]
+fn the_peak_queue_counts_the_packet_that_waits() {
+    let peak = |lines: &str| {
+        let study = switch(4).with(UNRELIABLE).traffic("kind = 'trace', file = 'a.csv'").file(lines);
+        study.run().rows("links", ["port", "peak_queue_bytes"])[0][1]
+    };
+    assert_eq!(peak("0,1,0,1200\n100000,2,0,1200\n"), 0);
+    // The second waits for the last tenth of the first.
+    assert_eq!(peak("0,1,0,1200\n90000,2,0,1200\n"), 125 + 1250);
+    // It sets the record, though a small packet has waited longer.
+    assert_eq!(peak("0,1,0,1200\n50000,3,0,1\n1000000,1,0,1200\n1090000,2,0,1200\n"), 125 + 1250);
+}

@@ -270,3 +270,48 @@ fn sizes_that_look_like_packets_are_queried_unless_they_have_a_unit() {
     assert_eq!(warnings("{ cdf = 'sizes', unit = '1B' }", in_packets), []);
     assert_eq!(warnings("{ cdf = 'sizes' }", "0 0\n1000 60\n2e6 100"), []);
 }
+
+#[test]
+fn a_light_load_is_never_saturation_however_short_its_stream() {
+    for (seed, messages) in [10, 20, 40, 80, 160].into_iter().enumerate() {
+        for (global, routing) in
+            [("1us", "minimal"), ("2us", "valiant"), ("10us", "adaptive"), ("2us", "minimal")]
+        {
+            let study = Study::new(DRAGONFLY).with(&format!(
+                "seed = {seed}\nlinks.latency.global = '{global}'\nrouting.kind = '{routing}'\nrouter.buffer = '1MiB'"
+            ));
+            let study =
+                study.traffic(&format!("kind = 'uniform', size = '100B', messages = {messages}, load = 0.1"));
+            for study in [study.with(STEADY), study] {
+                let outcome = study.run();
+                assert!(!outcome.warns_of("saturated"), "{study}");
+                assert!(outcome.real("accepted_load") > 0.08 || outcome.warns_of("not_steady"), "{study}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_short_overload_over_long_links_is_still_saturation() {
+    let study = long_path().with(STEADY).with("links.latency.local = '5us'\nrouter.buffer = '1MiB'");
+    let study = study.traffic("kind = 'shift', by = 8, size = '1200B', messages = 60, load = 0.8");
+    for study in [ethernet(&study).with("router.queue = '4MiB'"), study] {
+        assert!(study.run().warns_of("saturated"), "{study}");
+    }
+}
+
+#[test]
+fn a_fault_is_late_only_once_nothing_more_is_sent() {
+    let study = mesh("[2]").with("links.latency.endpoint = '500ns'");
+    let study = study.flow(0, 1, "messages = 1, size = '1200B', arrivals = 'together'");
+    let with = |faults: &[String]| {
+        let faults =
+            faults.iter().map(|times| format!("{{ kind = 'link-down', routers = [0, 1], {times} }}"));
+        study.with(&format!("faults = [{}]", Vec::from_iter(faults).join(", "))).run()
+    };
+    let after = |outcome: Outcome, ps: u64| format!("at = '{}ps'", outcome.count("completion_time_ps") + ps);
+    let loses_the_ack = with(&[after(with(&[]), 1)]);
+    assert!(loses_the_ack.count("packets/retransmitted") > 0 && !loses_the_ack.warns_of("fault_after_end"));
+    let early = || "at = '0ns', repair_at = '1us'".to_owned();
+    assert!(with(&[early(), after(with(&[early()]), 50_000_000)]).warns_of("fault_after_end"));
+}

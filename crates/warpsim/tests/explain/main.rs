@@ -149,3 +149,38 @@ fn a_run_that_is_not_over_or_not_what_it_seems_is_refused() {
     fs::write(run.folder().join("result.json"), result.to_string()).unwrap();
     assert_eq!((status(&run), run.file("explanation.json")), (Some(1), None));
 }
+
+#[test]
+fn a_lone_message_has_no_delay_whatever_its_links() {
+    for more in [
+        "router = { delay = '100ns', buffer = '64KiB' }",
+        "router = { delay = '100ns', buffer = '64KiB' }\nhost.message_overhead = '50us'",
+        "router = { kind = 'ethernet', delay = '100ns', queue = '4MiB' }
+        transport = { kind = 'uet', congestion_control = 'none', window = '4MiB' }",
+    ] {
+        let run = run(&format!(
+            "topology = {{ kind = 'mesh', dimensions = [3], endpoints_per_router = 1 }}
+            links = {{ bandwidth = {{ endpoint = '100Gbps', local = '25Gbps' }}, latency = {{ endpoint = '25ns', local = '100ns' }} }}
+            traffic = [{{ kind = 'incast', endpoints.count = 1, to = [2], size = '1MB', arrivals = 'together', messages = 1 }}]
+            {more}"
+        ));
+        let findings = explain(&run, "");
+        assert!(
+            list(&findings["causes"]).is_empty() && findings["slowest"][0]["cause"].is_null(),
+            "{findings}"
+        );
+    }
+}
+
+#[test]
+fn a_sprayed_message_is_not_excused_by_its_slow_links() {
+    // Four uplinks are together as fast as an endpoint's link. Each of two messages for one endpoint delays the other by 81us.
+    let run = run("topology = { kind = 'fat-tree', radix = 8, tiers = 2 }
+        links = { bandwidth = { endpoint = '100Gbps', global = '25Gbps' }, latency = { endpoint = '25ns', global = '100ns' } }
+        router = { delay = '100ns', buffer = '64KiB' }
+        routing.kind = 'spray'
+        traffic = [{ kind = 'incast', endpoints.list = [4, 8], to = [0], size = '1MB', arrivals = 'together', messages = 1 }]");
+    let findings = explain(&run, "");
+    let delay: f64 = list(&findings["causes"]).iter().map(|cause| cause["delay_ps"].as_f64().unwrap()).sum();
+    assert!((120e6..200e6).contains(&delay), "{delay}");
+}
