@@ -1,5 +1,6 @@
 //! Networks whose runs come near the end of virtual time.
 
+mod deadline;
 #[path = "kernel/program.rs"]
 #[expect(dead_code, reason = "the kernel's tests use the rest")]
 mod program;
