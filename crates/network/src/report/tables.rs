@@ -2,6 +2,7 @@
 
 use warpsim_model::{Cell, Column, Output, Table, TableId, Time};
 
+use super::arrival;
 use super::bottleneck::LinkName;
 use super::records::{NODES, node, record_message, record_of};
 use super::series::Sample;
@@ -10,7 +11,7 @@ use crate::Network;
 use crate::endpoint::{AnyNic, Endpoint};
 use crate::event::Event;
 use crate::ids::PortId;
-use crate::link::{Tier, utilisation};
+use crate::link::Tier;
 use crate::placement::Node;
 use crate::port::{Far, Port, PortCounters};
 use crate::router::Router;
@@ -114,8 +115,18 @@ fn measure(
     let window = network.recording.window.so_far(output.stopped_at());
     let bytes = counters.meter.measured_bytes(port.booked(), window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
+    output.statistics.last_sending.record(port.free_at);
     output.statistics.bottleneck.add(name, (port, counters.stalls), bytes, window, network);
     bytes
+}
+
+/// While a run goes on, credits are on their way, so they can't be audited.
+fn count_credits(port: &Port, output: &mut Output<Tally>) {
+    let owed = port.credits.final_total(output);
+    output.statistics.credits_owed += u64::from(owed);
+    if output.stopped_at().is_none() {
+        output.statistics.audit.add_sender(port, owed);
+    }
 }
 
 pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tally>) {
@@ -123,7 +134,7 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
         (0..).zip(router.ports()).filter(|(_, (port, _))| port.far != Far::Nothing)
     {
         let [_, to] = node(port.peer.lp(), network);
-        output.statistics.credits_owed += u64::from(port.credits.final_total(output));
+        count_credits(port, output);
         let measured =
             measure((Node::Router(router.id), PortId(number as u16)), (port, counters), network, output);
         let row = [
@@ -144,6 +155,7 @@ pub fn finish_router(router: &Router, network: &Network, output: &mut Output<Tal
     }
     output.statistics.stuck += router.buffered().iter().filter(|stuck| !stuck.packet.is_ack()).count() as u64;
     output.statistics.waits.add(router, network);
+    output.statistics.audit.add_router(router, network);
 }
 
 /// An endpoint with several planes has one row, with their sums and their mean utilisation.
@@ -152,7 +164,7 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
     let [mean_latency, worst_latency] = endpoint.host.latencies();
     let (mut wire_bytes, mut measured, mut stalls) = (0, 0, 0);
     for (number, (port, counters)) in (0..).map(PortId).zip(endpoint.nic.ports()) {
-        output.statistics.credits_owed += u64::from(port.credits.final_total(output));
+        count_credits(port, output);
         wire_bytes += port.bytes_sent;
         measured += measure((Node::Endpoint(id), number), (port, counters), network, output);
         stalls += u64::from(counters.stalls);
@@ -188,23 +200,26 @@ pub fn finish_endpoint(endpoint: &Endpoint<impl AnyNic>, network: &Network, outp
 pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     let (series, every) = (output.statistics.series.clone(), network.recording.sample_every);
     let fills_gaps = series.last_start().0 / every.0 <= MOST_SAMPLES;
-    let mut next = Time::ZERO;
+    // The rate is that of the packets that arrive throughout an interval.
+    let (mut next, mut rate) = (Time::ZERO, 0);
     for (start, sample) in series.iter() {
         while fills_gaps && next < start {
-            record_sample(next, Sample::default(), network, output);
+            record_sample(next, Sample::default(), rate, network, output);
             next += every;
         }
-        record_sample(start, sample, network, output);
+        let (throughout, begun) = (rate - sample.rate_ended, sample.rate_begun);
+        record_sample(start, sample, throughout, network, output);
+        rate = throughout + begun;
         next = start.saturating_add(every);
     }
 }
 
-fn record_sample(start: Time, sample: Sample, network: &Network, output: &mut Output<Totals>) {
+fn record_sample(start: Time, sample: Sample, rate: u128, network: &Network, output: &mut Output<Totals>) {
     let Sample { sent, retransmitted, dropped, delivered, payload, latency_sum, latency_max, .. } = sample;
-    let wire_bytes = payload + delivered * u64::from(network.transport.header);
     let passed = output.stopped_at().filter(|&stop| stop > start).map_or(Time::MAX, |stop| stop - start);
+    let length = network.recording.sample_every.min(passed);
     let load =
-        utilisation(wire_bytes, output.statistics.capacity, network.recording.sample_every.min(passed));
+        arrival::load(sample.arrived + rate * u128::from(length.0), output.statistics.capacity, length);
     let row = [
         start.0.into(),
         sent.into(),

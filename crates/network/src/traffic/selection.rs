@@ -27,7 +27,7 @@ pub struct Selection {
     list: Option<Vec<u64>>,
     /// A file with such a list, parted by spaces, commas or lines. Default: none.
     file: Option<String>,
-    /// So many, drawn from those that no other entry has selected, and ranked in ascending order. They are whole
+    /// So many, drawn from those that no other selection has, such as `endpoints` or `servers`, and ranked in ascending order. They are whole
     /// servers if the number allows that. Default: none.
     random: Option<u64>,
 }
@@ -43,6 +43,11 @@ impl Selection {
     pub(super) fn is_random(&self) -> bool {
         self.random.is_some()
     }
+
+    /// Whether it says how many endpoints it has, and does not just take as many as fit.
+    pub(super) fn is_counted(&self) -> bool {
+        self.count.or(self.random).is_some() || self.list.is_some() || self.file.is_some()
+    }
 }
 
 impl<'a> Pool<'a> {
@@ -51,7 +56,7 @@ impl<'a> Pool<'a> {
     }
 
     /// Keeps later draws off these endpoints. An entry that has all of them is background traffic, and keeps none.
-    pub(super) fn take(&mut self, members: &Members) {
+    pub fn take(&mut self, members: &Members) {
         if members.count < self.numbering.count() {
             self.taken.extend(members.iter());
         }
