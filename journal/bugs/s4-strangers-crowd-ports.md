@@ -5,7 +5,7 @@
 **Cause.** Every hello got a key exchange and a signature, on the threads that carry frames. etcd neither limits connections nor times them out.
 
 **Fix.** All three of a host's ports have one guard (`transport/src/gate.rs`), and etcd sees only connections that have shown the secret. A host's hellos carry a pass, a keyed hash that is cheap to
-check and is spent once a handshake with it fails. Hellos without one are answered 500 times a second, and the rest are dropped.
+check and is spent once a handshake with it fails. Hellos without one are answered 20 times a second (250 at etcd's ports), and the rest are dropped.
 
 **Test.** `a_replayed_hello_is_answered_only_at_a_fixed_rate_and_keeps_no_host_out`, `idle_connections_do_not_take_the_files_that_etcd_needs`.
 

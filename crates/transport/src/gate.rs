@@ -23,8 +23,7 @@ use crate::link::buffered;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
 const MAX_HANDSHAKES: u64 = 2048;
-/// One hello without a pass is answered in this time, on average over [`BURST`].
-const STRANGER_INTERVAL: Duration = Duration::from_millis(2);
+/// The rate of answers to hellos without a pass is an average over this time.
 const BURST: Duration = Duration::from_millis(500);
 
 /// A connection whose other end has shown that it knows the secret.
@@ -48,12 +47,22 @@ impl PassKey {
     }
 }
 
+/// What those who have not shown the secret may cost at one port.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance {
+    /// They may hold one in this many of the files that this process may open.
+    pub files_one_in: u64,
+    /// One hello without a pass is answered in this time.
+    pub answer_every: Duration,
+}
+
 /// Guards one port.
 pub(crate) struct Gate {
     config: Arc<ServerConfig>,
     key: PassKey,
     /// How many connections may be waiting for their hello, and how many may be past it without a pass.
     capacity: usize,
+    answer_every: Duration,
     state: Mutex<State>,
 }
 
@@ -66,12 +75,15 @@ struct State {
 }
 
 impl Gate {
-    /// Strangers may hold one in `share` of the files that this process may open.
-    pub fn new(config: ServerConfig, key: PassKey, share: u64) -> Arc<Self> {
+    pub fn new(
+        config: ServerConfig,
+        key: PassKey,
+        Allowance { files_one_in, answer_every }: Allowance,
+    ) -> Arc<Self> {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let state = State { spent: HashSet::new(), used_until: Instant::now(), strangers: VecDeque::new() };
-        let capacity = MAX_HANDSHAKES.min(files / share / 2) as usize;
-        Arc::new(Self { config: config.into(), key, capacity, state: state.into() })
+        let capacity = MAX_HANDSHAKES.min(files / files_one_in / 2) as usize;
+        Arc::new(Self { config: config.into(), key, capacity, answer_every, state: state.into() })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -107,17 +119,17 @@ impl Gate {
         stream: TcpStream,
         on_admitted: impl FnOnce(Admitted) -> F + Send + 'static,
     ) {
-        _ = stream.set_nodelay(true);
         let Ok(start) = LazyConfigAcceptor::new(Acceptor::default(), buffered(stream)).await else { return };
         // The pass is the last name, so that a long list costs no more than a short one.
         let pass = start.client_hello().alpn().and_then(|names| self.key.check(names.last()?));
         let mut state = self.state();
         let pass = pass.filter(|&pass| state.spent.insert(pass));
-        if pass.is_none() && !state.admits_stranger(Instant::now()) {
+        if pass.is_none() && !state.admits_stranger(Instant::now(), self.answer_every) {
             return;
         }
         let gate = self.clone();
         let handshake = tokio::spawn(async move {
+            _ = start.io.get_ref().set_nodelay(true);
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, start.into_stream(gate.config.clone())).await {
                 pass.into_iter().for_each(|pass| _ = gate.state().spent.remove(&pass));
                 tokio::spawn(on_admitted(stream));
@@ -131,10 +143,10 @@ impl Gate {
 }
 
 impl State {
-    fn admits_stranger(&mut self, now: Instant) -> bool {
+    fn admits_stranger(&mut self, now: Instant, answer_every: Duration) -> bool {
         let has_room = self.used_until < now + BURST;
         if has_room {
-            self.used_until = self.used_until.max(now) + STRANGER_INTERVAL;
+            self.used_until = self.used_until.max(now) + answer_every;
         }
         has_room
     }

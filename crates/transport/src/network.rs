@@ -4,21 +4,20 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
 use tokio::net::TcpSocket;
 use tokio_rustls::TlsConnector;
 use warpsim_engine::HostId;
 
-use crate::gate::Gate;
+use crate::gate::{Allowance, Gate};
 use crate::handshake::Hello;
 use crate::link::Counters;
 use crate::{Channel, Credentials, Hosts, Identity, Interface, PassKey};
 
-/// Strangers at a host's port may take at most `1 / FILES_PER_STRANGER` of the files that this process may open. It
-/// needs the rest for its workers, its checkpoints and its links.
-const FILES_PER_STRANGER: u64 = 4;
+/// A host needs most of its files for its workers, its checkpoints and its links. All its peers have passes.
+const STRANGERS: Allowance = Allowance { files_one_in: 4, answer_every: Duration::from_millis(50) };
 
 /// One host's access to the others.
 pub struct Network {
@@ -65,7 +64,7 @@ impl Network {
             locations,
             connector: Arc::new(client).into(),
             passes: credentials.passes,
-            gate: Gate::new(server, credentials.passes, FILES_PER_STRANGER),
+            gate: Gate::new(server, credentials.passes, STRANGERS),
             counters: Arc::default(),
             round_trip_us: AtomicU64::new(u64::MAX),
             interface,

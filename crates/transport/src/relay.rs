@@ -3,15 +3,16 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::Credentials;
 use crate::dial::keep_alive;
-use crate::gate::{Admitted, Gate};
+use crate::gate::{Admitted, Allowance, Gate};
 
-/// Strangers at the port may take at most `1 / FILES_PER_STRANGER` of the files that this process may open.
-const FILES_PER_STRANGER: u64 = 16;
+/// The program's own peers have no passes, so far more hellos are answered than at a host's port.
+const STRANGERS: Allowance = Allowance { files_one_in: 16, answer_every: Duration::from_millis(4) };
 
 /// Ends TLS, and passes each connection that has shown the secret on to a Unix socket.
 pub struct Relay(TcpListener);
@@ -35,7 +36,7 @@ impl Relay {
     ) {
         let (_, mut config) = credentials.tls_as(name);
         config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
-        let gate = Gate::new(config, credentials.passes, FILES_PER_STRANGER);
+        let gate = Gate::new(config, credentials.passes, STRANGERS);
         tokio::spawn(gate.serve(self.0, move |outside| relay(outside, connect)));
     }
 }

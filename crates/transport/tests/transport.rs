@@ -175,16 +175,16 @@ async fn a_replayed_hello_is_answered_only_at_a_fixed_rate_and_keeps_no_host_out
 
     pair.listener("a").await;
     let (began, mut answers, mesh) = (std::time::Instant::now(), 0, pair.mesh(0, "a"));
-    for count in 1..=3000 {
+    for count in 1..=1000 {
         let mut stream = TcpStream::connect(pair.first_address()).await.unwrap();
         stream.write_all(&hello).await.unwrap();
         answers += stream.read(&mut [0]).await.unwrap_or(0) as u128;
-        if count % 500 == 0 {
+        if count % 250 == 0 {
             mesh.network.dial(HostId(1), Channel::Bulk, TIMEOUT).await.unwrap();
         }
     }
     assert!(
-        (1..=260 + began.elapsed().as_millis() / 2).contains(&answers),
+        (1..=15 + began.elapsed().as_millis() / 50).contains(&answers),
         "{answers} in {:?}",
         began.elapsed()
     );
