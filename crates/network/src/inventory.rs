@@ -29,15 +29,17 @@ struct LinkCounts {
 }
 
 impl Inventory {
-    pub fn new(network: &Network) -> Self {
+    /// For a run whose detours have needed so many virtual channels.
+    pub fn new(network: &Network, channels_needed: u16) -> Self {
         let Network { topology, links, .. } = network;
         let shape = topology.shape();
+        let channels = network.routing.channels.built(channels_needed);
         let routers = || (0..shape.routers).map(RouterId);
         let max_radix = routers().map(|router| topology.radix(router)).max().unwrap_or(0);
         let outputs = routers().flat_map(|router| wires(&**topology, router));
         let global = outputs.filter(|(_, wire)| links[wire.link].tier == Tier::Global).count() as u64 / 2;
-        // The narrowest cut is through the highest tier that there is.
-        let top = links.kinds().iter().map(|link| link.tier).max();
+        let cuts = topology.bisections().into_iter().filter(|&(count, _)| count > 0);
+        let cuts = cuts.filter_map(|(count, tier)| count.checked_mul(links.bandwidth(tier).ok()?.0));
         Self {
             routers: shape.routers,
             max_radix,
@@ -47,23 +49,21 @@ impl Inventory {
                 global,
             },
             buffer_bytes_per_router: match &network.ethernet {
-                Some(fabric) => fabric.switch.buffer_bytes(max_radix),
-                None => routers().map(|router| buffer_bytes(router, network)).max().unwrap_or(0),
+                Some(fabric) => fabric.switch.buffer_bytes(max_radix, network.parts()),
+                None => routers().map(|router| buffer_bytes(router, channels, network)).max().unwrap_or(0),
             },
-            bisection_bandwidth_bps: topology
-                .bisection_links()
-                .and_then(|cut| cut.checked_mul(links.bandwidth(top?).ok()?.0)),
+            bisection_bandwidth_bps: cuts.min(),
         }
     }
 }
 
 /// All of a credit router's buffers. An unused port counts as having the largest.
-fn buffer_bytes(router: RouterId, network: &Network) -> u64 {
-    let (Network { topology, links, routing, .. }, buffers) = (network, &network.router.buffers);
+fn buffer_bytes(router: RouterId, channels: u16, network: &Network) -> u64 {
+    let (Network { topology, links, .. }, buffers) = (network, &network.router.buffers);
     let between_routers = wires(&**topology, router).map(|(_, wire)| links[wire.link].tier);
     let tiers = between_routers.chain((0..topology.endpoints_at(router)).map(|_| Tier::Endpoint));
     let own = tiers.filter_map(|tier| buffers.own(tier).ok()).chain(std::iter::repeat(buffers.largest()));
-    let channels = u64::from(routing.channels.count) * network.priorities.count() as u64;
+    let channels = u64::from(channels) * network.priorities.count() as u64;
     let input = |own: u32| channels * u64::from(own) + u64::from(buffers.shared);
     own.take(topology.radix(router) as usize).map(input).sum()
 }

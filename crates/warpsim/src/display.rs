@@ -30,9 +30,22 @@ pub(crate) fn print(line: &str) {
     let _ = writeln!(io::stdout(), "{line}");
 }
 
-/// Prints a line on standard error, likewise.
+/// Prints what a command was asked for, which it leaves nowhere else. A reader that has gone wanted no more of it.
+pub(crate) fn answer(text: &str) -> Result<(), Failure> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.while_("writing to standard output"),
+    }
+}
+
+/// Prints a line on standard error, and ignores errors.
 pub(crate) fn warn(line: &str) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
+pub(crate) fn warn_if_disk_is_slow(folder: &Path) -> impl Sized + use<> {
+    warpsim_cluster::say_if_slow(format!("the disk of {}", folder.display()), |text| warn(&text))
 }
 
 /// Tells the user of a failure, and returns the exit status.
@@ -103,7 +116,8 @@ impl Display {
 
     pub fn started(&mut self, leader: HostId, hosts: &[Process], workers: &[Process]) {
         self.first_progress = None;
-        self.next_line.get_or_insert_with(Instant::now);
+        // The next progress is shown at once, since a new epoch may have set it back.
+        self.next_line = Some(Instant::now());
         self.print_json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
     }
 

@@ -1,27 +1,28 @@
 //! The `network` part of `result.json`, and the same in a few lines for the terminal.
 
 use serde_json::{Value, json};
-use warpsim_model::{Bytes, FromScenario, Histogram, Output, Summary, Time};
+use warpsim_model::{Bytes, Histogram, Output, Summary, Time};
 
 use super::series::Sample;
-use super::tables;
 use super::totals::{Messages, Totals};
 use super::utilisation::publish_as_shares;
 use super::warnings::{self, Ending};
 use super::window::Window;
+use super::{arrival, tables};
 use crate::Network;
 use crate::ids::EntryId;
-use crate::link::utilisation;
+use crate::inventory::Inventory;
 use crate::rounding::roughly;
 use crate::traffic::Conclusion;
 
 pub fn conclude(end: Time, network: &Network, output: &mut Output<Totals>) -> Summary {
+    output.statistics.audit.check(network);
     publish_as_shares(&tables::tables(network), network, output);
     tables::record_series(network, output);
     tables::record_latency(network, output);
     tables::record_outages(end, network, output);
     let stopped_at = output.stopped_at();
-    let findings = Findings::new(&mut output.statistics, end, stopped_at, network);
+    let findings = Findings::new(&mut output.statistics, stopped_at, network);
     let json = [("network".to_owned(), findings.json(network))].into_iter().collect();
     Summary { json, text: findings.lines(network).join("\n") }
 }
@@ -42,7 +43,7 @@ struct Findings<'a> {
 }
 
 impl<'a> Findings<'a> {
-    fn new(totals: &'a mut Totals, end: Time, stopped_at: Option<Time>, network: &Network) -> Self {
+    fn new(totals: &'a mut Totals, stopped_at: Option<Time>, network: &Network) -> Self {
         for entry in (0..).map(EntryId).take(network.traffic.len()) {
             totals.entries.entry(entry).or_default();
         }
@@ -53,17 +54,19 @@ impl<'a> Findings<'a> {
         let cycle = Vec::from_iter(totals.waits.cycle().into_iter().map(|buffer| buffer.name(network)));
         let ending = match stopped_at {
             Some(_) => Ending::Partial,
-            None if cycle.is_empty() => Ending::Drained(end),
-            None => Ending::Deadlocked(end),
+            None if cycle.is_empty() => Ending::Drained,
+            None => Ending::Deadlocked,
         };
         let patterns = (0..).map(EntryId).zip(&network.traffic).map(|(entry, pattern)| match ending {
             Ending::Partial => None,
             _ => pattern.conclude(totals.patterns.get(&entry).unwrap_or(&Default::default())),
         });
         Self {
-            // A packet counts whole where its last bit arrives, so a short window can hold more than fits in it.
-            accepted_load: utilisation(totals.accepted, totals.capacity, window.length(totals.last_delivery))
-                .min(1.0),
+            accepted_load: arrival::load(
+                totals.accepted,
+                totals.capacity,
+                window.length(totals.last_delivery),
+            ),
             mean_hops: totals.hops as f64 / packets.delivered.max(1) as f64,
             patterns: patterns.collect(),
             cycle,
@@ -125,10 +128,10 @@ impl<'a> Findings<'a> {
         let mut json = json!({
             "outcome": self.outcome(),
             "warnings": warnings::all(totals, packets, window.length(totals.last_delivery), *ending, network),
-            "inventory": network.inventory(),
+            "inventory": Inventory::new(network, totals.channels_needed),
             "endpoints": shape.endpoints,
             "routers": shape.routers,
-            "completion_time_ps": totals.last_delivery.0,
+            "completion_time_ps": messages.last_delivery.0,
             "messages": self.counts(messages),
             "packets": {
                 "sent": packets.sent,
@@ -164,7 +167,7 @@ impl<'a> Findings<'a> {
     fn lines(&self, network: &Network) -> Vec<String> {
         let Self { totals, window, packets, messages, accepted_load, mean_hops, cycle, patterns, .. } = self;
         let Sample { sent, delivered, dropped, retransmitted, .. } = packets;
-        let last = roughly(totals.last_delivery.0 as f64);
+        let last = roughly(messages.last_delivery.0 as f64);
         let mut lines = vec![
             format!(
                 "messages         {} of {} delivered, the last at {last}",
@@ -216,7 +219,12 @@ impl<'a> Findings<'a> {
 
 fn distribution(latency: &Histogram) -> Value {
     let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| latency.quantile(share));
-    json!({ "min": latency.min(), "mean": latency.mean(), "p50": p50, "p99": p99, "p999": p999, "max": latency.max() })
+    let mut figures = json!({ "min": latency.min(), "mean": latency.mean(), "p50": p50, "p99": p99, "p999": p999, "max": latency.max() });
+    // A zero would be taken for a measurement, and averaged with those of other seeds.
+    if latency.count() == 0 {
+        figures.as_object_mut().into_iter().flatten().for_each(|(_, figure)| *figure = Value::Null);
+    }
+    figures
 }
 
 fn spread(latency: &Histogram) -> String {

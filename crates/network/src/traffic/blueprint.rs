@@ -37,7 +37,7 @@ pub struct Scope {
     /// That of what it draws at time zero, unless those are the endpoints' own random numbers.
     pub seed: Option<u64>,
     /// Its `endpoints`, and then those that its other keys select.
-    selections: Vec<Members>,
+    pub selections: Vec<Members>,
 }
 
 /// One `[[traffic]]` entry, with what all kinds have in common already checked.
@@ -46,6 +46,8 @@ pub struct Blueprint<'a> {
     pub keys: Keys<'a>,
     /// Its `endpoints`.
     pub members: Members,
+    /// Whether the scenario says how many those are.
+    pub(super) is_counted: bool,
     /// Its `start`.
     pub start: Time,
     /// Its own random numbers, for what all endpoints must agree on.
@@ -59,9 +61,9 @@ pub struct Blueprint<'a> {
 
 impl<'a> Blueprint<'a> {
     pub(crate) fn new(keys: Keys<'a>, entry: Entry, fabric: Fabric<'a>, inputs: &'a mut dyn Inputs) -> Self {
-        let Entry { name, start, members, random, seed } = entry;
+        let Entry { name, start, members, is_counted, random, seed } = entry;
         let scope = Scope { start, seed, selections: vec![members.clone()] };
-        Self { keys, members, start, random, inputs, name, fabric, scope }
+        Self { keys, members, is_counted, start, random, inputs, name, fabric, scope }
     }
 
     /// What sentences call the entry: its `name`, or its number.
@@ -126,6 +128,16 @@ impl<'a> Blueprint<'a> {
     /// Of an endpoint's own links together.
     pub fn bandwidth_of(&self, endpoint: EndpointId) -> Bandwidth {
         self.fabric.placement.bandwidth_of(endpoint, self.fabric.topology, self.fabric.links)
+    }
+
+    /// The mean and the greatest of those bandwidths, among some endpoints.
+    pub(super) fn bandwidths(&self, endpoints: impl Iterator<Item = EndpointId>) -> Option<[Bandwidth; 2]> {
+        let (mut count, mut sum, mut most) = (0, 0, Bandwidth(0));
+        let compared = if self.fabric.links.mixed { usize::MAX } else { 1 };
+        for bandwidth in endpoints.take(compared).map(|endpoint| self.bandwidth_of(endpoint)) {
+            (count, sum, most) = (count + 1, sum + u128::from(bandwidth.0), most.max(bandwidth));
+        }
+        Some([Bandwidth(sum.checked_div(count)? as u64), most])
     }
 
     /// No message may be larger.

@@ -34,18 +34,26 @@ pub struct EntryKeys {
     seed: Option<u64>,
 }
 
+/// The key with which an `rpc` entry selects more endpoints.
+#[derive(Deserialize, JsonSchema)]
+pub struct ServerKeys {
+    servers: Option<Selection>,
+}
+
 pub struct Entry {
     pub name: Option<String>,
     pub(super) start: Time,
     pub(super) members: Members,
+    pub(super) is_counted: bool,
     pub(super) random: Random,
     /// See [`Scope::seed`](super::Scope::seed).
     pub(super) seed: Option<u64>,
 }
 
-/// Checks the entries' common keys. The pool that it returns knows which endpoints they have taken.
+/// Checks the entries' common keys, and the `servers` of those that have any. The pool that it returns knows which endpoints they have taken.
 pub fn settle<'a>(
     given: &[EntryKeys],
+    servers: &[(usize, ServerKeys)],
     seed: u64,
     (numbering, per_server): (&'a Numbering, u32),
     inputs: &mut dyn Inputs,
@@ -57,6 +65,12 @@ pub fn settle<'a>(
     let mut order = Vec::from_iter(0..given.len());
     order.sort_by_key(|&number| given[number].endpoints.is_random());
     let (mut pool, mut entries) = (Pool::new(numbering, per_server), Vec::new());
+    for (number, ServerKeys { servers }) in servers {
+        if let Some(fixed) = servers.as_ref().filter(|servers| !servers.is_random()) {
+            let path = format!("traffic.{number}.servers");
+            pool.take(&pool.select(fixed, Keys(&path), &mut Random::new(seed, 0), inputs)?);
+        }
+    }
     for number in order {
         let (EntryKeys { name, start, endpoints, .. }, path) = (&given[number], format!("traffic.{number}"));
         if let Some(name) = name {
@@ -67,7 +81,17 @@ pub fn settle<'a>(
         let members = pool.select(endpoints, Keys(&format!("{path}.endpoints")), &mut random, inputs)?;
         pool.take(&members);
         let start = Keys(&path).delay("start", *start)?;
-        entries.push((number, Entry { name: name.clone(), start, members, random, seed: own_seed }));
+        entries.push((
+            number,
+            Entry {
+                name: name.clone(),
+                start,
+                members,
+                is_counted: endpoints.is_counted(),
+                random,
+                seed: own_seed,
+            },
+        ));
     }
     entries.sort_by_key(|&(number, _)| number);
     Ok((entries.into_iter().map(|(_, entry)| entry).collect(), pool))

@@ -1,0 +1,123 @@
+//! Launch commands that are many, slow, stuck or particular about their words.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::wiring::Wiring;
+
+/// Launches through a script, which gets the host's index and then its command.
+fn launch_with(site: &mut Site, mut warpsim: Command, script: &str) {
+    fs::write(site.path("login"), script).unwrap();
+    warpsim.args(["run", SCENARIO, "--workers", "3", "--hosts"]).arg(site.path("hosts"));
+    warpsim.args(["--launch", "sh login {index}"]).current_dir(site.path(""));
+    site.spawn(warpsim, site.disk(0));
+}
+
+#[test]
+fn the_soft_limit_of_open_files_does_not_limit_the_hosts_or_the_workers() {
+    let limited = || {
+        let mut command = Command::new("prlimit");
+        command.args(["--nofile=40:", WARPSIM]);
+        command
+    };
+    let mut site = Site::new(Wiring::loopback(30));
+    launch_with(&mut site, limited(), "touch in.$1; exec sleep 1000");
+    site.wait_until("all log in", |site| {
+        (0..30).all(|host| site.path(&format!("in.{host}")).exists()).then_some(())
+    });
+
+    let (mut site, mut command) = (Site::new(Wiring::loopback(1)), limited());
+    command.args(["run", SCENARIO, "--workers", "40"]);
+    site.spawn(command, site.disk(0));
+    site.await_commit();
+}
+
+#[test]
+fn ctrl_c_also_stops_a_host_whose_connection_hangs() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // Like `ssh`, it leaves the host behind when it is killed. The first connection to host 2 passes only the first line on.
+    let script = r#"index=$1; shift; [ $index = 2 ] && mkdir hung || exec "$@"; head -n1 | setsid "$@""#;
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.await_epoch(3, |_| true);
+    site.await_commit();
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    site.assert_no_process_is_left();
+    assert!(!site.disk(0).join("result.json").exists(), "a host has gone on to the end");
+}
+
+#[test]
+fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
+    for script in [r#"shift; exec sh -c "exec $*""#, r#"shift; exec "$@""#] {
+        let mut site = Site::new(Wiring::loopback(3));
+        let (draft, program) = (site.path("draft"), site.path("my tool's warpsim"));
+        // Another process copies it, since a file that any thread here has open for writing can't be run.
+        let install = || {
+            assert!(Command::new("cp").arg(WARPSIM).arg(&draft).status().unwrap().success());
+            fs::rename(&draft, &program).unwrap();
+        };
+        install();
+        launch_with(&mut site, Command::new(&program), script);
+        site.await_epoch(3, |_| true);
+        site.await_commit();
+        install();
+        site.survive(3, |site| signal(&site.roster()["hosts"][1]["pid"], Signal::KILL));
+    }
+}
+
+fn await_notice(site: &mut Site, words: &str) {
+    site.wait_until(&format!("it says {words:?}"), |site| site.stderr().contains(words).then_some(()));
+}
+
+#[test]
+fn a_launcher_says_that_it_waits_for_logins_and_for_paused_hosts() {
+    let mut site = Site::new(Wiring::loopback(3));
+    launch_with(
+        &mut site,
+        Command::new(WARPSIM),
+        r#"shift; until [ -e open ]; do sleep 0.1; done; exec "$@""#,
+    );
+    await_notice(&mut site, "waiting for an answer from host 0, host 1, host 2");
+    fs::write(site.path("open"), "").unwrap();
+    site.await_epoch(3, |_| true);
+    let hosts = site.roster()["hosts"].as_array().unwrap().clone();
+    fs::write(site.path("stderr"), "").unwrap();
+    hosts.iter().for_each(|host| signal(&host["pid"], Signal::STOP));
+    await_notice(&mut site, "waiting for an answer from host");
+    hosts.iter().for_each(|host| signal(&host["pid"], Signal::CONT));
+    site.await_commit();
+}
+
+#[test]
+fn a_login_that_asks_a_question_ends_the_launch_with_advice() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // A terminal sends this to a process in the background that reads from it.
+    launch_with(
+        &mut site,
+        Command::new(WARPSIM),
+        "exec env --default-signal=TTIN sh -c 'kill -TTIN $$; sleep 1000'",
+    );
+    assert_eq!(site.await_exit(0), Some(1));
+    assert!(site.stderr().contains("asks a question"), "{}", site.stderr());
+}
+
+#[test]
+fn a_host_says_that_it_waits_for_a_disk_that_hangs_as_it_starts() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // Opening a pipe that nobody writes to hangs, as a disk may.
+    crate::wiring::shell(&format!("mkfifo -m 600 {:?}", site.path("hosts.secret")));
+    site.start(0);
+    await_notice(&mut site, "waiting for the disk of");
+}
+
+#[test]
+fn more_hosts_than_a_machine_has_ports_for_are_bad_input() {
+    let (mut site, mut command) = (Site::new(Wiring::loopback(1)), Command::new("prlimit"));
+    command.args(["--as=4000000000", WARPSIM, "run", SCENARIO, "--hosts", "4000000000"]);
+    site.spawn(command, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(2));
+    assert!(site.stderr().contains("that many hosts"), "{}", site.stderr());
+}
