@@ -35,7 +35,7 @@ impl FromScenario for Network {
             given.faults.iter().all(|fault| fault.kind != FaultKind::DuplicateAck);
         let classes = priority_classes(&given)?;
         let priorities = Priorities::new(if is_ethernet { &[] } else { &classes });
-        let router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
+        let mut router = RouterDesign::new(&given.router, transport.largest_packet(), &priorities)?;
         let buffers = Tier::ALL.map(|tier| router.buffers.assured(tier));
         let mut links = Links::new(
             given.links.clone(),
@@ -44,23 +44,30 @@ impl FromScenario for Network {
             transport.largest_packet(),
         )?;
         let kinds = Kinds::installed();
-        let (routing, keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
+        let (routing, rule_keys) = kinds.rules.select(&given.routing, Keys("routing"))?;
         let largest_packet = Bytes(transport.largest_packet().into());
-        let rule = (routing.build)(
-            &keys,
-            &routing::Blueprint { largest_packet, buffer: Bytes(router.buffers.smallest().into()) },
-        )?;
+        let rule = |router: &RouterDesign| {
+            let buffer = Bytes(router.buffers.smallest().into());
+            (routing.build)(&rule_keys, &routing::Blueprint { largest_packet, buffer })
+        };
+        let paths = rule(&router)?.traits().paths;
         let (kind, keys) = kinds.topologies.select(&given.topology, topology::KEYS)?;
         let (planes, host) = (keys.parse::<PlaneKeys>()?.count()?, given.host.checked()?);
         if let Some(Bandwidth(all)) = host.bandwidth {
             links.endpoint_limit = Bandwidth(all / u64::from(planes)).max(*BANDWIDTHS.start());
         }
         let injection_bandwidth = links.bandwidth(Tier::Endpoint)?.min(links.endpoint_limit) * planes.into();
-        let blueprint = &mut topology::Blueprint { paths: rule.traits().paths, links: &mut links, inputs };
+        let blueprint = &mut topology::Blueprint { paths, links: &mut links, inputs };
         let topology = Planes::of((kind.build)(&keys, blueprint)?, planes)?;
         let topology = topology::slow::apply(topology, &mut links)?;
         let servers = Servers::new(given.servers, kind.name, &*topology)?;
-        links.report_unused_latencies(inputs);
+        links.report_unused_keys(given.router.buffer.filter(|_| !is_ethernet), inputs);
+        if !is_ethernet && given.router.dynamic_threshold.is_some() && router.buffers.shared == 0 {
+            inputs.ignore("router.dynamic_threshold", "no buffer is shared");
+        }
+        // The topology needed the rule's paths, and the rule needs the buffers of the topology's links.
+        router.buffers.fit_to(&links);
+        let rule = rule(&router)?;
         let overhead = router.least_overhead(&links, transport.wire_bytes(0));
         let hello = given.hello.as_ref().map(|given| Hello::new(given, overhead)).transpose()?;
         let overhead = hello.map_or(overhead, |hello| hello.lead);
@@ -145,7 +152,7 @@ impl FromScenario for Network {
     }
 
     fn inventory(&self) -> Option<Value> {
-        Some(json!(Inventory::new(self)))
+        Some(json!(Inventory::new(self, 0)))
     }
 
     fn warnings(&self) -> Vec<Warning> {
@@ -180,24 +187,30 @@ impl Network {
         let kinds = kinds.collect::<Result<Vec<_>, _>>()?;
         let common = kinds.iter().map(|(_, keys)| keys.parse()).collect::<Result<Vec<_>, _>>()?;
         let numbering = &self.placement.numbering;
-        let (entries, pool) = traffic::settle(&common, self.seed, (numbering, self.servers.size), inputs)?;
-        let fabric = Fabric {
-            topology: &*self.topology,
-            placement: &self.placement,
-            pool: &pool,
-            links: &self.links,
-            bandwidth: self.injection_bandwidth,
-            servers: &self.servers,
-            host: &self.host,
-            mtu: self.transport.mtu,
-            header: self.transport.header,
-            acknowledges: self.transport.reliable,
-        };
+        let rpcs = kinds.iter().enumerate().filter(|(_, (kind, _))| kind.name == "rpc");
+        let servers = rpcs.map(|(number, (_, keys))| Ok((number, keys.parse()?)));
+        let servers = servers.collect::<Result<Vec<_>, Invalid>>()?;
+        let (entries, mut pool) =
+            traffic::settle(&common, &servers, self.seed, (numbering, self.servers.size), inputs)?;
         for ((entry, (kind, keys)), path) in entries.into_iter().zip(kinds).zip(&paths) {
+            let fabric = Fabric {
+                topology: &*self.topology,
+                placement: &self.placement,
+                pool: &pool,
+                links: &self.links,
+                bandwidth: self.injection_bandwidth,
+                servers: &self.servers,
+                host: &self.host,
+                mtu: self.transport.mtu,
+                header: self.transport.header,
+                acknowledges: self.transport.reliable,
+            };
             self.traffic_names.push(entry.name.clone());
             let mut blueprint = traffic::Blueprint::new(Keys(path), entry, fabric, inputs);
             self.traffic.push((kind.build)(&keys, &mut blueprint)?);
-            self.traffic_scopes.push(blueprint.scope);
+            let scope = blueprint.scope;
+            scope.selections.iter().for_each(|members| pool.take(members));
+            self.traffic_scopes.push(scope);
         }
         Ok(())
     }

@@ -18,11 +18,13 @@ const STREAMS: u64 = 1 << 32;
 
 #[derive(Default)]
 pub struct Faults {
-    /// When each end of each link is down.
+    /// When each end of each link is down. Faults that overlap make one outage.
     outages: BTreeMap<(LpId, PortId), Vec<Range<Time>>>,
     events: BTreeSet<(LpId, Time, Fault)>,
     /// When each of the scenario's `[[faults]]` is due.
     pub due: Vec<Time>,
+    /// The numbers of those that plant a design bug.
+    pub bugs: Vec<usize>,
 }
 
 impl Faults {
@@ -37,6 +39,9 @@ impl Faults {
             let path = format!("faults.{number}");
             planner.add(fault, Keys(&path), Random::new(given.seed, STREAMS + number))?;
             planner.faults.due.push(fault.at);
+            if !matches!(fault.kind, FaultKind::LinkDown | FaultKind::RouterDown) {
+                planner.faults.bugs.push(number as usize);
+            }
             let lacks = match fault.kind {
                 FaultKind::DuplicateAck if given.transport.kind != TransportKind::Reliable => {
                     "the transport \"reliable\", the only one in which a second acknowledgement is impossible"
@@ -207,7 +212,14 @@ impl Planner<'_> {
     }
 
     fn take_down(&mut self, lp: LpId, port: PortId, outage: &Range<Time>) {
-        self.faults.outages.entry((lp, port)).or_default().push(outage.clone());
+        let outages = self.faults.outages.entry((lp, port)).or_default();
+        outages.push(outage.clone());
+        outages.sort_by_key(|outage| outage.start);
+        outages.dedup_by(|later, earlier| {
+            let touches = later.start <= earlier.end;
+            earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
+            touches
+        });
     }
 }
 

@@ -6,32 +6,36 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `process`, `download`, `outage` |
+//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
 mod control_socket;
 mod download;
+mod failures;
 mod fleet;
 mod grace_period;
 mod host_side;
 mod outage;
 mod process;
 mod protocol;
+mod shutdown;
 mod subscribers;
 mod supervisor;
+mod waits;
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 pub(crate) use fleet::{Fleet, has_launched};
+use grace_period::ANSWER_TIMEOUT;
 pub(crate) use host_side::run_host;
-use miette::miette;
 use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
 use supervisor::Supervisor;
+use waits::Waits;
 use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
 use warpsim_model::Time;
@@ -40,17 +44,15 @@ use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
 use crate::directory;
-use crate::display::Display;
+use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
-use crate::preemption::{Preemption, STOPPING, StopAction, StopSignal, StopSignals};
+use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
 use crate::records::Recorder;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long hosts get to exit by themselves before they are killed.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long hosts that have reached `--until` get to send their parts of the partial result.
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -70,6 +72,11 @@ struct Launcher<'a> {
     /// Each leader's last start of an epoch, in the order in which they were shown.
     starts: Vec<(HostId, Announcement)>,
     outage: OutageTimer,
+    waits: Waits,
+    /// When work began, or the run last committed.
+    worked_at: Option<Instant>,
+    /// Whether another launcher has stopped a host.
+    is_taken_over: bool,
 }
 
 /// Launches the hosts, and returns when the run has ended and they have too.
@@ -82,11 +89,17 @@ pub(crate) fn run(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let config = host_config(&fleet, settings, out)?;
+    let starting = warn_if_disk_is_slow(out);
+    let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
+    drop(starting);
     let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
-    let ending = launcher.run_to_end(config, simulation, launch);
+    let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
+    // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
+    if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
+        launcher.stop_stragglers(config);
+    }
     ending
 }
 
@@ -103,7 +116,15 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
     let secret = secret.derive(flags.finalize().as_bytes());
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
-    Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, compiled, age: Duration::ZERO })
+    Ok(HostConfig {
+        settings,
+        hosts: fleet.hosts.clone(),
+        secret,
+        is_local,
+        compiled,
+        age: Duration::ZERO,
+        only_stop: false,
+    })
 }
 
 impl<'a> Launcher<'a> {
@@ -123,19 +144,25 @@ impl<'a> Launcher<'a> {
             preemption: Preemption::new(signals),
             starts: Vec::new(),
             outage: OutageTimer::default(),
+            waits: Waits::default(),
+            worked_at: None,
+            is_taken_over: false,
         }
     }
 
     fn run_to_end(
         &mut self,
-        mut config: HostConfig,
+        config: &mut HostConfig,
         simulation: &dyn Simulation,
         launch: Instant,
     ) -> Result<(), Failure> {
         loop {
             config.age = launch.elapsed();
-            self.restart_hosts(&config)?;
+            self.restart_hosts(config);
             self.check_for_failure(POLL_INTERVAL)?;
+            if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {
+                self.display.warn(&notice);
+            }
             if let Some(ending) = self.handle_events()? {
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
                     // Hosts that keep their checkpoints in a shared store have no parts to send.
@@ -160,57 +187,78 @@ impl<'a> Launcher<'a> {
     }
 
     /// Notes the hosts that have died, and starts those that are due.
-    fn restart_hosts(&mut self, config: &HostConfig) -> Result<(), Failure> {
+    fn restart_hosts(&mut self, config: &HostConfig) {
         let mut encoded = None;
         for supervisor in &mut self.supervisors {
-            if !self.fleet.is_local() {
-                supervisor.kill_if_silent(POLL_INTERVAL);
+            supervisor.advance(POLL_INTERVAL);
+            if let Some(warning) = (!self.fleet.is_local()).then(|| supervisor.kill_if_stuck()).flatten() {
+                self.display.warn(&warning);
             }
             if let Some(warning) = supervisor.reap() {
                 self.display.warn(&warning);
             }
+            if self.preemption.wants_checkpoint() {
+                supervisor.hurry();
+            }
             if supervisor.is_due() {
                 let config = encoded.get_or_insert_with(|| Arc::<str>::from(config.to_line()));
-                let command = self.fleet.command(supervisor.host)?;
+                let command = self.fleet.command(supervisor.host, supervisor.has_shell);
                 let program = command.get_program().to_owned();
-                supervisor
-                    .start(command, config.clone())
-                    .map_err(|error| Failure::BadInput(miette!("can't run {program:?}: {error}")))?;
+                if let Err(error) = supervisor.start(command, config.clone()) {
+                    let error = Error::of_path(format_args!("can't run {program:?}"), &error);
+                    self.display.warn(&format!("{}: {error}", supervisor.host));
+                    supervisor.fail_to_start(error);
+                }
             }
         }
-        Ok(())
     }
 
-    /// Fails if most hosts have failed for good, or if none has been up for too long.
+    /// Fails if most hosts have failed for good, or if none has been up for too long. A stop has its own deadline.
     fn check_for_failure(&mut self, elapsed: Duration) -> Result<(), Error> {
-        let errors = Vec::from_iter(self.supervisors.iter().filter_map(Supervisor::permanent_error));
+        if self.preemption.wants_checkpoint() {
+            return Ok(());
+        }
+        let errors =
+            Vec::from_iter(self.supervisors.iter().filter_map(|host| host.permanent_error(self.worked_at)));
         if errors.len() * 2 > self.supervisors.len() {
             return Err(errors[0].clone());
         }
-        if self.supervisors.iter().any(Supervisor::is_stable) {
+        if self.hopeful_hosts().any(Supervisor::is_stable) {
             self.outage.reset();
         }
-        self.outage.advance(elapsed).map_err(Error::Other)
+        let gave_up = self.supervisors.iter().find_map(|host| host.gave_up.as_deref());
+        self.outage.advance(elapsed, gave_up).map_err(Error::Other)
     }
 
-    /// A signal that only a minority of the hosts got is a failure of those hosts, and the run goes on.
+    /// The hosts that have not given up. One that has is started again, but is no reason to wait, or hosts that
+    /// give up in turn would keep the run going for ever.
+    fn hopeful_hosts(&self) -> impl Iterator<Item = &Supervisor> {
+        self.supervisors.iter().filter(|host| host.gave_up.is_none())
+    }
+
+    /// Follows the signals of this process, and those of the hosts.
     fn should_stop_for_signal(&mut self) -> bool {
-        let signals = Vec::from_iter(self.supervisors.iter().filter_map(Supervisor::stop_signal));
-        let running = self.supervisors.iter().filter(|supervisor| supervisor.is_running()).count();
-        if signals.len() * 2 > running && signals.len() * 2 >= self.supervisors.len() {
-            signals.into_iter().for_each(|signal| self.preemption.signals.record(signal));
+        if self.are_hosts_signalled(Instant::now()) {
+            let signals = self.supervisors.iter().filter_map(Supervisor::stop_signal);
+            signals.for_each(|(signal, _)| self.preemption.signals.record(signal));
         }
-        match self.preemption.poll() {
-            Some(StopAction::Checkpoint) => {
-                self.display.warn(STOPPING);
-                self.supervisors.iter().for_each(Supervisor::request_last_checkpoint);
-            }
-            Some(StopAction::Exit) => return true,
-            None => {}
+        let action = self.preemption.poll();
+        if let Some(StopAction::Checkpoint) = action {
+            self.display.warn(STOPPING);
+            self.supervisors.iter().for_each(Supervisor::request_last_checkpoint);
         }
-        // Hosts that are down for any other reason have failed, and are started again for the last checkpoint.
-        self.preemption.signals.strongest() == Some(StopSignal::Termination)
-            && self.supervisors.iter().all(|supervisor| supervisor.is_terminated)
+        matches!(action, Some(StopAction::Exit))
+    }
+
+    /// Whether a signal was for the whole run. One that only a minority of the hosts got is a failure of those hosts,
+    /// unless all the others were down when it came, and have stayed so.
+    fn are_hosts_signalled(&self, now: Instant) -> bool {
+        let times = Vec::from_iter(self.supervisors.iter().filter_map(|host| Some(host.stop_signal()?.1)));
+        let Some(&first) = times.iter().min() else { return false };
+        let running = self.supervisors.iter().filter(|host| host.is_running()).count();
+        let is_for_most = times.len() * 2 > running && times.len() * 2 >= self.supervisors.len();
+        let mut others = self.supervisors.iter().filter(|host| host.stop_signal().is_none());
+        is_for_most || now > first + ANSWER_TIMEOUT / 2 && others.all(|host| host.is_down_since(first))
     }
 
     /// Handles what hosts say for one poll interval. Returns the run's ending, once its files are in the folder.
@@ -221,8 +269,11 @@ impl<'a> Launcher<'a> {
         {
             self.supervisors[host.index()].observe(&event);
             match event {
+                // The host keeps the files, and is started again to send them.
                 ProcessEvent::DownloadFailed(error) => {
-                    return Err(error).while_(format_args!("writing the result in {}", self.out.display()));
+                    let why = format!("{error}, while writing the result in {}", self.out.display());
+                    self.display.warn(&format!("{why}; it will be fetched again"));
+                    self.supervisors[host.index()].count_failure(Error::Other(why));
                 }
                 ProcessEvent::Message(HostMessage::Text(text)) => {
                     self.display.warn(&format!("{host}: {text}"))
@@ -269,12 +320,15 @@ impl<'a> Launcher<'a> {
         let supervisor = &mut self.supervisors[host.index()];
         match outcome {
             Ok(Ending::Failed(why)) => {
-                supervisor.retire(Error::Other(why.clone()));
+                if supervisor.gave_up.is_none() {
+                    self.outage.reset();
+                }
+                supervisor.give_up(why.clone());
                 // It has already waited for the hosts that are down. One that is up may still finish the run.
-                if !self.supervisors.iter().any(Supervisor::is_up) {
+                if !self.preemption.wants_checkpoint() && !self.hopeful_hosts().any(Supervisor::is_up) {
                     return Err(Error::Other(why));
                 }
-                self.outage.note_host_gave_up(why);
+                self.display.warn(&format!("{host} has given up: {why}"));
             }
             // Without the files, hosts are started again until one that has them sends them.
             Ok(Ending::Published(_)) if !Publication::is_in(self.out) => {}
@@ -284,7 +338,10 @@ impl<'a> Launcher<'a> {
                 }
                 return Ok(Some(ending));
             }
-            Err(Error::Stopped) => return Err(Error::Stopped),
+            Err(Error::Stopped) => {
+                self.is_taken_over = true;
+                return Err(Error::Stopped);
+            }
             Err(error) => {
                 self.display.warn(&format!("{host}: {error}"));
                 supervisor.count_failure(error);
@@ -294,15 +351,18 @@ impl<'a> Launcher<'a> {
     }
 
     fn show_status(&mut self, host: HostId, StatusEvent { source, status }: StatusEvent) {
+        self.waits.note_news();
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }
-        if self.is_outdated(source, &status) {
+        if self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
         self.preemption.observe(&status);
         match status {
             Status::Announcement(Announcement::Commit(commit)) => {
+                self.worked_at = Some(Instant::now());
+                self.supervisors.iter_mut().for_each(Supervisor::note_commit);
                 // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
                 if self.starts.last().is_some_and(|(leader, _)| *leader != host)
                     && let Some((_, started)) = self.starts.iter().find(|(leader, _)| *leader == host)
@@ -329,6 +389,7 @@ impl<'a> Launcher<'a> {
     }
 
     fn show_start(&mut self, leader: HostId, started: Announcement) {
+        self.worked_at.get_or_insert_with(Instant::now);
         self.starts.retain(|(other, _)| *other != leader);
         self.starts.push((leader, started.clone()));
         self.display.show(Status::Announcement(started));
@@ -346,13 +407,6 @@ impl<'a> Launcher<'a> {
             }
         }
     }
-
-    /// Stops every host, and leaves no process behind.
-    fn shut_down(mut self) {
-        self.supervisors.iter().for_each(Supervisor::request_stop);
-        let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
-        self.supervisors.iter_mut().for_each(|supervisor| supervisor.wait_or_kill(deadline));
-    }
 }
 
 #[cfg(test)]
@@ -362,6 +416,7 @@ mod tests {
     use rustix::process::Signal;
 
     use super::*;
+    use crate::preemption::StopSignal;
     use crate::preemption::tests::{commit, progress, started};
 
     const MINUTE: Duration = Duration::from_secs(60);
@@ -411,6 +466,20 @@ mod tests {
         });
     }
 
+    #[test]
+    fn a_host_that_gave_up_is_started_again_and_forgiven_at_the_next_commit() {
+        with_two_hosts(|launcher| {
+            first_host_gives_up(launcher).unwrap();
+            destroy(launcher, 0);
+            launcher.supervisors[0].hurry();
+            std::thread::sleep(Duration::from_secs(1));
+            assert!(launcher.supervisors[0].is_due());
+            launcher.show_status(HostId(1), StatusEvent { source: Source::Leader, status: commit(100) });
+            destroy(launcher, 1);
+            assert!(launcher.check_for_failure(MINUTE).is_ok(), "the machines may be rebooting");
+        });
+    }
+
     /// Has host 0 lead the run to 200 ps, and then stops it with SIGTERM. `meanwhile` comes just before the signal.
     fn begin_to_stop(launcher: &mut Launcher, meanwhile: impl FnOnce(&mut Launcher)) {
         for status in [started(0), progress(200)] {
@@ -435,13 +504,29 @@ mod tests {
     }
 
     #[test]
-    fn a_launcher_does_without_its_last_commit_only_if_the_signal_has_ended_every_host() {
-        for (second_host, stops) in [(Signal::TERM, true), (Signal::KILL, false)] {
+    fn a_launcher_waits_for_its_last_commit_whatever_has_ended_its_hosts() {
+        for second_host in [Signal::TERM, Signal::KILL] {
             with_two_hosts(|launcher| {
                 begin_to_stop(launcher, |_| {});
                 end_by(launcher, 0, Signal::TERM);
                 end_by(launcher, 1, second_host);
-                assert_eq!(launcher.should_stop_for_signal(), stops);
+                assert!(!launcher.should_stop_for_signal());
+            });
+        }
+    }
+
+    #[test]
+    fn a_signal_to_every_host_that_is_up_stops_the_run_unless_another_comes_back() {
+        for comes_back in [false, true] {
+            with_hosts(3, |launcher| {
+                [1, 2].into_iter().for_each(|host| destroy(launcher, host));
+                launcher.supervisors[0]
+                    .observe(&ProcessEvent::Message(HostMessage::Signalled(StopSignal::Warning)));
+                if comes_back {
+                    launcher.supervisors[1].start(Command::new("cat"), "".into()).unwrap();
+                    launcher.supervisors[1].observe(&ProcessEvent::Message(HostMessage::Heartbeat));
+                }
+                assert_eq!(launcher.are_hosts_signalled(Instant::now() + ANSWER_TIMEOUT), !comes_back);
             });
         }
     }

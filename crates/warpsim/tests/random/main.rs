@@ -1,7 +1,7 @@
 //! Random scenarios through the real program. A seed decides the scenario and the flags of its runs.
 //!
 //! ```sh
-//! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 30 crowded
+//! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 12 crowded
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --nocapture

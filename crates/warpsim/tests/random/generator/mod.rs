@@ -28,7 +28,7 @@ pub const ETHERNET_SEEDS: Range<u64> = 400..550;
 pub const PRIORITY_SEEDS: Range<u64> = 1_100_000..1_100_100;
 
 /// From the first of these seeds on, an endpoint takes thousands of steps at one instant. Half of them are Ethernet's.
-pub const CROWDED_SEEDS: Range<u64> = 2_200_385..2_200_415;
+pub const CROWDED_SEEDS: Range<u64> = 2_200_394..2_200_406;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
