@@ -48,13 +48,13 @@ pub struct Folder {
 pub fn lock(folder: &Path, exclusive: bool) -> Result<File, Error> {
     let name = folder.display();
     let file = own::lock_file(&folder.join(LOCK))
-        .map_err(|error| Error::BadInput(format!("can't lock {name}: {error}")))?;
+        .map_err(|error| Error::of_path(format_args!("can't lock {name}"), &error))?;
     let began = Instant::now();
     // A file system without locks is no reason to refuse: two runs in one folder only waste work.
     while let Err(TryLockError::WouldBlock) = if exclusive { file.try_lock() } else { file.try_lock_shared() }
     {
         if began.elapsed() > DYING_TIME {
-            return Err(Error::BadInput(format!("another warpsim is running in {name}")));
+            return Err(Error::Busy(format!("another warpsim is running in {name}")));
         }
         std::thread::sleep(Duration::from_millis(20));
     }

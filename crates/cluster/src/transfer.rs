@@ -19,8 +19,8 @@ pub(crate) enum Failure {
     Disk(io::Error),
 }
 
-/// Sends the files that are published in this host's folder.
-pub(crate) async fn send(mut link: Link, context: &Context) -> io::Result<()> {
+/// Sends the files that are published in this host's folder, and calls `on_progress` for each chunk.
+pub(crate) async fn send(mut link: Link, context: &Context, on_progress: impl Fn()) -> io::Result<()> {
     let out = &context.settings.out;
     let folder = out.clone();
     let publication = offload(move || Publication::read(&folder)).await?;
@@ -30,6 +30,7 @@ pub(crate) async fn send(mut link: Link, context: &Context) -> io::Result<()> {
         let mut chunks = publication.table_chunks(out);
         while let (Some(chunk), rest) = offload(move || chunks.read().map(|chunk| (chunk, chunks))).await? {
             link.send(&chunk).await?;
+            on_progress();
             chunks = rest;
         }
     }
@@ -49,7 +50,7 @@ pub(crate) async fn receive(mut link: Link, context: &Context) -> Result<(), Fai
     on_disk(move || writer.finish()).await
 }
 
-async fn confirm_claim(context: &Context) -> io::Result<()> {
+pub(crate) async fn confirm_claim(context: &Context) -> io::Result<()> {
     let confirm = context.confirm_claim.clone();
     offload(move || confirm()).await.map_err(io::Error::other)
 }

@@ -24,6 +24,8 @@ const BULK_IN_FLIGHT: usize = 128 << 10;
 const NEARBY: Duration = Duration::from_millis(5);
 /// A peer that is down is dialled with every heartbeat, but its other ports are tried only this often.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Likewise if the port is silent, when each try takes a whole timeout.
+const SILENT_SCAN_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause before each further try at a port that has hung up in the handshake.
 const REDIAL_PAUSES: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(25), Duration::from_millis(125)];
@@ -55,11 +57,22 @@ impl Network {
     pub async fn dial(&self, peer: HostId, channel: Channel, limit: Duration) -> Result<Link, DialError> {
         let (location, ports) = (&self.locations[peer.index()], &self.hosts[peer].ports);
         let failed_scan = || location.failed_scan.lock().expect("nothing panics with the lock");
-        let was_scanned = || failed_scan().is_some_and(|at| at.elapsed() < SCAN_INTERVAL);
+        let was_scanned = |interval| failed_scan().is_some_and(|at| at.elapsed() < interval);
         let attempt =
             async |choice: usize| (choice, self.dial_port(peer, ports[choice], channel, limit).await);
         let (expected, mut error) = match attempt(location.choice.load(Relaxed)).await {
-            (_, Err(DialError::NotRunning)) if was_scanned() => return Err(DialError::NotRunning),
+            (_, Err(DialError::NotRunning)) if was_scanned(SCAN_INTERVAL) => {
+                return Err(DialError::NotRunning);
+            }
+            // A port may be silent because a stranger holds it. Control links are opened first, and find the
+            // port for the others, which must not be slow to fail.
+            (expected, Err(DialError::Unreachable(error)))
+                if error.kind() == io::ErrorKind::TimedOut
+                    && channel == Channel::Control
+                    && !was_scanned(SILENT_SCAN_INTERVAL) =>
+            {
+                (expected, DialError::Unreachable(error))
+            }
             (_, outcome @ (Ok(_) | Err(DialError::Unreachable(_)))) => return outcome,
             (expected, Err(error)) => (expected, error),
         };
@@ -143,16 +156,17 @@ impl Network {
 
     async fn handshake(&self, stream: TcpStream, ours: Hello) -> io::Result<Result<Link, Mismatch>> {
         let name = CERTIFICATE_NAME.try_into().expect("it is a valid name");
-        let stream = match self.connector.connect(name, buffered(stream)).await {
-            Ok(stream) => stream,
-            Err(error) => {
-                return match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-                    Some(rustls::Error::InvalidCertificate(_)) => Ok(Err(Mismatch::Secret)),
-                    Some(_) => Ok(Err(Mismatch::Protocol)),
-                    None => Err(error),
-                };
-            }
-        };
+        let stream =
+            match self.connector.with_alpn(vec![self.passes.issue()]).connect(name, buffered(stream)).await {
+                Ok(stream) => stream,
+                Err(error) => {
+                    return match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                        Some(rustls::Error::InvalidCertificate(_)) => Ok(Err(Mismatch::Secret)),
+                        Some(_) => Ok(Err(Mismatch::Protocol)),
+                        None => Err(error),
+                    };
+                }
+            };
         let socket = stream.get_ref().0.get_ref();
         let round_trip = round_trip::of(socket);
         self.note_round_trip(ours.to, round_trip);
@@ -172,7 +186,7 @@ fn is_hang_up(error: &io::Error) -> bool {
 }
 
 /// A bulk link has no heartbeats, since the peer's disk may take any time. So it uses TCP keepalive.
-fn keep_alive(stream: &TcpStream) {
+pub(crate) fn keep_alive(stream: &TcpStream) {
     _ = sockopt::set_socket_keepalive(stream, true);
     _ = sockopt::set_tcp_keepidle(stream, KEEPALIVE_TIMEOUT / 5);
     _ = sockopt::set_tcp_keepintvl(stream, KEEPALIVE_TIMEOUT / 5);

@@ -11,7 +11,7 @@ use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{Folder, build_hash, saved_name, write_once};
+use warpsim_cluster::{Folder, build_hash, saved_name};
 use warpsim_runtime::Job;
 use warpsim_store::own;
 
@@ -55,8 +55,7 @@ impl Claim {
         directory::make(out)?;
         match standing {
             Standing::Claimed => {}
-            Standing::Free => write_once(out, JOB, |file| print_job(job, file))
-                .while_(format_args!("writing {}", out.join(JOB).display()))?,
+            Standing::Free => directory::write_first(out, JOB, |file| print_job(job, file))?,
             Standing::Damaged => {
                 let mut text = Vec::new();
                 print_job(job, &mut text).while_("naming this build")?;
@@ -128,8 +127,7 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     let has_our_checkpoints = hosts.iter().any(|(_, host)| host.join(&name).exists());
     // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
     let names = if has_our_checkpoints { VERDICT.into() } else { [VERDICT, BY_PRODUCTS, ADDITIONS].concat() };
-    let taken =
-        directory::first_taken(out, &names).or_else(|failure| directory::make(out).and(Err(failure)))?;
+    let taken = directory::first_taken(out, &names)?;
     let taken = taken.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS));
 
     let (file, build) = (out.join(JOB), build_hash().while_("reading this program")?);

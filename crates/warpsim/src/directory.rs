@@ -1,5 +1,6 @@
 //! The folder of a run or a sweep, and the names of the files that they leave in it. `claim` says whose it is.
 
+use std::fmt::Display;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -7,7 +8,7 @@ use std::{fs, io};
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_cluster::{drafted_name, write_atomically};
+use warpsim_cluster::{Error, drafted_name, write_atomically, write_once};
 use warpsim_store::own;
 
 use crate::failure::{Failure, While};
@@ -50,7 +51,8 @@ pub(crate) fn first_taken<'a>(out: &Path, names: &[&'a str]) -> Result<Option<&'
     for name in names {
         let path = out.join(name);
         let is_empty = || fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_none());
-        if path.try_exists().while_(format_args!("looking for {}", path.display()))? && !is_empty() {
+        let unseen = |error| unusable(format_args!("can't look for {}", path.display()), error);
+        if path.try_exists().map_err(unseen)? && !is_empty() {
             return Ok(Some(name));
         }
     }
@@ -97,13 +99,27 @@ fn foreign(refusal: io::Error) -> Failure {
 
 /// Makes the folder if need be.
 pub(crate) fn make(out: &Path) -> Result<(), Failure> {
-    own::make(out).map_err(|error| {
-        if own::is_refusal(&error) {
-            return foreign(error);
+    own::make(out).map_err(|error| unusable(format_args!("can't make the folder {}", out.display()), error))
+}
+
+/// Writes the file that claims a folder, unless another process has been quicker.
+pub(crate) fn write_first(
+    out: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut fs::File) -> io::Result<()>,
+) -> Result<(), Failure> {
+    write_once(out, name, fill)
+        .map_err(|error| unusable(format_args!("can't write {}", out.join(name).display()), error))
+}
+
+fn unusable(what: impl Display, error: io::Error) -> Failure {
+    match Error::of_path(what, &error) {
+        _ if own::is_refusal(&error) => foreign(error),
+        Error::BadInput(why) => {
+            Failure::BadInput(miette!(help = "give --out a folder that you can write to", "{why}"))
         }
-        let help = "give --out a folder that you can write to";
-        Failure::BadInput(miette!(help = help, "can't make the folder {}: {error}", out.display()))
-    })
+        other => other.into(),
+    }
 }
 
 /// Removes what a crash left half published. Nobody else may be using the folder.

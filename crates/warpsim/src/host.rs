@@ -16,7 +16,7 @@ use warpsim_runtime::Simulation;
 use warpsim_transport::{Hosts, Secret};
 
 use crate::claim::Claim;
-use crate::display::Display;
+use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals, explain_interrupt};
@@ -25,7 +25,7 @@ use crate::scenario::{ModelKind, Scenario};
 use crate::{arguments, publish};
 
 /// How often signals are looked for.
-const TICK: Duration = Duration::from_millis(20);
+pub(crate) const TICK: Duration = Duration::from_millis(20);
 
 pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Result<(), Failure> {
     let (launch, me, common) = (Instant::now(), HostId(arguments.index), &arguments.common);
@@ -37,6 +37,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     }
     scenario.require_memory(count_machines(&hosts))?;
     let out = common.out();
+    let starting = warn_if_disk_is_slow(&out);
     let claim = Claim::new(&out, &scenario.job)?;
     let _lock = claim.lock(false)?;
     let secret =
@@ -45,6 +46,7 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
     let place =
         Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion(&scenario.job) };
+    drop(starting);
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }
@@ -90,7 +92,9 @@ pub(crate) fn supervise(
 ) -> Result<Ending, Failure> {
     let mut preemption = Preemption::new(signals);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
-        if let Some(StatusEvent { status, .. }) = event {
+        if let Some(StatusEvent { status, .. }) = event
+            && !preemption.withholds(&status)
+        {
             preemption.observe(&status);
             display.show(status);
         }

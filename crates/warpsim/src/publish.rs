@@ -110,8 +110,8 @@ pub(crate) fn outcome(
         checkpoints: statistics.checkpoints,
         recoveries: plan.recoveries.into(),
         moves: plan.moves.into(),
-        relieved_hosts: plan.evicted.clone(),
-        spare_hosts: plan.spares().collect(),
+        relieved_hosts: statistics.relieved.iter().copied().collect(),
+        spare_hosts: statistics.spares.iter().copied().collect(),
         worker_time_s: WorkerTime::new(stats.time, stats.activity),
         network_bytes: network_by_host.iter().map(|host| host.bytes).sum(),
         network_by_host,
@@ -162,7 +162,7 @@ pub(crate) fn diagnostic(
     metrics: RunMetrics,
     launch: Instant,
 ) -> Result<(), Failure> {
-    if diagnostic.is_out_of_time() {
+    if diagnostic.is_limit() {
         return Err(Failure::halted(diagnostic.clone()));
     }
     let out = &claim.out;

@@ -7,7 +7,7 @@ use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
 use crate::claim::{self, Claim};
-use crate::display::Display;
+use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::preemption::{StopSignals, explain_interrupt};
@@ -18,16 +18,15 @@ use crate::what_if::Parent;
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    let signals = match arguments.hosts {
-        // A sequential run is not resumed, so it catches no signal.
-        _ if arguments.is_sequential() => StopSignals::default(),
-        // These hosts outlive their launcher.
-        Some(HostsFlag::File(_)) => StopSignals::for_part_of_run()?,
-        _ => StopSignals::for_whole_run()?,
-    };
+    // A sequential run is not resumed, so it catches no signal.
+    let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = run_in_folder(arguments, models, signals.clone());
-    if arguments.requeue && matches!(outcome, Err(Failure::Other(_))) {
-        signals.requeue_if_warned();
+    if let Err(Failure::Other(_)) = outcome {
+        // A run that fails as it stops has been pre-empted all the same.
+        signals.answer(&Display::new(arguments.common.json, Default::default()), None);
+        if arguments.requeue {
+            signals.requeue_if_warned();
+        }
     }
     outcome
 }
@@ -62,6 +61,7 @@ fn run_in_folder(
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));
+    let starting = warn_if_disk_is_slow(&out);
     let parent =
         arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
     // A what-if that has begun can do without its parent.
@@ -73,6 +73,7 @@ fn run_in_folder(
         directory::remove_drafts(&out);
     }
 
+    drop(starting);
     let mut display = common.display(&scenario);
     let branch = |display: &Display| {
         parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)

@@ -12,6 +12,7 @@ mod nic;
 mod outbox;
 mod outgoing;
 pub mod submission;
+pub mod timer;
 pub mod transport;
 mod unanswered;
 mod uplinks;
@@ -72,6 +73,11 @@ impl<N: AnyNic> Endpoint<N> {
                     self.on_message(source, closed, network, cx)?;
                 }
             }
+            Event::Abandonment { source, sequence } => {
+                if let Some(closed) = self.inbox.cut_short(source, sequence) {
+                    self.on_message(source, closed, network, cx)?;
+                }
+            }
             Event::Timeout => self.nic.on_timeout(network, cx),
             Event::Fault(Fault::DuplicateAck) => self.nic.duplicate_next_ack(),
             _ => self.host.handle_in_chassis(event, &mut self.nic, network, cx)?,
@@ -90,11 +96,13 @@ impl<N: AnyNic> Endpoint<N> {
             return Ok(());
         };
         self.host.bytes_received += u64::from(packet.payload());
+        let port = self.nic.ports().nth({ packet.input }.index());
         cx.observe(Observation::Delivered(Delivery {
             time: cx.now(),
             latency: cx.now() - packet.transmission,
             payload: packet.payload(),
             hops: packet.hops,
+            link: port.expect("a packet comes to a port").0.link,
             leg: packet.leg,
             measured: network.recording.window.contains(progress.created),
         }));

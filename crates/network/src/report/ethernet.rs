@@ -36,6 +36,7 @@ fn measure(
     let window = network.recording.window.so_far(output.stopped_at());
     let bytes = port.measured_bytes(window.end(), network);
     let name = LinkName { from, port: number, to: network.placement.node(port.peer.lp()) };
+    output.statistics.last_sending.record(port.free_at);
     output.statistics.bottleneck.add_busy(name, &network.links[port.link], [bytes, port.bytes_sent], window);
     bytes
 }
@@ -86,6 +87,9 @@ fn finish_endpoint(endpoint: &Endpoint, end: Time, network: &Network, output: &m
         ports.map(|(number, port)| measure((Node::Endpoint(id), number), port, network, output)).sum();
     let paused =
         sender.ports.iter().zip(&sender.counters).map(|(port, counters)| port.paused_for(counters, end).0);
+    if let Some(stalls) = &sender.window_stalls {
+        output.statistics.window_stalls.add_sender(stalls, network);
+    }
     output.statistics.trimmed_out += u64::from(sender.trimmed_out);
     output.statistics.capacity += u128::from(sender.bandwidth(network).0);
     let row = [

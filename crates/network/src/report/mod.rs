@@ -1,6 +1,8 @@
 //! What a run measures, and how that becomes `result.json`, the tables and the terminal's summary.
 
+mod arrival;
 pub mod bottleneck;
+mod credits;
 mod deadlock;
 pub mod ethernet;
 mod late_faults;
@@ -27,6 +29,7 @@ use self::window::Window;
 use crate::event::Manifest;
 use crate::ids::{EndpointId, EntryId, PortId};
 use crate::keys::Keys;
+use crate::link::LinkKind;
 use crate::packet::Leg;
 use crate::scenario::{self, Measure, NamedWindow, Record};
 use crate::traffic::{Activity, AnyPattern};
@@ -109,6 +112,8 @@ pub enum Observation {
     Delivered(Delivery),
     /// It arrived again.
     Duplicate,
+    /// A hop of a detour is safe from deadlock only if routers have so many virtual channels.
+    ChannelsNeeded(u16),
     /// A data packet reached its receiver marked, or only its header did.
     Marked(Time),
     Trimmed(Time),
@@ -183,6 +188,8 @@ pub struct Delivery {
     pub latency: Time,
     pub payload: u32,
     pub hops: u16,
+    /// The one that it came over.
+    pub link: LinkKind,
     pub leg: Leg,
     /// Whether its message was created in the measuring window.
     pub measured: bool,

@@ -79,7 +79,7 @@ impl<'a> Beginnings<'a> {
         flags: &[OsString],
         signals: &StopSignals,
         progress: &Progress,
-    ) -> Result<(), Failure> {
+    ) {
         let (mut waiting, mut running) = (VecDeque::from_iter(&self.all), Vec::<(ChildRun, fs::File)>::new());
         let mut is_preempted = false;
         while !(signals.is_urgent() || waiting.is_empty() && running.is_empty()) {
@@ -95,10 +95,12 @@ impl<'a> Beginnings<'a> {
                     scheduler.fit(point.useful_workers, point.footprint, waiting.len(), &taken)
                 {
                     waiting.pop_front();
-                    point.require_folder(folder)?;
-                    match status::claim(folder).while_(format_args!("writing in {}", folder.display()))? {
-                        None => waiting.push_back(beginning),
-                        Some(claim) => {
+                    match self.claim(beginning) {
+                        // Another process that has finished its runs may be removing it.
+                        Err(_) => {}
+                        Ok(None) => waiting.push_back(beginning),
+                        Ok(Some(_)) if self.is_used_up(beginning) => {}
+                        Ok(Some(claim)) => {
                             progress.sharing(beginning.runs.len(), beginning.until());
                             let flags = [flags, &beginning.flags()].concat();
                             let run = ChildRun::start(beginning.trunk, point, folder, resources, &flags);
@@ -109,24 +111,34 @@ impl<'a> Beginnings<'a> {
             }
             thread::sleep(TICK);
         }
-        Ok(())
+    }
+
+    /// Takes its folder for this process, unless another has it.
+    fn claim(&self, Beginning { trunk, folder, .. }: &Beginning) -> Result<Option<fs::File>, Failure> {
+        self.plan.points[*trunk].require_folder(folder)?;
+        status::claim(folder).while_(format_args!("writing in {}", folder.display()))
     }
 
     /// The folder that the run at a place in the plan starts from, if any.
     pub fn of_run(&self, run: usize) -> Option<&Path> {
         let beginning = self.all.iter().find(|beginning| beginning.runs.binary_search(&run).is_ok())?;
-        claim::has_job(&beginning.folder, &self.plan.points[beginning.trunk].job).then_some(&beginning.folder)
+        let (trunk, folder) = (&self.plan.points[beginning.trunk], &beginning.folder);
+        (trunk.require_folder(folder).is_ok() && claim::has_job(folder, &trunk.job)).then_some(folder)
     }
 
     /// Removes those whose runs are all over, since checkpoints are large.
     pub fn remove_used(&self) {
-        let is_over = |&run: &usize| Status::of(&self.plan.path(&self.plan.points[run])).is_final();
-        for beginning in self.all.iter().filter(|beginning| beginning.runs.iter().all(is_over)) {
-            if self.plan.points[beginning.trunk].require_folder(&beginning.folder).is_ok() {
+        for beginning in self.all.iter().filter(|beginning| self.is_used_up(beginning)) {
+            // A process that has it claimed removes it in its turn.
+            if let Ok(Some(_claim)) = self.claim(beginning) {
                 directory::remove_run(&beginning.folder);
             }
         }
         _ = fs::remove_dir(self.plan.out.join(FOLDER));
+    }
+
+    fn is_used_up(&self, beginning: &Beginning) -> bool {
+        beginning.runs.iter().all(|&run| Status::of(&self.plan.path(&self.plan.points[run])).is_final())
     }
 }
 

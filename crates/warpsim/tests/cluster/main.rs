@@ -4,15 +4,21 @@
 //! published to the promises. No test measures time: they wait for what the run says.
 
 mod crashes;
+#[path = "../deadline/mod.rs"]
+mod deadline;
 mod disks;
 mod endings;
 mod etcd;
 mod files;
+mod keepers;
+mod launch_commands;
 mod launcher;
 mod moves;
 mod neighbours;
 mod one_machine;
 mod partitions;
+mod passing_faults;
+mod preemption;
 mod promises;
 mod rows;
 mod sick_hosts;
