@@ -4,7 +4,7 @@ use std::path::{self, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use clap::builder::RangedU64ValueParser;
+use clap::builder::{NonEmptyStringValueParser, RangedU64ValueParser};
 use clap::{Args, Parser};
 use warpsim_cluster::Settings;
 use warpsim_engine::worker::{Optimism, Options};
@@ -180,7 +180,7 @@ pub(crate) struct CommonFlags {
 
     /// Keep checkpoints in a folder that all hosts share, or in s3://BUCKET/PATH [default: on three
     /// hosts' own disks]
-    #[arg(long, value_name = "URL", help_heading = "Cluster")]
+    #[arg(long, value_name = "URL", value_parser = NonEmptyStringValueParser::new(), help_heading = "Cluster")]
     pub store: Option<String>,
 
     /// The site's etcd, with credentials from ETCDCTL_USER, ETCDCTL_PASSWORD, ETCDCTL_CACERT, ETCDCTL_CERT and

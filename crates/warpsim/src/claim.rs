@@ -72,9 +72,13 @@ impl Claim {
         Ok(Self { out: out.to_owned(), job: job.clone() })
     }
 
-    /// Fails if the folder has been removed, and has become another's. If it has only been emptied, it is claimed again.
+    /// Fails if the folder has become another's, or another user has put a result in it. If it has only been emptied, it is
+    /// claimed again.
     pub fn confirm(&self) -> Result<(), Failure> {
-        if has_job(&self.out, &self.job) { Ok(()) } else { Self::new(&self.out, &self.job).map(drop) }
+        match examine(&self.out, &self.job)? {
+            Standing::Claimed => Ok(()),
+            _ => Self::new(&self.out, &self.job).map(drop),
+        }
     }
 
     /// Calls `on_loss`, on another thread, if the folder becomes another's. A host that went on would disturb that run's

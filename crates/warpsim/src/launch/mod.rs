@@ -117,7 +117,11 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
         warpsim_cluster::require_etcd()?;
     }
     // Hosts of a launch with other flags get another secret, so the two never mix.
-    let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
+    let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).map_err(|_| {
+        Failure::BadInput(miette::miette!(
+            "with --hosts, the full paths of --out and --leash must be valid UTF-8"
+        ))
+    })?;
     let secret = secret.derive(flags.finalize().as_bytes());
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
     let build = warpsim_cluster::build_hash().while_("reading this program")?.to_owned();

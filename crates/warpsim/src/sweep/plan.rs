@@ -123,6 +123,8 @@ impl Plan {
         // Another sweep, or a run, may claim it at the same moment.
         directory::write_first(out, SWEEP, |file| file.write_all(manifest.as_bytes()))?;
         self.require_folder()?;
+        // If others may write in the folder, they could otherwise be the first to make this, with results in it.
+        directory::make(&out.join(RUNS))?;
         directory::write(out, SWEEP, manifest)
     }
 

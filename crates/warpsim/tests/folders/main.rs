@@ -1,5 +1,6 @@
 //! Whose a folder is, and what may be read, kept and written in it.
 
+mod bad_paths;
 mod desk;
 mod other_runs;
 mod other_users;

@@ -100,6 +100,43 @@ fn a_folder_that_another_user_made_or_points_to_is_refused() {
 }
 
 #[test]
+fn tables_that_another_user_plants_during_a_run_are_not_published() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.shell("mkdir -m 777 open; echo 10us > leash");
+    let run = desk.start("run design.toml --json --workers 1 --out open --leash leash --checkpoint-every 1h");
+    run.await_line("started");
+    as_stranger(|| {
+        assert!(fs::rename(desk.path("open/hosts"), desk.path("open/moved")).is_err());
+        fs::create_dir(desk.path("open/tables")).unwrap();
+        fs::write(desk.path("open/tables/links.parquet"), "forged").unwrap();
+    });
+    desk.shell("rm leash");
+    let run = run.finish();
+    assert!(run.status != Some(0) && run.stderr.contains("belongs to another user"), "{}", run.stderr);
+    assert!(!desk.path("open/result.json").exists());
+}
+
+#[test]
+fn a_folder_that_its_user_cannot_write_in_is_bad_input() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.shell("mkdir -m 755 roots; mkdir -m 700 hidden");
+    let program = desk.another_build();
+    for command in ["run design.toml", "run design.toml --sequential", "sweep design.toml --seeds 1"] {
+        for out in ["roots", "roots/new", "hidden", "design.toml"] {
+            let mut as_user = Command::new(&program);
+            as_user.uid(STRANGER).gid(STRANGER);
+            desk.spawn(as_user, &format!("{command} --out {out}")).finish().ends_with(2, "can write to");
+        }
+    }
+}
+
+#[test]
 fn no_link_among_a_runs_files_is_written_through() {
     let (run, sweep) = ("run design.toml --workers 1", "sweep design.toml --seeds 1 --workers 1");
     let of_run = ["hosts/0/machine", "hosts/0/log", "hosts/0/probe", ".lock"];
