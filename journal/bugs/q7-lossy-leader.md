@@ -5,7 +5,7 @@
 **Cause.** Silence was always blamed on the follower. Followers that gave the leader up came back to it, since it had the latest term.
 
 **Fix.** Hosts report for how long they have been paused, and how often they have changed leader. So the leader can tell a host that lost touch while it
-was running (`lapses.rs`). If most hosts have done so within 30 s, and one has twice, it forgives them, evicts itself, and waits long enough for another to lead.
+was running (`lapses.rs`). If most hosts have done so within two minutes, and one has twice, it forgives them, evicts itself, and waits long enough for another to lead.
 
 **Test.** `a_leader_that_loses_packets_hands_the_lead_over_and_leaves_no_sound_host_out`, in the recovery simulation.
 

@@ -47,7 +47,7 @@ impl Lapses {
 
     /// The hosts that have lately had lapses, if those are the leader's fault.
     pub fn due_to_leader(&mut self, now: Duration, config: &Config) -> Option<Vec<HostId>> {
-        self.recent.retain(|_, (at, _)| now - *at < timeouts::EVICTION);
+        self.recent.retain(|_, (at, _)| now - *at < timeouts::LAPSE);
         let are_most = config.is_majority(self.recent.len());
         let has_recurred = self.recent.values().any(|&(_, is_repeated)| is_repeated);
         (are_most && has_recurred).then(|| self.recent.keys().copied().collect())

@@ -86,11 +86,12 @@ impl Participant {
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
         let (activity, etcd) = (self.activity.clone(), self.etcd.status.clone());
+        let listing = self.listings.first().map_or(Duration::ZERO, |&(_, since)| now - since);
         Status {
             activity,
             etcd,
             floor: self.floor,
-            disk_silence: self.disk_silence,
+            disk_silence: self.disk_silence.max(listing / timeouts::LISTING_FACTOR),
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,

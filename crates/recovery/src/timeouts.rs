@@ -29,6 +29,8 @@ pub const SUCCESSION: Duration = millis(40);
 pub const INVENTORY: Duration = millis(3_000);
 /// A disk that is silent for this long hangs, and its host is left out until it answers.
 pub const DISK_HANG: Duration = millis(5_000);
+/// So does a disk that answers probes, and has not made a listing in this many times as long.
+pub const LISTING_FACTOR: u32 = 12;
 /// The time between two probes of a host's disk.
 pub const DISK_PROBE: Duration = millis(1_000);
 /// The user is told of a step that takes this long.
@@ -60,6 +62,8 @@ pub const REPAIR: Duration = millis(2_000);
 pub const LAST_COMMIT: [Duration; 2] = [millis(60_000), millis(300_000)];
 /// How long a host is first left out for being slow, and how long an offence is remembered.
 pub const EVICTION: Duration = millis(30_000);
+/// How long a leader remembers that a host has lost touch with it. That is rare once timeouts have stretched.
+pub const LAPSE: Duration = millis(120_000);
 /// How long a host is first left out for making epochs fail.
 pub const QUARANTINE: Duration = millis(5_000);
 /// How long one request to etcd may take. It grows while requests fail.

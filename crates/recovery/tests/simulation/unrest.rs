@@ -135,10 +135,12 @@ fn hosts_that_list_their_disks_slowly_are_waited_for_if_commits_need_them() {
 
 #[test]
 fn a_listing_that_never_ends_does_not_keep_the_others_from_the_result() {
-    let mut world = World::new(1, Setup { end: Time(1000), ..Setup::of(3) });
-    world.machines[2].listing_delay = 1000 * SECOND;
-    world.boot_all();
-    assert!(world.publishes_within(30 * SECOND, HostId(0)));
+    for (stuck, seconds) in [(2, 30), (0, 100)] {
+        let mut world = World::new(1, Setup { end: Time(1000), ..Setup::of(3) });
+        world.machines[stuck].listing_delay = 1000 * SECOND;
+        world.boot_all();
+        assert!(world.publishes_within(seconds * SECOND, HostId(1)), "host {stuck}");
+    }
 }
 
 #[test]
