@@ -226,18 +226,17 @@ fn draw_habit(world: &mut World, host: HostId, longest: [u64; 2]) -> Habit {
 }
 
 impl World {
-    /// Whether these hosts are on most machines, have room for a commit's copies, and keep etcd's quorum.
+    /// Whether these hosts are on most machines, and have room for a commit's copies.
     fn is_enough_to_commit(&self, hosts: &[HostId]) -> bool {
         let count = |hosts: &[HostId], part: fn(&Location) -> HostId| {
             BTreeSet::from_iter(hosts.iter().map(|host| part(&self.promises.locations[host.index()]))).len()
         };
-        let (all, voters) = (Vec::from_iter(self.hosts()), self.etcd_hosts());
+        let all = Vec::from_iter(self.hosts());
         let [machines, all_machines] = [hosts, &all].map(|hosts| count(hosts, |at| at.machine));
         hosts.len() >= 3
             && hosts.len() * 2 > all.len()
             && machines * 2 > all_machines
             && machines >= all_machines.min(3)
             && count(hosts, |at| at.rack) >= count(&all, |at| at.rack).min(2)
-            && voters.iter().filter(|voter| !hosts.contains(voter)).count() * 2 < voters.len().max(1)
     }
 }
