@@ -182,7 +182,7 @@ fn no_short_pauses_or_slow_listings_stop_the_commits() {
             if world.random.chance(share) {
                 habits.push(draw_habit(world, host, [100, 150]));
             } else if world.random.chance(0.3) {
-                world.machines[host.index()].listing_delay = STEP * world.random.below(400) as u32;
+                world.machines[host.index()].listing_delay = STEP * world.random.below(750) as u32;
             }
         }
         // The simulated etcd answers only while most of its members are awake together.
