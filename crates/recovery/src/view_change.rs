@@ -132,7 +132,10 @@ impl ViewChange {
             (None, false) if reports.values().any(|report| took_part(report)) => {
                 (quiet, timeouts::RESTARTED_MINORITY)
             }
-            (None, false) if quiet < timeouts::GIVE_UP => (quiet, Duration::MAX),
+            // Giving up is final, so a new leader first lets the others find it.
+            (None, false) if quiet < timeouts::GIVE_UP || now - self.began < timeouts::START => {
+                (quiet, Duration::MAX)
+            }
             (None, false) => {
                 return Err(format!(
                     "only {present} of the {all} hosts could be reached in {} s; if the others have finished, \
