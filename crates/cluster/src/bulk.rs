@@ -18,6 +18,8 @@ pub(crate) enum Request {
     Put(FileId),
     /// Send me this file, or only its shards of these LPs.
     Get(FileId, Option<Vec<Range<u32>>>),
+    /// Read this file from the shared store, since I can't.
+    Check(FileId),
     /// Here is the result of my workers.
     HostResult(EpochId),
     /// Send me the files that you have published, by a [`transfer`](crate::transfer).

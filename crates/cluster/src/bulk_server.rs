@@ -32,6 +32,10 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                 let excerpt = offload(move || lps.map_or(Ok(file.clone()), |lps| file.excerpt(&lps)));
                 excerpt.await.map(Some).map_err(|error| garbled(&error))
             }
+            Request::Check(id) => match &context.shared {
+                Some(shared) => replication::get(&context, shared, id).await.map(|_| None),
+                None => Ok(None),
+            },
             Request::HostResult(epoch) => {
                 let result = postcard::from_bytes(&payload).map_err(|error| garbled(&error))?;
                 context.raise(Event::HostResult(epoch, from, result));

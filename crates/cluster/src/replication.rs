@@ -54,19 +54,22 @@ pub(crate) async fn put(context: &Context, store: &Store, file: &DataFile) -> Re
     }
 }
 
-/// Reads a file. A damaged one is removed, so that the next view change does not count on it.
+/// Reads a file. The next view change does not count on one that is damaged or stays unreadable, but only a damaged one
+/// is removed.
 pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
-    let (file, is_own_disk) = (store.get(id).await, std::ptr::eq(store, &context.disk));
-    if let Err(error @ Error::TooManyFiles(_)) = &file {
-        return Err(context.fail(error));
-    }
-    // A shared store that fails in another way may only be out of reach.
-    if let Some(error) = file.as_ref().err().filter(|error| is_own_disk || matches!(error, Error::Damaged(_)))
-    {
+    let error = match store.get(id).await {
+        Ok(file) => return Ok(file),
+        Err(error @ Error::TooManyFiles(_)) => return Err(context.fail(error)),
+        Err(error) => error,
+    };
+    if let Error::Damaged(_) | Error::Unreadable(..) = error {
         context.notice(format!("{error}; another copy is used, or else it is computed again"));
+        store.pass_over(id);
+    }
+    if let Error::Damaged(_) = error {
         store.remove([id]).await;
     }
-    file.map_err(|error| if is_own_disk { Failure::Transient } else { Failure::Crashed }(error.to_string()))
+    Err(Failure::Transient(error.to_string()))
 }
 
 /// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
@@ -74,6 +77,7 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
 /// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
 pub(crate) async fn fetch(
     context: &Context,
+    leader: HostId,
     id: FileId,
     holders: &[HostId],
     lps: Option<Vec<Range<u32>>>,
@@ -96,22 +100,27 @@ pub(crate) async fn fetch(
             file = bytes.and_then(|bytes| DataFile::check(id, bytes.into()).map_err(garbled));
         }
     }
-    match &context.shared {
-        Some(shared) if file.is_err() => get(context, shared, id).await,
-        _ => file,
+    let Some(shared) = context.shared.as_ref().filter(|_| file.is_err()) else { return file };
+    match get(context, shared, id).await {
+        // Only the leader lists the store, so it must see the fault for itself. If it sees none, this host has it.
+        Err(Failure::Transient(why)) if leader != context.me => {
+            bulk::ask(context, leader, Request::Check(id), &[]).await.and(Err(Failure::Crashed(why)))
+        }
+        file => file,
     }
 }
 
 /// Gathers the shards of these LPs.
 pub(crate) async fn load(
     context: &Context,
+    leader: HostId,
     origin: &Origin,
     lps: &[Range<u32>],
 ) -> Result<Checkpoint, Failure> {
     let garbled = |error| Failure::Crashed(format!("a checkpoint file: {error}"));
     let fetch_file = async |rank: usize| {
         let (id, holders) = origin.files.get(rank).ok_or(garbled(Damaged))?;
-        fetch(context, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
+        fetch(context, leader, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
     };
     // Any file says which others are needed. One on this host's disk is the quickest to read.
     let first_rank = origin.files.iter().position(|(_, holders)| holders.contains(&context.me));
@@ -143,7 +152,7 @@ pub(crate) async fn repair(
     let is_short = !new_holders.is_empty() || context.shared.is_some();
     if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
         let copy =
-            async |id| replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await;
+            async |id| replicate(context, &fetch(context, plan.leader, id, holders, None).await?, &new_holders).await;
         stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>().await?;
     }
     Ok(())

@@ -101,7 +101,7 @@ pub(crate) async fn gather(
     };
     let mut sorter = offload(start).await.map_err(fatal)?;
     let fetches = Vec::from_iter(stored.iter().flat_map(|(range, holders)| {
-        range.ids().map(|id| replication::fetch(context, FileId::Piece(id), holders, None))
+        range.ids().map(|id| replication::fetch(context, context.me, FileId::Piece(id), holders, None))
     }));
     let mut pieces = stream::iter(fetches).buffer_unordered(FETCHES).boxed();
     while let Some(piece) = pieces.try_next().await? {

@@ -16,7 +16,7 @@ use crate::checksum::{self, Damaged};
 const SHARDS_PER_THREAD: usize = 4;
 
 /// The name of a [`DataFile`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FileId {
     /// The state of one host's LPs at a checkpoint.
     Checkpoint(CheckpointFileId),

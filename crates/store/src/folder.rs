@@ -1,4 +1,4 @@
-//! Making a folder that outlives a power cut.
+//! Making a folder that outlives a power cut, and reading one without taking an error for an absence.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -34,6 +34,19 @@ fn excuse(error: io::Error) -> io::Result<()> {
         InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported => Ok(()),
         _ => Err(error),
     }
+}
+
+/// What a call has found, or nothing if the file is not there. Any other error says nothing of what is there.
+pub fn unless_absent<T>(found: io::Result<T>) -> io::Result<Option<T>> {
+    match found {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+/// All that is in a folder. One that is not there has nothing.
+pub fn entries_of(folder: &Path) -> io::Result<Vec<fs::DirEntry>> {
+    unless_absent(fs::read_dir(folder))?.into_iter().flatten().collect()
 }
 
 #[cfg(test)]

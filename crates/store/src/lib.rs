@@ -11,12 +11,14 @@
 //! stale: a listing says all there is to know.
 
 mod checksum;
+mod error;
 mod file;
 mod folder;
 mod name;
 mod store;
 
 pub use checksum::Damaged;
+pub use error::Error;
 pub use file::{DataFile, FileId};
-pub use folder::make_folder;
-pub use store::{Error, Store};
+pub use folder::{entries_of, make_folder, unless_absent};
+pub use store::Store;

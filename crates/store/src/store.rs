@@ -1,64 +1,53 @@
 //! Reading, writing and listing. A host's own disk and a shared store go through the same code.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
 
-use crate::folder::make_folder_with;
-use crate::{Damaged, DataFile, FileId, checksum, name};
+use crate::error::explain;
+use crate::folder::{entries_of, make_folder_with, unless_absent};
+use crate::{Damaged, DataFile, Error, FileId, checksum, name};
 
-/// The errors of a machine and of a process that can open no more files. They have no `io::ErrorKind`.
-const ENFILE: i32 = 23;
-const EMFILE: i32 = 24;
+/// The pauses between the tries to read from a folder. S3's client tries again by itself.
+const PAUSES: [Duration; 4] =
+    [Duration::from_millis(10), Duration::from_millis(90), Duration::from_millis(500), Duration::from_secs(2)];
+/// Only so many are made on a disk that has bad files already. It may have thousands.
+const PAUSES_ON_A_BAD_DISK: usize = 2;
 
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
+    /// Where it is, if it is a folder.
+    folder: Option<PathBuf>,
     /// How users know it.
     place: Arc<str>,
     has_synced_mark: Arc<AtomicBool>,
     /// The pieces that others count on this place to have.
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
-}
-
-/// What a store could not do.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The file is not there.
-    #[error("{0} is missing")]
-    Missing(String),
-    /// The file is not what was written.
-    #[error("{0} is damaged: it does not match its checksum")]
-    Damaged(String),
-    /// There is no room.
-    #[error(
-        "the disk is full, so {0} could not be written; what was committed is safe: make room, and run again"
-    )]
-    Full(String),
-    /// This process or its machine can open no more files.
-    #[error("can't open {0}, since too many files are open: raise `ulimit -n`")]
-    TooManyFiles(String),
-    /// Anything else.
-    #[error("can't use {0}: {1}")]
-    Other(String, Box<dyn std::error::Error + Send + Sync>),
+    /// The files that are left out of listings, until they are written again.
+    passed_over: Arc<Mutex<BTreeSet<FileId>>>,
 }
 
 impl Store {
-    fn new(objects: impl ObjectStore, place: String) -> Self {
+    fn new(objects: impl ObjectStore, folder: Option<PathBuf>, place: String) -> Self {
         Self {
             objects: Arc::new(objects),
+            folder,
             place: place.into(),
             has_synced_mark: Arc::default(),
             expected_pieces: Arc::default(),
+            passed_over: Arc::default(),
         }
     }
 
@@ -68,7 +57,7 @@ impl Store {
         // A writer syncs only the folders that it makes, and another may have died half way through that.
         make_folder_with(folder, &name::FOLDERS).map_err(|error| explain(place.clone(), error.into()))?;
         match LocalFileSystem::new_with_prefix(folder) {
-            Ok(files) => Ok(Self::new(files.with_fsync(true), place)),
+            Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),
         }
     }
@@ -90,7 +79,7 @@ impl Store {
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
                 let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;
                 let objects = PrefixStore::new(bucket, format!("{path}/{job}"));
-                Ok(Self::new(objects, format!("{}/{job}", url.trim_end_matches('/'))))
+                Ok(Self::new(objects, None, format!("{}/{job}", url.trim_end_matches('/'))))
             }
             _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
         }
@@ -110,8 +99,8 @@ impl Store {
     pub fn move_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
         for part in name::FOLDERS {
             fs::create_dir_all(into.join(part))?;
-            for entry in fs::read_dir(from.join(part)).into_iter().flatten().flatten() {
-                _ = fs::rename(entry.path(), into.join(part).join(entry.file_name()));
+            for entry in entries_of(&from.join(part))? {
+                unless_absent(fs::rename(entry.path(), into.join(part).join(entry.file_name())))?;
             }
             fs::File::open(into.join(part))?.sync_all()?;
         }
@@ -122,7 +111,8 @@ impl Store {
     pub fn link_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
         make_folder_with(into, &name::FOLDERS)?;
         for part in name::FOLDERS {
-            for entry in fs::read_dir(from.join(part))?.flatten() {
+            for entry in fs::read_dir(from.join(part))? {
+                let entry = entry?;
                 let link = into.join(part).join(entry.file_name());
                 fs::hard_link(entry.path(), &link)
                     .or_else(|error| if link.exists() { Ok(()) } else { Err(error) })?;
@@ -135,8 +125,9 @@ impl Store {
     /// Writes a file, and returns once it is synced.
     pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
         self.write(&name::of_file(file.id()), file.bytes().clone()).await?;
+        lock(&self.passed_over).remove(&file.id());
         if let FileId::Piece(id) = file.id() {
-            self.expected_pieces().insert(id);
+            lock(&self.expected_pieces).insert(id);
         }
         Ok(())
     }
@@ -149,15 +140,20 @@ impl Store {
     /// Notes that this disk's host has worked in the run, and returns once that is synced.
     pub async fn note_joining(&self) -> Result<(), Error> {
         // A write that was cut short may have left a mark that can be seen, and is not synced.
-        if !(self.has_synced_mark.load(Relaxed) && self.has_joined().await) {
+        if !(self.has_synced_mark.load(Relaxed) && self.has_joined().await?) {
             self.write(&name::JOINED.into(), Bytes::new()).await?;
             self.has_synced_mark.store(true, Relaxed);
         }
         Ok(())
     }
 
-    async fn has_joined(&self) -> bool {
-        self.objects.head(&name::JOINED.into()).await.is_ok()
+    async fn has_joined(&self) -> Result<bool, Error> {
+        let path = name::JOINED.into();
+        let look = || async { self.objects.head(&path).await.map_err(|error| self.failure(&path, error)) };
+        match self.patiently(look).await {
+            Err(Error::Missing(_)) => Ok(false),
+            found => found.map(|_| true),
+        }
     }
 
     /// Returns once the store has answered, in whatever way. Give it a new number each time, so that the answer can't
@@ -183,19 +179,33 @@ impl Store {
         self.read(&name::of_commit(checkpoint), open).await
     }
 
+    /// Leaves a file that can't be used out of this process's listings, so that no epoch counts on it again.
+    pub fn pass_over(&self, id: FileId) {
+        lock(&self.passed_over).insert(id);
+    }
+
     /// The checkpoint files that are here.
     pub async fn checkpoint_files(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
-        self.list(name::CHECKPOINTS, name::to_checkpoint_file).await
+        let files = self.list(name::CHECKPOINTS, name::to_checkpoint_file).await?;
+        Ok(self.usable(files, FileId::Checkpoint))
+    }
+
+    /// The pieces that are here.
+    pub async fn pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
+        let pieces = self.list(name::ROWS, name::to_piece).await?;
+        Ok(self.usable(pieces, FileId::Piece))
+    }
+
+    fn usable<T: Copy + Ord>(&self, mut listed: BTreeSet<T>, id: fn(T) -> FileId) -> BTreeSet<T> {
+        let passed_over = lock(&self.passed_over);
+        listed.retain(|&file| !passed_over.contains(&id(file)));
+        listed
     }
 
     /// Whether any piece is gone that the last [inventory](Self::inventory) listed, or that was written since.
     pub async fn has_lost_pieces(&self) -> Result<bool, Error> {
-        let expected = self.expected_pieces().clone();
-        Ok(!expected.is_empty() && !expected.is_subset(&self.list(name::ROWS, name::to_piece).await?))
-    }
-
-    fn expected_pieces(&self) -> MutexGuard<'_, BTreeSet<PieceId>> {
-        self.expected_pieces.lock().unwrap_or_else(PoisonError::into_inner)
+        let expected = lock(&self.expected_pieces).clone();
+        Ok(!expected.is_empty() && !expected.is_subset(&self.pieces().await?))
     }
 
     /// The checkpoints that are recorded here, including those whose files are gone.
@@ -203,23 +213,23 @@ impl Store {
         self.list(name::COMMITS, name::to_checkpoint).await
     }
 
-    /// Lists what is here. Damaged records are reported.
+    /// Lists what is here. Records that can't be read are reported.
     pub async fn inventory(&self, mut damaged: impl FnMut(Error)) -> Result<Inventory, Error> {
-        let (files, pieces) = (self.checkpoint_files().await?, self.list(name::ROWS, name::to_piece).await?);
+        let (files, pieces) = (self.checkpoint_files().await?, self.pieces().await?);
         let loadable: BTreeSet<_> = files.iter().map(|file| file.checkpoint).collect();
         let mut inventory = Inventory {
             files: files.into_iter().collect(),
             rows: PieceRange::covering(&pieces),
-            has_joined: self.has_joined().await,
+            has_joined: self.has_joined().await?,
             ..Inventory::default()
         };
-        *self.expected_pieces() = pieces;
+        *lock(&self.expected_pieces) = pieces;
         for checkpoint in self.checkpoints().await?.into_iter().rev() {
             inventory.recorded = inventory.recorded.max(checkpoint.time);
             if inventory.commits.is_empty() || loadable.contains(&checkpoint) {
                 match self.commit(checkpoint).await {
                     Ok(commit) => inventory.commits.push(commit),
-                    Err(error @ (Error::Damaged(_) | Error::Missing(_))) => damaged(error),
+                    Err(error @ (Error::Damaged(_) | Error::Missing(_) | Error::Unreadable(..))) => damaged(error),
                     Err(error) => return Err(error),
                 }
             }
@@ -246,16 +256,63 @@ impl Store {
     }
 
     async fn read<T>(&self, path: &Path, open: impl FnOnce(Bytes) -> Result<T, Damaged>) -> Result<T, Error> {
-        let file = async { self.objects.get(path).await?.bytes().await };
-        let file = file.await.map_err(|error| self.failure(path, error))?;
-        open(file).map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
+        let read = || async {
+            let file = async { self.objects.get(path).await?.bytes().await };
+            file.await.map_err(|error| self.failure(path, error))
+        };
+        let mut file = self.patiently(read).await;
+        // The file is not to blame if its whole folder is out of reach, or was until just now.
+        if let (Err(Error::Other(..)), Some(_), Some(part)) = (&file, &self.folder, path.parts().next()) {
+            self.paths_in(part.as_ref()).await?;
+            file = read().await.map_err(|error| match error {
+                Error::Other(file, cause) => Error::Unreadable(file, cause),
+                error => error,
+            });
+        }
+        open(file?).map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
     }
 
     async fn list<T: Ord>(&self, part: &str, parse: fn(&Path) -> Option<T>) -> Result<BTreeSet<T>, Error> {
-        let part = Path::from(part);
-        let listing: Result<Vec<_>, _> = self.objects.list(Some(&part)).try_collect().await;
-        let listing = listing.map_err(|error| self.failure(&part, error))?;
-        Ok(listing.iter().filter_map(|object| parse(&object.location)).collect())
+        Ok(self.patiently(|| self.paths_in(part)).await?.iter().filter_map(parse).collect())
+    }
+
+    async fn paths_in(&self, part: &str) -> Result<Vec<Path>, Error> {
+        let Some(folder) = &self.folder else {
+            let (part, path) = (Path::from(part), |object: ObjectMeta| object.location);
+            let listing = self.objects.list(Some(&part)).map_ok(path).try_collect();
+            return listing.await.map_err(|error| self.failure(&part, error));
+        };
+        // `object_store` would leave out any file whose metadata it fails to read.
+        let folder = folder.join(part);
+        let list = move || {
+            let is_file =
+                |entry: &fs::DirEntry| entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_file());
+            let files = entries_of(&folder)?.into_iter().filter(is_file);
+            Ok(Vec::from_iter(files.filter_map(|file| file.file_name().into_string().ok())))
+        };
+        let names = tokio::task::spawn_blocking(list).await.unwrap_or_else(|error| Err(io::Error::other(error)));
+        let names = names.map_err(|error| explain(format!("{}/{part}", self.place), error.into()))?;
+        Ok(names.iter().map(|name| Path::from_iter([part, name])).collect())
+    }
+
+    /// Reads from a folder again while that fails in a way that may pass, as on NFS.
+    async fn patiently<T, F>(&self, read: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let pauses = match self.folder {
+            Some(_) if lock(&self.passed_over).is_empty() => &PAUSES[..],
+            Some(_) => &PAUSES[..PAUSES_ON_A_BAD_DISK],
+            None => &[],
+        };
+        for &pause in pauses {
+            match read().await {
+                Err(Error::Other(..)) => {}
+                answer => return answer,
+            }
+            tokio::time::sleep(pause).await;
+        }
+        read().await
     }
 
     fn failure(&self, path: &Path, error: object_store::Error) -> Error {
@@ -267,16 +324,6 @@ impl Store {
     }
 }
 
-fn explain(file: String, error: Box<dyn std::error::Error + Send + Sync>) -> Error {
-    let first: &dyn std::error::Error = &*error;
-    let causes = std::iter::successors(Some(first), |error| error.source());
-    let cause = causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).next();
-    match cause.map(io::Error::kind) {
-        _ if matches!(cause.and_then(io::Error::raw_os_error), Some(ENFILE | EMFILE)) => {
-            Error::TooManyFiles(file)
-        }
-        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::Full(file),
-        Some(io::ErrorKind::NotFound) => Error::Missing(file),
-        _ => Error::Other(file, error),
-    }
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,0 +1,51 @@
+//! What can go wrong in a store. Only a bad checksum is damage, and only "not found" is absence.
+
+use std::io;
+
+/// The errors of a machine and of a process that can open no more files. They have no `io::ErrorKind`.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+
+type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+/// What a store could not do.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file is not there.
+    #[error("{0} is missing")]
+    Missing(String),
+    /// The file is not what was written.
+    #[error("{0} is damaged: it does not match its checksum")]
+    Damaged(String),
+    /// Every try to read the file has failed, though its folder can be listed. It may well be intact.
+    #[error("can't read {0}: {1}")]
+    Unreadable(String, Cause),
+    /// There is no room.
+    #[error(
+        "the disk is full, so {0} could not be written; what was committed is safe: make room, and run again"
+    )]
+    Full(String),
+    /// This process or its machine can open no more files.
+    #[error("can't open {0}, since too many files are open: raise `ulimit -n`")]
+    TooManyFiles(String),
+    /// Anything else.
+    #[error("can't use {0}: {1}")]
+    Other(String, Cause),
+}
+
+pub(crate) fn explain(file: String, error: Cause) -> Error {
+    let cause = io_cause(&error);
+    match cause.map(io::Error::kind) {
+        _ if matches!(cause.and_then(io::Error::raw_os_error), Some(ENFILE | EMFILE)) => {
+            Error::TooManyFiles(file)
+        }
+        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::Full(file),
+        Some(io::ErrorKind::NotFound) => Error::Missing(file),
+        _ => Error::Other(file, error),
+    }
+}
+
+fn io_cause(error: &Cause) -> Option<&io::Error> {
+    let first: &dyn std::error::Error = &**error;
+    std::iter::successors(Some(first), |error| error.source()).find_map(|cause| cause.downcast_ref())
+}
