@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_recovery::HostId;
-use warpsim_store::Store;
+use warpsim_store::{Store, entries_of};
 use warpsim_transport::Hosts;
 
 use crate::{Completion, Error, write_atomically};
@@ -59,11 +59,10 @@ impl Folder {
     }
 
     /// The hosts' folders that can be seen from here.
-    pub fn all(out: &Path) -> Vec<(HostId, PathBuf)> {
-        let entries = fs::read_dir(out.join("hosts")).into_iter().flatten().flatten();
-        entries
-            .filter_map(|entry| Some((HostId(entry.file_name().to_str()?.parse().ok()?), entry.path())))
-            .collect()
+    pub fn all(out: &Path) -> io::Result<Vec<(HostId, PathBuf)>> {
+        let named =
+            |entry: fs::DirEntry| Some((HostId(entry.file_name().to_str()?.parse().ok()?), entry.path()));
+        Ok(entries_of(&out.join("hosts"))?.into_iter().filter_map(named).collect())
     }
 
     /// Makes and locks a host's folder.
@@ -116,7 +115,10 @@ impl Folder {
     ) -> Result<Store, Error> {
         let mine = self.path.join(job);
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
-        for (host, folder) in Folder::all(out).into_iter().filter(|(host, _)| *host != me) {
+        let unusable =
+            |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
+        for (host, folder) in Folder::all(out).map_err(unusable)?.into_iter().filter(|(host, _)| *host != me)
+        {
             let was_here = || fs::read_to_string(folder.join(MACHINE)).ok().as_deref() == name_of(me);
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
             let is_orphan = name_of(host).is_none_or(|name| Some(name) != name_of(me) && was_here());
@@ -124,7 +126,7 @@ impl Folder {
                 && let Ok(idle) = File::open(&folder)
                 && idle.try_lock().is_ok()
             {
-                _ = Store::move_files(&folder.join(job), &mine);
+                Store::move_files(&folder.join(job), &mine).map_err(unusable)?;
                 _ = fs::remove_dir_all(folder.join(ETCD_DATA));
             }
         }

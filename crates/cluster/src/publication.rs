@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_store::{entries_of, unless_absent};
 
 /// A run is over once either of these is in its folder, so they are written last.
 const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
@@ -62,14 +63,14 @@ impl TryFrom<String> for TableName {
     }
 }
 
-/// Calls `read` on each file whose name is a valid `N`, and skips the others.
+/// Calls `read` on each file whose name is a valid `N`, and skips the others, and those of which it finds nothing.
 fn read_files<N: TryFrom<String>, T>(
     paths: impl Iterator<Item = PathBuf>,
-    read: impl Fn(PathBuf) -> io::Result<T>,
+    read: impl Fn(PathBuf) -> io::Result<Option<T>>,
 ) -> io::Result<Vec<(N, T)>> {
     let named =
         paths.filter_map(|path| Some((N::try_from(path.file_name()?.to_str()?.to_owned()).ok()?, path)));
-    named.map(|(name, path)| Ok((name, read(path)?))).collect()
+    named.filter_map(|(name, path)| Some(read(path).transpose()?.map(|found| (name, found)))).collect()
 }
 
 /// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
@@ -101,8 +102,13 @@ pub fn write_atomically_with(
 
 impl Publication {
     /// Whether the run in this folder is over.
+    pub fn look_in(out: &Path) -> io::Result<bool> {
+        FINAL_FILES.iter().try_fold(false, |is_over, name| Ok(is_over || out.join(name).try_exists()?))
+    }
+
+    /// Whether it is seen to be over. This is for those who otherwise look again, or fetch or compute the files.
     pub fn is_in(out: &Path) -> bool {
-        FINAL_FILES.iter().any(|name| out.join(name).exists())
+        Self::look_in(out).unwrap_or(false)
     }
 
     /// Whether this folder has any table.
@@ -112,16 +118,14 @@ impl Publication {
 
     /// Reads what is published. It fails if nothing is, since the files may then be incomplete.
     pub fn read(out: &Path) -> io::Result<Self> {
-        if !Self::is_in(out) {
+        if !Self::look_in(out)? {
             return Err(io::Error::other(format!("nothing is published in {}", out.display())));
         }
-        let tables = fs::read_dir(out.join(TABLES)).into_iter().flatten();
-        let tables: Vec<_> = tables.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
-        let files =
-            EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name)).filter(|path| path.exists());
+        let tables = entries_of(&out.join(TABLES))?.into_iter().map(|entry| entry.path());
+        let files = EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name));
         Ok(Self {
-            tables: read_files(tables.into_iter(), |path| Ok(fs::metadata(path)?.len()))?,
-            files: read_files(files, |path| Ok(fs::read(path)?.into()))?,
+            tables: read_files(tables, |path| Ok(Some(fs::metadata(path)?.len())))?,
+            files: read_files(files, |path| Ok(unless_absent(fs::read(path))?.map(Into::into)))?,
         })
     }
 
@@ -134,7 +138,7 @@ impl Publication {
         }
         for entry in fs::read_dir(draft)? {
             let name = entry?.file_name();
-            if !tables.join(&name).exists() {
+            if !tables.join(&name).try_exists()? {
                 fs::rename(draft.join(&name), tables.join(&name))?;
                 File::open(&tables)?.sync_all()?;
             }

@@ -151,8 +151,9 @@ pub(crate) async fn repair(
     let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
     let is_short = !new_holders.is_empty() || context.shared.is_some();
     if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
-        let copy =
-            async |id| replicate(context, &fetch(context, plan.leader, id, holders, None).await?, &new_holders).await;
+        let copy = async |id| {
+            replicate(context, &fetch(context, plan.leader, id, holders, None).await?, &new_holders).await
+        };
         stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>().await?;
     }
     Ok(())

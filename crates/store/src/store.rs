@@ -19,8 +19,12 @@ use crate::folder::{entries_of, make_folder_with, unless_absent};
 use crate::{Damaged, DataFile, Error, FileId, checksum, name};
 
 /// The pauses between the tries to read from a folder. S3's client tries again by itself.
-const PAUSES: [Duration; 4] =
-    [Duration::from_millis(10), Duration::from_millis(90), Duration::from_millis(500), Duration::from_secs(2)];
+const PAUSES: [Duration; 4] = [
+    Duration::from_millis(10),
+    Duration::from_millis(90),
+    Duration::from_millis(500),
+    Duration::from_secs(2),
+];
 /// Only so many are made on a disk that has bad files already. It may have thousands.
 const PAUSES_ON_A_BAD_DISK: usize = 2;
 
@@ -229,7 +233,9 @@ impl Store {
             if inventory.commits.is_empty() || loadable.contains(&checkpoint) {
                 match self.commit(checkpoint).await {
                     Ok(commit) => inventory.commits.push(commit),
-                    Err(error @ (Error::Damaged(_) | Error::Missing(_) | Error::Unreadable(..))) => damaged(error),
+                    Err(error @ (Error::Damaged(_) | Error::Missing(_) | Error::Unreadable(..))) => {
+                        damaged(error)
+                    }
                     Err(error) => return Err(error),
                 }
             }
@@ -285,12 +291,14 @@ impl Store {
         // `object_store` would leave out any file whose metadata it fails to read.
         let folder = folder.join(part);
         let list = move || {
-            let is_file =
-                |entry: &fs::DirEntry| entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_file());
+            let is_file = |entry: &fs::DirEntry| {
+                entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_file())
+            };
             let files = entries_of(&folder)?.into_iter().filter(is_file);
             Ok(Vec::from_iter(files.filter_map(|file| file.file_name().into_string().ok())))
         };
-        let names = tokio::task::spawn_blocking(list).await.unwrap_or_else(|error| Err(io::Error::other(error)));
+        let names =
+            tokio::task::spawn_blocking(list).await.unwrap_or_else(|error| Err(io::Error::other(error)));
         let names = names.map_err(|error| explain(format!("{}/{part}", self.place), error.into()))?;
         Ok(names.iter().map(|name| Path::from_iter([part, name])).collect())
     }

@@ -53,7 +53,7 @@ pub(crate) fn claim(out: &Path, job: &Job) -> Result<(), Failure> {
     let is_used = Publication::is_in(out) || out.join(JOB).exists();
     let has_tables = Publication::has_tables(out);
     let has_our_checkpoints =
-        || Folder::all(out).iter().any(|(_, host)| host.join(job.fingerprint()).exists());
+        || Folder::all(out).iter().flatten().any(|(_, host)| host.join(job.fingerprint()).exists());
     let what = match job_in(out) {
         Ok(found) if found == *job => return Ok(()),
         Ok(found) if found.model == job.model && found.version != job.version => {

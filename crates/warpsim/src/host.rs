@@ -99,7 +99,7 @@ pub(crate) fn supervise(
             None => {}
         }
     };
-    let me = place.me;
+    let (me, has_peers) = (place.me, place.cluster.as_ref().is_some_and(|(hosts, _)| hosts.0.len() > 1));
     let ending = match serve(
         settings.clone(),
         place,
@@ -113,9 +113,10 @@ pub(crate) fn supervise(
         ending => ending?,
     };
     if let Ending::Reached(Commit { checkpoint, .. }) = ending
-        && writes_partial_result(me, checkpoint, folder, &settings)
+        && (!has_peers || writes_partial_result(me, checkpoint, folder, &settings)?)
     {
-        partial::publish_checkpoint(checkpoint, Parts::default(), &settings, &*scenario.simulation, display);
+        let parts = (Parts::default(), has_peers && settings.store.is_none());
+        partial::publish_checkpoint(checkpoint, parts, &settings, &*scenario.simulation, display)?;
     }
     partial::withdraw_if_over(&settings.out);
     Ok(ending)
@@ -123,12 +124,17 @@ pub(crate) fn supervise(
 
 /// Whether this host should write `partial.json`. That means reading all of a checkpoint's files, so if many hosts
 /// share a folder, only those that hold its first file do it.
-fn writes_partial_result(me: HostId, checkpoint: CheckpointId, folder: &Folder, settings: &Settings) -> bool {
+fn writes_partial_result(
+    me: HostId,
+    checkpoint: CheckpointId,
+    folder: &Folder,
+    settings: &Settings,
+) -> Result<bool, Failure> {
     if settings.store.is_some() {
-        return me == HostId(0);
+        return Ok(me == HostId(0));
     }
-    let files = Stores::of_host(folder, &settings.job).map(|own| own.listing()).unwrap_or_default();
-    files.iter().any(|file| file.checkpoint == checkpoint && file.rank == 0)
+    let files = Stores::of_host(folder, &settings.job)?.listing().while_("looking for the checkpoint")?;
+    Ok(files.iter().any(|file| file.checkpoint == checkpoint && file.rank == 0))
 }
 
 /// Runs a host on a thread of its own, so that a slow reader of its status events can't stall it.

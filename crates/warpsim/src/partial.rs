@@ -18,8 +18,11 @@ use warpsim_store::{DataFile, FileId};
 
 use crate::directory::{self, PARTIAL};
 use crate::display::Display;
+use crate::failure::{Failure, While};
 use crate::publish;
 use crate::records::Stores;
+
+const READING: &str = "reading the checkpoint for partial.json; the same command tries again";
 
 /// The ledger of one of a checkpoint's files, with what its LPs know.
 #[derive(Serialize, Deserialize)]
@@ -40,9 +43,14 @@ impl Part {
         Ok((Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, ledger: ledger.into() }, rows))
     }
 
-    /// The parts of a checkpoint whose files are in these stores and can be read.
-    pub fn all_in(stores: &Stores, checkpoint: CheckpointId, simulation: &dyn Simulation) -> Vec<Self> {
-        stores.files_of(checkpoint).filter_map(|file| Some(Self::new(&file, simulation).ok()?.0)).collect()
+    /// The parts of a checkpoint whose files are in these stores.
+    pub fn all_in(
+        stores: &Stores,
+        checkpoint: CheckpointId,
+        simulation: &dyn Simulation,
+    ) -> Result<Vec<Result<Self, Failure>>, Failure> {
+        let part = |file: Result<_, _>| Ok(Self::new(&file.while_(READING)?, simulation).while_(READING)?.0);
+        Ok(stores.files_of(checkpoint).while_(READING)?.map(part).collect())
     }
 }
 
@@ -84,35 +92,43 @@ pub(crate) fn unless_panicked(verdict: Verdict) -> Result<Conclusion, String> {
     verdict.map_err(|panic| format!("the model can't sum up a run that has not ended: {}", panic.reason))
 }
 
-/// Publishes the partial result of a checkpoint, from the `parts` at hand or else the files that are in reach.
+/// Publishes the partial result of a checkpoint, from the `parts` at hand or else the files that are in reach. That
+/// some are out of reach is a failure, unless they `may_be_elsewhere`.
 pub(crate) fn publish_checkpoint(
     checkpoint: CheckpointId,
-    mut parts: Parts,
+    (mut parts, may_be_elsewhere): (Parts, bool),
     settings: &Settings,
     simulation: &dyn Simulation,
     display: &Display,
-) {
-    if parts.ledgers(checkpoint).is_none()
-        && let Ok(stores) = Stores::of_run(&settings.out, &settings.job, settings.store.as_deref())
-    {
-        parts.extend(Part::all_in(&stores, checkpoint, simulation));
+) -> Result<(), Failure> {
+    if parts.ledgers(checkpoint).is_none() {
+        let stores = Stores::of_run(&settings.out, &settings.job, settings.store.as_deref())?;
+        parts.extend(Result::<Vec<_>, _>::from_iter(Part::all_in(&stores, checkpoint, simulation)?)?);
     }
-    publish(&settings.out, checkpoint.time, parts.conclude(checkpoint, simulation), display);
+    if parts.ledgers(checkpoint).is_none() && !may_be_elsewhere {
+        return Err("some files could not be had").while_(READING);
+    }
+    publish(&settings.out, checkpoint.time, parts.conclude(checkpoint, simulation), display)
 }
 
-/// Writes `partial.json`, or says why there is none. The run has reached its `--until` either way.
-pub(crate) fn publish(out: &Path, until: Time, conclusion: Result<Conclusion, String>, display: &Display) {
-    let written = conclusion.and_then(|conclusion| {
-        directory::write(out, PARTIAL, json(&conclusion, until)).map_err(|failure| failure.to_string())?;
-        Ok(conclusion.summary.text)
-    });
-    match written {
-        Ok(summary) => display.partial_result(&summary, &out.join(PARTIAL)),
+/// Writes `partial.json`, or says why there can be none.
+pub(crate) fn publish(
+    out: &Path,
+    until: Time,
+    conclusion: Result<Conclusion, String>,
+    display: &Display,
+) -> Result<(), Failure> {
+    match conclusion {
+        Ok(conclusion) => {
+            directory::write(out, PARTIAL, json(&conclusion, until))?;
+            display.partial_result(&conclusion.summary.text, &out.join(PARTIAL));
+        }
         Err(why) => {
-            _ = fs::remove_file(out.join(PARTIAL));
+            publish::withdraw(out, &[PARTIAL])?;
             display.warn(&format!("there is no {PARTIAL}, because {why}"));
         }
     }
+    Ok(())
 }
 
 /// Removes `partial.json` from a folder to which another machine has sent the verdict.

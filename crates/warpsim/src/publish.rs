@@ -164,7 +164,7 @@ pub(crate) fn diagnostic(
 
 /// Removes a partial result, and the files of the opposite verdict so that a folder never holds both. Only another
 /// build of the model, or one that is not deterministic, can have left those.
-fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
+pub(crate) fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
     for path in names.iter().map(|name| out.join(name)) {
         match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}

@@ -15,6 +15,8 @@ use warpsim_store::{DataFile, Error, FileId, Store};
 use crate::directory;
 use crate::failure::{Failure, While};
 
+const OPENING: &str = "opening the checkpoints";
+
 /// The totals recorded for each time. Each host has a record of its own.
 pub(crate) type Commits = BTreeMap<Time, Vec<Totals>>;
 
@@ -38,7 +40,7 @@ impl Recorder {
 /// Reads every commit record, and checks every checkpoint file and piece against its checksum.
 pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
     let (runtime, mut commits) = (runtime()?, Commits::new());
-    for folder in stores(out, job) {
+    for folder in stores(out, job)? {
         runtime.block_on(audit_store(&folder, &mut commits)).while_("checking the checkpoints")?;
     }
     Ok(commits)
@@ -76,15 +78,18 @@ impl Stores {
     pub fn of_run(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let stores = match shared {
             Some(url) => vec![Store::shared(url, &job.fingerprint()).while_("opening the store")?],
-            None => stores(out, job).filter_map(|folder| Store::folder(&folder).ok()).collect(),
+            None => {
+                let folders = stores(out, job)?;
+                Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::folder(folder)))
+                    .while_(OPENING)?
+            }
         };
         Ok(Self { stores, runtime: runtime()? })
     }
 
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
-        let store =
-            Store::folder(&folder.path().join(job.fingerprint())).while_("opening the checkpoints")?;
+        let store = Store::folder(&folder.path().join(job.fingerprint())).while_(OPENING)?;
         Ok(Self { stores: vec![store], runtime: runtime()? })
     }
 
@@ -112,34 +117,49 @@ impl Stores {
     }
 
     /// The checkpoints of which they have the record and list every file, the earliest first.
-    pub fn whole_checkpoints(&self) -> Vec<(Commit, Vec<CheckpointFileId>)> {
-        let files = Vec::from_iter(self.listing());
+    pub fn whole_checkpoints(&self) -> Result<Vec<(Commit, Vec<CheckpointFileId>)>, Error> {
+        let (files, mut found) = (Vec::from_iter(self.listing()?), Vec::new());
         let checkpoints = files.chunk_by(|one, other| one.checkpoint == other.checkpoint);
-        let whole = checkpoints.filter(|files| files.len() == files[0].of as usize);
-        whole.filter_map(|files| Some((self.commit(files[0].checkpoint).ok()?, files.to_vec()))).collect()
+        for files in checkpoints.filter(|files| files.len() == files[0].of as usize) {
+            match self.commit(files[0].checkpoint) {
+                Ok(commit) => found.push((commit, files.to_vec())),
+                Err(Error::Missing(_) | Error::Damaged(_) | Error::Unreadable(..)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(found)
     }
 
     /// The latest checkpoint that any of them has a record of. Of several at one time, it is the one with most files.
-    pub fn last_commit(&self) -> Option<CheckpointId> {
-        let recorded = self.stores.iter().filter_map(|store| self.runtime.block_on(store.checkpoints()).ok());
-        let (recorded, files) = (Vec::from_iter(recorded.flatten()), self.listing());
+    pub fn last_commit(&self) -> Result<Option<CheckpointId>, Error> {
+        let (recorded, files) = (self.in_any(Store::checkpoints)?, self.listing()?);
         let count = |checkpoint| files.iter().filter(|file| file.checkpoint == checkpoint).count();
-        recorded.into_iter().max_by_key(|&checkpoint| (checkpoint.time, count(checkpoint)))
+        Ok(recorded.into_iter().max_by_key(|&checkpoint| (checkpoint.time, count(checkpoint))))
     }
 
     /// The checkpoint files that they list.
-    pub fn listing(&self) -> BTreeSet<CheckpointFileId> {
-        self.stores
-            .iter()
-            .filter_map(|store| self.runtime.block_on(store.checkpoint_files()).ok())
-            .flatten()
-            .collect()
+    pub fn listing(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
+        self.in_any(Store::checkpoint_files)
     }
 
-    /// The files of a checkpoint that have an intact copy here. Each is read when its turn comes.
-    pub fn files_of(&self, checkpoint: CheckpointId) -> impl Iterator<Item = DataFile> {
-        let ids = self.listing().into_iter().filter(move |file| file.checkpoint == checkpoint);
-        ids.filter_map(|id| self.get(FileId::Checkpoint(id)).ok())
+    fn in_any<T: Ord>(
+        &self,
+        list: impl AsyncFn(&Store) -> Result<BTreeSet<T>, Error>,
+    ) -> Result<BTreeSet<T>, Error> {
+        let mut all = BTreeSet::new();
+        for store in &self.stores {
+            all.extend(self.runtime.block_on(list(store))?);
+        }
+        Ok(all)
+    }
+
+    /// The files of a checkpoint that are listed here. Each is read when its turn comes.
+    pub fn files_of(
+        &self,
+        checkpoint: CheckpointId,
+    ) -> Result<impl Iterator<Item = Result<DataFile, Error>>, Error> {
+        let ids = self.listing()?.into_iter().filter(move |file| file.checkpoint == checkpoint);
+        Ok(ids.map(|id| self.get(FileId::Checkpoint(id))))
     }
 
     pub fn get(&self, id: FileId) -> Result<DataFile, Error> {
@@ -151,16 +171,28 @@ impl Stores {
     }
 
     fn first_copy<T>(&self, read: impl AsyncFn(&Store) -> Result<T, Error>) -> Result<T, Error> {
-        let none = Err(Error::Missing("the checkpoints' folder".into()));
-        self.stores.iter().fold(none, |found, store| found.or_else(|_| self.runtime.block_on(read(store))))
+        let mut why_not = Error::Missing("the checkpoints' folder".into());
+        for store in &self.stores {
+            match self.runtime.block_on(read(store)) {
+                Ok(copy) => return Ok(copy),
+                // That one store lacks it must not hide what went wrong in another.
+                Err(error) if matches!(why_not, Error::Missing(_)) => why_not = error,
+                Err(_) => {}
+            }
+        }
+        Err(why_not)
     }
 }
 
 /// The folders that hold checkpoints or commit records of the job.
-fn stores(out: &Path, job: &Job) -> impl Iterator<Item = PathBuf> + use<> {
-    let owners = Folder::all(out).into_iter().map(|(_, host)| host).chain([directory::of_launcher(out)]);
-    let fingerprint = job.fingerprint();
-    owners.map(move |owner| owner.join(&fingerprint)).filter(|store| store.exists())
+fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
+    let doing = format!("looking for checkpoints in {}", out.display());
+    let hosts = Folder::all(out).while_(&doing)?.into_iter().map(|(_, host)| host);
+    let (fingerprint, mut stores) = (job.fingerprint(), Vec::new());
+    for store in hosts.chain([directory::of_launcher(out)]).map(|owner| owner.join(&fingerprint)) {
+        stores.extend(store.try_exists().while_(&doing)?.then_some(store));
+    }
+    Ok(stores)
 }
 
 fn runtime() -> Result<Runtime, Failure> {

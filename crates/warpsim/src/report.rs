@@ -35,12 +35,13 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
 fn snapshot(out: &Path, scratch: &Path, models: &[ModelKind]) -> Option<Snapshot> {
     let job = directory::job_in(out).ok()?;
     let stores = Stores::of_run(out, &job, None).ok()?;
-    let mut checkpoint = stores.last_commit()?;
+    let mut checkpoint = stores.last_commit().ok()??;
     let files =
         scenario::rebuild(&job, models).map_err(|failure| failure.to_string()).and_then(|simulation| {
             let mut files = write_files(checkpoint, &stores, &*simulation, scratch);
             for _ in 1..ATTEMPTS {
-                let Some(newer) = stores.last_commit().filter(|&last| files.is_err() && last != checkpoint)
+                let Some(newer) =
+                    stores.last_commit().ok().flatten().filter(|&last| files.is_err() && last != checkpoint)
                 else {
                     break;
                 };
@@ -58,7 +59,7 @@ fn write_files(
     simulation: &dyn Simulation,
     scratch: &Path,
 ) -> Result<PathBuf, Box<dyn Error>> {
-    let files = Vec::from_iter(stores.files_of(checkpoint));
+    let files: Vec<_> = stores.files_of(checkpoint).and_then(Iterator::collect)?;
     let folder = tempfile::tempdir_in(scratch)?.keep();
     let (mut parts, mut rows) = (Parts::default(), Sorter::new(simulation.tables(), &folder)?);
     for file in files {

@@ -87,7 +87,8 @@ fn run_in_folder(
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
     let has_no_commit = || {
-        Stores::of_run(&out, &scenario.job, settings.store.as_deref()).map(|own| own.last_commit().is_none())
+        let own = Stores::of_run(&out, &scenario.job, settings.store.as_deref())?;
+        own.last_commit().map(|last| last.is_none()).while_("looking for checkpoints")
     };
     if arguments.from.is_some()
         && has_no_commit()?

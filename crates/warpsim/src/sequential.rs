@@ -86,13 +86,13 @@ pub(crate) fn run(
                 let totals = replay.totals();
                 display.commit(until, totals);
                 // A finished run's folder keeps its own `run.json`, and needs no partial result.
-                if !Publication::is_in(&out) {
+                if !Publication::look_in(&out).while_("looking for a result")? {
                     partial::publish(
                         &out,
                         until,
                         partial::unless_panicked(replay.conclude_partial(until)),
                         display,
-                    );
+                    )?;
                     publish::metrics(&out, metrics(processed), launch)?;
                 }
                 display.stopped_at(until, totals);

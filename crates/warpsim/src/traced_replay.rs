@@ -13,7 +13,7 @@ use warpsim_network::Network;
 use warpsim_network::explain::{Findings, Note, Tracer};
 use warpsim_runtime::Job;
 
-use crate::failure::Failure;
+use crate::failure::{Failure, While};
 use crate::records::Stores;
 use crate::what_if;
 
@@ -39,9 +39,10 @@ pub(crate) fn find_causes(
 
 /// The last one up to a `time` in a run's folder.
 pub(crate) fn latest_checkpoint(out: &Path, job: &Job, time: Time) -> Result<Checkpoint, Failure> {
+    const READING: &str = "reading the checkpoints";
     let stores = Stores::of_run(out, job, None)?;
-    let Some((commit, _)) = stores.whole_checkpoints().into_iter().rfind(|(commit, _)| commit.time() <= time)
-    else {
+    let checkpoints = stores.whole_checkpoints().while_(READING)?;
+    let Some((commit, _)) = checkpoints.into_iter().rfind(|(commit, _)| commit.time() <= time) else {
         let help = "leave out --since, or run it again with --keep-checkpoints";
         return Err(Failure::BadInput(miette!(
             help = help,
@@ -49,7 +50,8 @@ pub(crate) fn latest_checkpoint(out: &Path, job: &Job, time: Time) -> Result<Che
             out.display()
         )));
     };
-    what_if::checkpoint_in(&Vec::from_iter(stores.files_of(commit.checkpoint)), commit.time())
+    let files: Vec<_> = stores.files_of(commit.checkpoint).and_then(Iterator::collect).while_(READING)?;
+    what_if::checkpoint_in(&files, commit.time())
 }
 
 struct Watching<'a>(Tracer<'a>);

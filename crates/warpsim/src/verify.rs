@@ -28,7 +28,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let job = directory::require_job(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let commits = records::audit(out, &job)?;
-    let has_result = Publication::is_in(out);
+    let has_result = Publication::look_in(out).while_("looking for a result")?;
     if commits.is_empty() && !has_result {
         let help = "let the run reach a checkpoint or its end, or give the folder of a host that has one";
         let folder = out.display();

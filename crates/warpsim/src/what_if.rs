@@ -95,7 +95,7 @@ impl<'a> Parent<'a> {
         let old = scenario::rebuild(&self.job, models).map_err(|failure| failure.to_string())?;
         let converter = converter((&self.job, &*old), new).map_err(|divergence| divergence.reason)?;
         let Divergence { time: latest, reason } = converter.divergence();
-        let checkpoints = self.stores.whole_checkpoints();
+        let checkpoints = self.stores.whole_checkpoints().map_err(|error| error.to_string())?;
         let Some((first, _)) = checkpoints.first().filter(|_| latest > Time::ZERO) else {
             let none = format!(
                 "{folder} has no checkpoint that can be read from here: run it with --keep-checkpoints"

@@ -107,9 +107,10 @@ fn serve(
     let ending = host::serve(settings, place, simulation.clone(), launch, &folder, on_start, on_status)?;
     if let Ending::Reached(commit) = &ending
         && let Ok(own) = Stores::of_host(&folder, &job)
+        && let Ok(parts) = Part::all_in(&own, commit.checkpoint, &*simulation)
     {
-        let parts = Part::all_in(&own, commit.checkpoint, &*simulation);
-        parts.into_iter().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
+        // Other hosts have copies of what can't be read here, and the launcher fails if none sends them.
+        parts.into_iter().flatten().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
     }
     Ok(ending)
 }

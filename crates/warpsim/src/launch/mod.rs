@@ -144,11 +144,11 @@ impl<'a> Launcher<'a> {
                         if has_store { Parts::default() } else { self.await_partial_result(checkpoint) };
                     partial::publish_checkpoint(
                         checkpoint,
-                        parts,
+                        (parts, false),
                         &config.settings,
                         simulation,
                         self.display,
-                    );
+                    )?;
                 }
                 partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);
