@@ -25,7 +25,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                 let file = offload(move || DataFile::check(id, payload.into()))
                     .await
                     .map_err(|error| garbled(&error))?;
-                replication::put(&context, &context.disk, &file).await.map(|()| None)
+                replication::put(&context, &file).await.map(|()| None)
             }
             Request::Get(id, lps) => {
                 let file = replication::get(&context, &context.disk, id).await?;

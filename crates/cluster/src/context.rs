@@ -10,10 +10,11 @@ use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
 use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
-use warpsim_store::Store;
+use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Network, PendingLinks};
 
 use crate::outcome::{HostResult, Outcome};
+use crate::shared_store::StoreHealth;
 use crate::{Error, Publication, Settings};
 
 /// Something for the user to see.
@@ -65,7 +66,10 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
     pub disk: Store,
+    /// This run's part of the shared store, and all runs' parts.
     pub shared: Option<Store>,
+    pub all_runs: Option<SharedStore>,
+    pub store_health: StoreHealth,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,

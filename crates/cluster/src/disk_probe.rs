@@ -13,13 +13,14 @@ use tokio::time::{sleep, timeout};
 use warpsim_recovery::{Input, timeouts};
 
 use crate::context::{Context, offload};
+use crate::shared_store;
 
 /// In a host's folder.
 const PROBE: &str = "probe";
 /// How often a silence is reported.
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 
-/// Tells the protocol for how long the disk or the shared store has been silent. An error is an answer too.
+/// Tells the protocol for how long the disk or the shared store has been silent. The disk's error is an answer too.
 pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
     loop {
         sleep(timeouts::DISK_PROBE).await;
@@ -27,7 +28,7 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
         let mut probe = pin!(async {
             _ = offload(move || sync_a_byte(&file)).await;
             if let Some(shared) = &context.shared {
-                shared.probe(warpsim_transport::random()).await;
+                shared_store::probe(&context, shared).await;
             }
         });
         // It is added up and not read from a clock, so that a pause of this host is not blamed on its disk.

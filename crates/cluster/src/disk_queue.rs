@@ -4,11 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
-use warpsim_recovery::{Action, Input};
-use warpsim_store::Store;
+use warpsim_catalog::{Commit, Retention};
+use warpsim_recovery::{Action, Failure, Input, Plan};
+use warpsim_store::{Error, Store};
 
 use crate::context::{Context, offload};
 use crate::etcd;
+use crate::shared_store::{self, persist};
 
 /// Works until the sender is dropped. Each action comes with whether it is for the shared store too.
 pub(crate) async fn serve(
@@ -16,32 +18,39 @@ pub(crate) async fn serve(
     folder: PathBuf,
     mut actions: mpsc::UnboundedReceiver<(Action, bool)>,
 ) {
-    let list = async |store: &Store| {
-        store.inventory(|damaged| context.notice(damaged)).await.map_err(|error| context.fail(error))
-    };
+    let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
+    let notice = |error: Error| context.notice(error);
     while let Some((action, is_shared)) = actions.recv().await {
-        let stores = Vec::from_iter(context.shared.iter().filter(|_| is_shared).chain([&context.disk]));
+        let store = context.shared.as_ref().filter(|_| is_shared);
         let answer = match (action, &context.shared) {
             (Action::ListDisk(epoch), _) => {
-                list(&context.disk).await.ok().map(|disk| Input::DiskListed(epoch, disk))
+                let listed = context.disk.inventory(notice).await;
+                listed.map_err(|error| context.fail(error)).ok().map(|disk| Input::DiskListed(epoch, disk))
             }
             (Action::ListStore(epoch), Some(shared)) => {
-                list(shared).await.ok().map(|store| Input::StoreListed(epoch, store))
+                // Other runs are looked at only once, since a recovery must be quick.
+                if let Some(all_runs) = all_runs.take() {
+                    shared_store::adopt(context, all_runs, shared).await.unwrap_or_else(notice);
+                }
+                let listed = persist(context, || shared.inventory(notice)).await;
+                listed.map_err(|error| context.fail(error)).ok().map(|store| Input::StoreListed(epoch, store))
+            }
+            (Action::Start(started, _), shared) => {
+                if shared.is_some() {
+                    context.disk.claim(started.epoch).await.unwrap_or_else(notice);
+                }
+                plan = Some(started);
+                None
             }
             (Action::Record(commit), _) => {
-                let (mut written, id) = (Ok(()), commit.checkpoint);
-                for store in stores {
-                    written = written.and(context.check_write(store.record(&commit).await));
-                }
+                let (written, id) =
+                    (record(context, store, plan.as_deref(), &commit).await, commit.checkpoint);
                 Some(
                     written.map_or_else(|failure| Input::Failed(id.epoch, failure), |()| Input::Recorded(id)),
                 )
             }
-            (Action::Prune(_), _) if context.settings.keeps_checkpoints => None,
             (Action::Prune(retention), _) => {
-                for store in stores {
-                    store.prune(&retention).await.unwrap_or_else(|error| context.notice(error));
-                }
+                prune(context, store, &retention).await.unwrap_or_else(notice);
                 None
             }
             (Action::RememberEtcd(cluster), _) => {
@@ -56,4 +65,41 @@ pub(crate) async fn serve(
         };
         answer.into_iter().for_each(|input| context.tell(input));
     }
+}
+
+/// Syncs a commit's record to the disk, and first to the `shared` store if that is this host's task.
+async fn record(
+    context: &Context,
+    shared: Option<&Store>,
+    plan: Option<&Plan>,
+    commit: &Commit,
+) -> Result<(), Failure> {
+    let epoch = commit.checkpoint.epoch;
+    if let Some((store, plan)) = context.shared.as_ref().zip(plan.filter(|plan| plan.epoch == epoch)) {
+        shared_store::confirm(context, store, plan, commit).await?;
+    }
+    let write = async |store: &Store| {
+        if context.settings.keeps_checkpoints {
+            store.keep(epoch).await?;
+        }
+        store.record(commit).await
+    };
+    if let Some(shared) = shared {
+        context.check_write(persist(context, || write(shared)).await)?;
+    }
+    context.check_write(write(&context.disk).await)
+}
+
+/// A run that keeps its checkpoints removes none, and makes sure that the one it began with is kept too.
+async fn prune(context: &Context, shared: Option<&Store>, retention: &Retention) -> Result<(), Error> {
+    if context.settings.keeps_checkpoints {
+        let Some(previous) = retention.last_two[0] else { return Ok(()) };
+        for store in [&context.disk].into_iter().chain(shared) {
+            store.keep(previous.epoch).await?;
+        }
+        return Ok(());
+    }
+    context.disk.prune(retention).await?;
+    let Some(shared) = shared else { return Ok(()) };
+    shared.prune_claimed(retention, &context.disk).await
 }

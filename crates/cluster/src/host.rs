@@ -8,7 +8,6 @@ use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
-use warpsim_store::Store;
 
 use crate::context::{Context, Event};
 use crate::epoch_task::EpochTask;
@@ -17,7 +16,7 @@ use crate::results::Collector;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
 };
-use crate::{disk_probe, disk_queue, distribution};
+use crate::{disk_probe, disk_queue, distribution, open_store};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -105,7 +104,7 @@ impl Host {
         let Self { settings, place, simulation, .. } = &self;
         let (me, job) = (place.me, settings.job.fingerprint());
         let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
-        let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
+        let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
         let etcd = listener.as_ref().map_or(EtcdMode::None, |listener| listener.etcd.mode);
@@ -115,7 +114,9 @@ impl Host {
             settings: settings.clone(),
             simulation: simulation.clone(),
             disk,
-            shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
+            shared: settings.own_store()?,
+            all_runs,
+            store_health: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
@@ -232,6 +233,7 @@ impl Supervisor {
             }
             Action::Start(plan, timeout) => {
                 self.scaling = None;
+                _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }

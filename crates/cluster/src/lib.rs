@@ -26,6 +26,7 @@ mod replication;
 mod results;
 mod rows;
 mod settings;
+mod shared_store;
 mod transfer;
 
 pub use build::build_hash;
@@ -39,6 +40,7 @@ pub use parent_death::die_with_parent;
 pub use publication::{Publication, draft_of, write_atomically, write_atomically_with};
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
+pub use shared_store::open_store;
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]

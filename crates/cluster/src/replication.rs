@@ -10,6 +10,7 @@ use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, offload};
+use crate::shared_store::persist;
 
 /// How many files a host fetches at once.
 pub(crate) const FETCHES: usize = 4;
@@ -28,8 +29,8 @@ pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec
 pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[HostId]) -> Result<(), Failure> {
     let copy = async |holder: HostId| {
         match context.shared.as_ref().filter(|_| holders.is_empty()) {
-            Some(shared) => put(context, shared, file).await?,
-            None if holder == context.me => put(context, &context.disk, file).await?,
+            Some(shared) => context.check_write(persist(context, || shared.put(file)).await)?,
+            None if holder == context.me => put(context, file).await?,
             None => _ = bulk::ask(context, holder, Request::Put(file.id()), file.bytes()).await?,
         }
         if let FileId::Checkpoint(id) = file.id()
@@ -43,22 +44,25 @@ pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[Hos
     try_join_all(targets.iter().copied().map(copy)).await.map(drop)
 }
 
-/// Syncs a file. A checkpoint counts on the pieces before it, so it fails if any has vanished from the store.
-pub(crate) async fn put(context: &Context, store: &Store, file: &DataFile) -> Result<(), Failure> {
-    context.check_write(store.put(file).await)?;
-    match file.id() {
-        FileId::Checkpoint(_) if store.has_lost_pieces().await.unwrap_or(true) => {
-            Err(Failure::Transient("stored rows have vanished from its disk".into()))
-        }
-        _ => Ok(()),
+/// Syncs a file to this host's disk. A checkpoint counts on the pieces before it, so it fails if any has vanished.
+pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failure> {
+    context.check_write(context.disk.put(file).await)?;
+    if let FileId::Checkpoint(_) = file.id()
+        && context.disk.has_lost_pieces().await.map_err(|error| Failure::Transient(error.to_string()))?
+    {
+        return Err(Failure::Transient("stored rows have vanished from its disk".into()));
     }
+    Ok(())
 }
 
 /// Reads a file. The next view change does not count on one that is damaged or stays unreadable, but only a damaged one
 /// is removed.
 pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
-    let error = match store.get(id).await {
+    let is_own_disk = std::ptr::eq(store, &context.disk);
+    let file = if is_own_disk { store.get(id).await } else { persist(context, || store.get(id)).await };
+    let error = match file {
         Ok(file) => return Ok(file),
+        Err(error @ Error::Other(..)) if !is_own_disk => return Err(context.fail(error)),
         Err(error @ Error::TooManyFiles(_)) => return Err(context.fail(error)),
         Err(error) => error,
     };

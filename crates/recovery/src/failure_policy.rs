@@ -25,6 +25,8 @@ pub enum Failure {
     Disconnected(HostId),
     /// This peer does not answer.
     Unreachable(HostId),
+    /// This peer's files can't be seen in the shared store. A host that sees only its own names itself.
+    Unshared(HostId),
     /// A handler *ran away*: it looped, blocked, aborted or took too much memory.
     Runaway {
         /// The time of its event.
@@ -96,6 +98,13 @@ impl FailurePolicy {
             }
             Failure::Crashed(why) => Ok((why, vec![host])),
             Failure::Unreachable(peer) => Ok((format!("it can't reach {peer}"), vec![host, peer])),
+            Failure::Unshared(peer) => {
+                let whose = if peer == host { "the other hosts".into() } else { peer.to_string() };
+                let why = format!(
+                    "it can't see the files of {whose} in --store; is that mounted on every machine?"
+                );
+                Ok((why, vec![host, peer]))
+            }
         }
     }
 

@@ -26,6 +26,12 @@ pub const INVENTORY: Duration = millis(3_000);
 pub const DISK_HANG: Duration = millis(5_000);
 /// The time between two probes of a host's disk.
 pub const DISK_PROBE: Duration = millis(1_000);
+/// The least and the most time before a request that the shared store has failed is made again.
+pub const STORE_BACKOFF: [Duration; 2] = [millis(100), millis(2_000)];
+/// How long a host waits for a shared store that fails, if it has worked before. Otherwise it is [`GIVE_UP`].
+pub const STORE_OUTAGE: Duration = millis(900_000);
+/// How long a file that one host has put in the shared store may take to be seen by another.
+pub const STORE_LAG: Duration = millis(2_000);
 /// The user is told of a step that takes this long.
 pub const WAIT_NOTICE: Duration = millis(5_000);
 /// How long a run that is starting waits for one more host, once most are there.

@@ -33,6 +33,24 @@ pub enum Error {
     Other(String, Cause),
 }
 
+impl Error {
+    /// Whether a store that could not be opened is wrongly named, so that trying again won't help.
+    pub fn is_bad_input(&self) -> bool {
+        use io::ErrorKind::{
+            AlreadyExists, InvalidInput, NotADirectory, PermissionDenied, ReadOnlyFilesystem,
+        };
+        match self {
+            Self::Other(_, cause) => io_cause(cause).map(io::Error::kind).is_none_or(|kind| {
+                matches!(
+                    kind,
+                    AlreadyExists | InvalidInput | NotADirectory | PermissionDenied | ReadOnlyFilesystem
+                )
+            }),
+            error => matches!(error, Self::Missing(_)),
+        }
+    }
+}
+
 pub(crate) fn explain(file: String, error: Cause) -> Error {
     let cause = io_cause(&error);
     match cause.map(io::Error::kind) {

@@ -4,6 +4,8 @@
 //! checkpoints/<time>-<epoch>-<rank>-<of>-<first>-<end>      a checkpoint file: the state of one host's LPs
 //! rows/<epoch>-<rank>-<index>                               a piece: rows of tables, which checkpoints list
 //! commits/<time>-<epoch>                                    the record that a checkpoint was stored whole
+//! kept/<epoch>                                              says that this epoch's checkpoints are never pruned
+//! epochs/<epoch>                                            says that this epoch is of the run that has this disk
 //! joined                                                    says that this disk's host has worked with others
 //! ```
 //!
@@ -15,10 +17,12 @@ mod error;
 mod file;
 mod folder;
 mod name;
+mod shared;
 mod store;
 
 pub use checksum::Damaged;
 pub use error::Error;
 pub use file::{DataFile, FileId};
 pub use folder::{entries_of, make_folder, unless_absent};
+pub use shared::SharedStore;
 pub use store::Store;

@@ -9,8 +9,10 @@ use crate::FileId;
 pub const CHECKPOINTS: &str = "checkpoints";
 pub const COMMITS: &str = "commits";
 pub const ROWS: &str = "rows";
+pub const KEPT: &str = "kept";
+pub const EPOCHS: &str = "epochs";
 /// The folders of a store.
-pub const FOLDERS: [&str; 3] = [CHECKPOINTS, ROWS, COMMITS];
+pub const FOLDERS: [&str; 5] = [KEPT, EPOCHS, CHECKPOINTS, ROWS, COMMITS];
 pub const JOINED: &str = "joined";
 
 fn stem(CheckpointId { time, epoch }: CheckpointId) -> String {
@@ -29,6 +31,10 @@ fn of_piece(PieceId { epoch, rank, index }: PieceId) -> Path {
     Path::from_iter([ROWS, &format!("{}-{rank}-{index}", epoch.0)])
 }
 
+pub fn of_mark(part: &str, epoch: EpochId) -> Path {
+    Path::from_iter([part, &epoch.0.to_string()])
+}
+
 pub fn of_file(id: FileId) -> Path {
     match id {
         FileId::Checkpoint(id) => of_checkpoint_file(id),
@@ -43,6 +49,10 @@ fn numbers<const N: usize>(path: &Path) -> Option<[u64; N]> {
 
 pub fn to_checkpoint(path: &Path) -> Option<CheckpointId> {
     numbers(path).map(|[time, epoch]| CheckpointId { time: Time(time), epoch: EpochId(epoch) })
+}
+
+pub fn to_epoch(path: &Path) -> Option<EpochId> {
+    numbers(path).map(|[epoch]| EpochId(epoch))
 }
 
 pub fn to_piece(path: &Path) -> Option<PieceId> {

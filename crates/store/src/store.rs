@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
@@ -11,8 +10,11 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
+use warpsim_catalog::{
+    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention,
+};
 
 use crate::error::explain;
 use crate::folder::{entries_of, make_folder_with, unless_absent};
@@ -33,10 +35,10 @@ const PAUSES_ON_A_BAD_DISK: usize = 2;
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
     /// Where it is, if it is a folder.
-    folder: Option<PathBuf>,
+    pub(crate) folder: Option<PathBuf>,
     /// How users know it.
     place: Arc<str>,
-    has_synced_mark: Arc<AtomicBool>,
+    synced_marks: Arc<Mutex<BTreeSet<Path>>>,
     /// The pieces that others count on this place to have.
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
     /// The files that are left out of listings, until they are written again.
@@ -44,12 +46,12 @@ pub struct Store {
 }
 
 impl Store {
-    fn new(objects: impl ObjectStore, folder: Option<PathBuf>, place: String) -> Self {
+    pub(crate) fn new(objects: impl ObjectStore, folder: Option<PathBuf>, place: String) -> Self {
         Self {
             objects: Arc::new(objects),
             folder,
             place: place.into(),
-            has_synced_mark: Arc::default(),
+            synced_marks: Arc::default(),
             expected_pieces: Arc::default(),
             passed_over: Arc::default(),
         }
@@ -57,36 +59,34 @@ impl Store {
 
     /// A folder, which is made if need be.
     pub fn folder(folder: &std::path::Path) -> Result<Self, Error> {
+        Self::folder_with(folder, &name::FOLDERS)
+    }
+
+    pub(crate) fn folder_with(folder: &std::path::Path, parts: &[&str]) -> Result<Self, Error> {
         let place = folder.display().to_string();
         // A writer syncs only the folders that it makes, and another may have died half way through that.
-        make_folder_with(folder, &name::FOLDERS).map_err(|error| explain(place.clone(), error.into()))?;
+        make_folder_with(folder, parts).map_err(|error| explain(place.clone(), error.into()))?;
         match LocalFileSystem::new_with_prefix(folder) {
             Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),
         }
     }
 
-    /// The part called `job` of `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up
-    /// by the usual `AWS_*` variables.
-    pub fn shared(url: &str, job: &str) -> Result<Self, Error> {
-        match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => Self::folder(&std::path::Path::new(path).join(job)),
-            #[cfg(not(feature = "s3"))]
-            ("s3", _) => {
-                Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
-            }
-            #[cfg(feature = "s3")]
-            ("s3", rest) => {
-                use object_store::{aws::AmazonS3Builder, prefix::PrefixStore};
+    /// A store inside this one.
+    pub(crate) fn part(&self, name: &str) -> Self {
+        let folder = self.folder.as_ref().map(|folder| folder.join(name));
+        Self::new(PrefixStore::new(self.objects.clone(), name), folder, format!("{}/{name}", self.place))
+    }
 
-                let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
-                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
-                let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;
-                let objects = PrefixStore::new(bucket, format!("{path}/{job}"));
-                Ok(Self::new(objects, None, format!("{}/{job}", url.trim_end_matches('/'))))
-            }
-            _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
+    /// The names of the stores inside this one, and of anything else at its top.
+    pub(crate) async fn parts(&self) -> Result<BTreeSet<String>, Error> {
+        if self.folder.is_some() {
+            return self.patiently(|| self.names_in("", |_| true)).await.map(BTreeSet::from_iter);
         }
+        let top = self.objects.list_with_delimiter(None).await;
+        let top = top.map_err(|error| self.failure(&Path::default(), error))?;
+        let paths = top.common_prefixes.iter().chain(top.objects.iter().map(|object| &object.location));
+        Ok(paths.filter_map(|path| Some(path.parts().next()?.as_ref().to_owned())).collect())
     }
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
@@ -143,17 +143,32 @@ impl Store {
 
     /// Notes that this disk's host has worked in the run, and returns once that is synced.
     pub async fn note_joining(&self) -> Result<(), Error> {
+        self.mark(name::JOINED.into()).await
+    }
+
+    /// Notes that no later command may prune this epoch's checkpoints, and returns once that is synced.
+    pub async fn keep(&self, epoch: EpochId) -> Result<(), Error> {
+        self.mark(name::of_mark(name::KEPT, epoch)).await
+    }
+
+    /// Notes on a host's disk that this epoch is of its run, which may then [prune](Self::prune_claimed) what the epoch
+    /// puts in a shared store.
+    pub async fn claim(&self, epoch: EpochId) -> Result<(), Error> {
+        self.mark(name::of_mark(name::EPOCHS, epoch)).await
+    }
+
+    async fn mark(&self, path: Path) -> Result<(), Error> {
         // A write that was cut short may have left a mark that can be seen, and is not synced.
-        if !(self.has_synced_mark.load(Relaxed) && self.has_joined().await?) {
-            self.write(&name::JOINED.into(), Bytes::new()).await?;
-            self.has_synced_mark.store(true, Relaxed);
+        let was_synced = lock(&self.synced_marks).contains(&path);
+        if !(was_synced && self.has(&path).await?) {
+            self.write(&path, Bytes::new()).await?;
+            lock(&self.synced_marks).insert(path);
         }
         Ok(())
     }
 
-    async fn has_joined(&self) -> Result<bool, Error> {
-        let path = name::JOINED.into();
-        let look = || async { self.objects.head(&path).await.map_err(|error| self.failure(&path, error)) };
+    async fn has(&self, path: &Path) -> Result<bool, Error> {
+        let look = || async { self.objects.head(path).await.map_err(|error| self.failure(path, error)) };
         match self.patiently(look).await {
             Err(Error::Missing(_)) => Ok(false),
             found => found.map(|_| true),
@@ -164,6 +179,11 @@ impl Store {
     /// come from a cache.
     pub async fn probe(&self, number: u64) {
         _ = self.objects.head(&format!("probe-{number}").into()).await;
+    }
+
+    /// Finds out whether the store can be written to again, after it has failed.
+    pub async fn probe_by_writing(&self) -> Result<(), Error> {
+        self.write(&"probe".into(), Bytes::new()).await
     }
 
     /// Reads a file.
@@ -224,7 +244,7 @@ impl Store {
         let mut inventory = Inventory {
             files: files.into_iter().collect(),
             rows: PieceRange::covering(&pieces),
-            has_joined: self.has_joined().await?,
+            has_joined: self.has(&name::JOINED.into()).await?,
             ..Inventory::default()
         };
         *lock(&self.expected_pieces) = pieces;
@@ -243,11 +263,25 @@ impl Store {
         Ok(inventory)
     }
 
-    /// Removes the checkpoint files that are no longer wanted. Pieces stay, and so do commit records, for
-    /// `warpsim verify`.
+    /// Removes the checkpoint files that are no longer wanted, unless they are [kept](Self::keep). Pieces stay, and so
+    /// do commit records, for `warpsim verify`.
     pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
-        let old = self.checkpoint_files().await?.into_iter().filter(|file| !retention.keeps(file.checkpoint));
-        self.remove(old.map(FileId::Checkpoint)).await;
+        self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await
+    }
+
+    /// Likewise in a shared store, where only the epochs that a host's `disk` has [claimed](Self::claim) are sure not to
+    /// be another run's.
+    pub async fn prune_claimed(&self, retention: &Retention, disk: &Self) -> Result<(), Error> {
+        let claimed = disk.list(name::EPOCHS, name::to_epoch).await?;
+        self.prune_where(|checkpoint| !retention.keeps(checkpoint) && claimed.contains(&checkpoint.epoch))
+            .await
+    }
+
+    async fn prune_where(&self, is_unwanted: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
+        let (mut files, kept) =
+            (self.checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
+        files.retain(|file| is_unwanted(file.checkpoint) && !kept.contains(&file.checkpoint.epoch));
+        self.remove(files.into_iter().map(FileId::Checkpoint)).await;
         Ok(())
     }
 
@@ -283,24 +317,27 @@ impl Store {
     }
 
     async fn paths_in(&self, part: &str) -> Result<Vec<Path>, Error> {
-        let Some(folder) = &self.folder else {
+        if self.folder.is_none() {
             let (part, path) = (Path::from(part), |object: ObjectMeta| object.location);
             let listing = self.objects.list(Some(&part)).map_ok(path).try_collect();
             return listing.await.map_err(|error| self.failure(&part, error));
+        }
+        let may_be_file = |entry: &fs::DirEntry| {
+            entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_file())
         };
-        // `object_store` would leave out any file whose metadata it fails to read.
-        let folder = folder.join(part);
+        Ok(self.names_in(part, may_be_file).await?.iter().map(|name| Path::from_iter([part, name])).collect())
+    }
+
+    /// Lists a part of a folder. `object_store` would leave out any file whose metadata it fails to read.
+    async fn names_in(&self, part: &str, is_wanted: fn(&fs::DirEntry) -> bool) -> Result<Vec<String>, Error> {
+        let folder = self.folder.as_ref().expect("it is a folder").join(part);
         let list = move || {
-            let is_file = |entry: &fs::DirEntry| {
-                entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_file())
-            };
-            let files = entries_of(&folder)?.into_iter().filter(is_file);
-            Ok(Vec::from_iter(files.filter_map(|file| file.file_name().into_string().ok())))
+            let entries = entries_of(&folder)?.into_iter().filter(is_wanted);
+            Ok(entries.filter_map(|entry| entry.file_name().into_string().ok()).collect())
         };
         let names =
             tokio::task::spawn_blocking(list).await.unwrap_or_else(|error| Err(io::Error::other(error)));
-        let names = names.map_err(|error| explain(format!("{}/{part}", self.place), error.into()))?;
-        Ok(names.iter().map(|name| Path::from_iter([part, name])).collect())
+        names.map_err(|error| explain(format!("{}/{part}", self.place), error.into()))
     }
 
     /// Reads from a folder again while that fails in a way that may pass, as on NFS.

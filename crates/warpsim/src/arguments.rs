@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
-use clap::{Args, Parser};
+use clap::{ArgGroup, Args, Parser};
 use warpsim_cluster::Settings;
 use warpsim_engine::worker::{Optimism, Options};
 use warpsim_model::{Bytes, Time};
@@ -110,6 +110,7 @@ pub(crate) struct Verify {
 
 /// What `run` and `host` have in common.
 #[derive(Args)]
+#[command(group(ArgGroup::new("shared").args(["store", "etcd"]).multiple(true)))]
 pub(crate) struct CommonFlags {
     #[command(flatten)]
     pub source: Source,
@@ -182,9 +183,9 @@ pub(crate) struct CommonFlags {
     #[arg(long, value_name = "URL,...", value_delimiter = ',', help_heading = "Cluster")]
     pub etcd: Vec<String>,
 
-    /// Tells this run from others of the same scenario in the site's etcd [default: the full path of --out, or for
-    /// hosts that are started by hand, none]
-    #[arg(long, value_name = "NAME", requires = "etcd", help_heading = "Cluster")]
+    /// Tells this run from others of the same scenario in --store and in the site's etcd [default: the full path of
+    /// --out, or for hosts that are started by hand, none]
+    #[arg(long, value_name = "NAME", requires = "shared", help_heading = "Cluster")]
     pub run_name: Option<String>,
 }
 

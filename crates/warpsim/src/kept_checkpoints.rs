@@ -77,6 +77,7 @@ impl CheckpointWriter {
         let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
         self.stores.put(&DataFile::of_shards(id, &Owners::new(1, [(self.lps, 0)]), &shards))?;
         let rows = self.inherited.iter().copied().chain([self.own]).filter(|rows| !rows.is_empty());
+        self.stores.keep(checkpoint.epoch)?;
         self.stores.record(&Commit { checkpoint, totals, rows: rows.collect() })
     }
 

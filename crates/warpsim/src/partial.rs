@@ -102,7 +102,7 @@ pub(crate) fn publish_checkpoint(
     display: &Display,
 ) -> Result<(), Failure> {
     if parts.ledgers(checkpoint).is_none() {
-        let stores = Stores::of_run(&settings.out, &settings.job, settings.store.as_deref())?;
+        let stores = Stores::of_run(&settings.out, &settings.job, settings.own_store()?)?;
         parts.extend(Result::<Vec<_>, _>::from_iter(Part::all_in(&stores, checkpoint, simulation)?)?);
     }
     if parts.ledgers(checkpoint).is_none() && !may_be_elsewhere {

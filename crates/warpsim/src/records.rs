@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceRange};
-use warpsim_cluster::Folder;
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
+use warpsim_cluster::{Folder, open_store};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -74,10 +74,10 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
-    /// Those in the run's folder on this machine, or the `shared` store if the run has one.
-    pub fn of_run(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+    /// Those in the run's folder on this machine, or the run's part of a `shared` store if it has one.
+    pub fn of_run(out: &Path, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
         let stores = match shared {
-            Some(url) => vec![Store::shared(url, &job.fingerprint()).while_("opening the store")?],
+            Some(store) => vec![store],
             None => {
                 let folders = stores(out, job)?;
                 Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::folder(folder)))
@@ -87,6 +87,12 @@ impl Stores {
         Ok(Self { stores, runtime: runtime()? })
     }
 
+    /// Those of all runs of the job in the shared store at `url`.
+    pub fn of_all_runs(url: &str, job: &Job) -> Result<Self, Failure> {
+        let (shared, runtime) = (open_store(url, job)?, runtime()?);
+        Ok(Self { stores: runtime.block_on(shared.runs()).while_("opening the store")?, runtime })
+    }
+
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
         let store = Store::folder(&folder.path().join(job.fingerprint())).while_(OPENING)?;
@@ -94,9 +100,9 @@ impl Stores {
     }
 
     /// The one that a host will look in. It is made if need be.
-    pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+    pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
         let store = match shared {
-            Some(url) => Store::shared(url, &job.fingerprint()),
+            Some(store) => Ok(store),
             None => Store::folder(&Folder::of(out, host).join(job.fingerprint())),
         };
         Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
@@ -114,6 +120,10 @@ impl Stores {
 
     pub fn record(&self, commit: &Commit) -> Result<(), Error> {
         self.stores.iter().try_for_each(|store| self.runtime.block_on(store.record(commit)))
+    }
+
+    pub fn keep(&self, epoch: EpochId) -> Result<(), Error> {
+        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.keep(epoch)))
     }
 
     /// The checkpoints of which they have the record and list every file, the earliest first.

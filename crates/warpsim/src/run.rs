@@ -87,7 +87,7 @@ fn run_in_folder(
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
     let has_no_commit = || {
-        let own = Stores::of_run(&out, &scenario.job, settings.store.as_deref())?;
+        let own = Stores::of_run(&out, &scenario.job, settings.own_store()?)?;
         own.last_commit().map(|last| last.is_none()).while_("looking for checkpoints")
     };
     if arguments.from.is_some()

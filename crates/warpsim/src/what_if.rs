@@ -59,7 +59,8 @@ impl<'a> Parent<'a> {
     /// Its checkpoints are looked for in its folder, and in the `shared` store if there is one.
     pub fn open(folder: &'a Path, shared: Option<&str>) -> Result<Self, Failure> {
         let job = directory::require_job(folder)?;
-        let stores = Stores::of_run(folder, &job, None)?.and(Stores::of_run(folder, &job, shared)?);
+        let in_store = shared.map(|url| Stores::of_all_runs(url, &job)).transpose()?;
+        let stores = in_store.into_iter().fold(Stores::of_run(folder, &job, None)?, Stores::and);
         Ok(Self { folder, job, stores })
     }
 
@@ -182,7 +183,7 @@ impl Branch {
     /// The record is written last, so a crash leaves no checkpoint that is half there.
     fn write_for(&self, host: HostId, settings: &Settings) -> Result<(), Failure> {
         let doing = format!("storing the checkpoint to start from in {}", settings.out.display());
-        let stores = Stores::for_writing(&settings.out, host, &settings.job, settings.store.as_deref())?;
+        let stores = Stores::for_writing(&settings.out, host, &settings.job, settings.own_store()?)?;
         self.files.iter().try_for_each(|file| stores.put(file)).while_(&doing)?;
         self.pieces().try_for_each(|piece| stores.put(&piece?).while_(&doing))?;
         stores.record(&self.commit).while_(&doing)

@@ -1,0 +1,179 @@
+//! A run's dealings with a `--store`, which other runs may use too, which may fail for a while, and which a machine
+//! may have failed to mount.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+use warpsim_catalog::{CheckpointFileId, Commit, Inventory, PieceId, PieceRange};
+use warpsim_model::Time;
+use warpsim_recovery::{Failure, Plan, timeouts};
+use warpsim_runtime::Job;
+use warpsim_store::{Error, FileId, SharedStore, Store};
+
+use crate::context::Context;
+use crate::replication::FETCHES;
+use crate::{Settings, build_hash};
+
+/// What all runs of a job by this build have in the store at `url`.
+pub fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
+    SharedStore::open(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?).map_err(unusable)
+}
+
+fn unusable(error: Error) -> crate::Error {
+    if error.is_bad_input() { crate::Error::BadInput(error.to_string()) } else { crate::Error::other(error) }
+}
+
+impl Settings {
+    /// This run's own part of its shared store, if it has one. The run has the same name there as in etcd.
+    pub fn own_store(&self) -> Result<Option<Store>, crate::Error> {
+        let open = |url: &String| open_store(url, &self.job)?.of_run(&self.etcd_key).map_err(unusable);
+        self.store.as_ref().map(open).transpose()
+    }
+}
+
+/// How this host's requests to the store have fared.
+#[derive(Default)]
+pub(crate) struct StoreHealth {
+    has_ever_worked: AtomicBool,
+    /// Set by any request that fails, and cleared by the [`probe`].
+    is_failing: AtomicBool,
+}
+
+/// Repeats a request to the store until it is answered, or its outage has lasted too long.
+pub(crate) async fn persist<T, F>(context: &Context, request: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let (health, began, [least, most]) = (&context.store_health, Instant::now(), timeouts::STORE_BACKOFF);
+    let mut pause = least;
+    loop {
+        let answer = request().await;
+        // A store that has never worked is more likely to be wrongly named.
+        let has_worked = health.has_ever_worked.fetch_or(answer.is_ok(), Relaxed);
+        let limit = if has_worked { timeouts::STORE_OUTAGE } else { timeouts::GIVE_UP };
+        match answer {
+            Err(error @ Error::Other(..)) if began.elapsed() < limit => {
+                if !health.is_failing.swap(true, Relaxed) && pause == least {
+                    context.notice(format!("waiting for the shared store: {error}"));
+                }
+            }
+            answer => return answer,
+        }
+        sleep(pause).await;
+        pause = most.min(pause * 2);
+    }
+}
+
+/// Returns once the store answers. One that fails counts as silent until it can be written to, so that the other hosts
+/// go on without this one if the fault is its alone.
+pub(crate) async fn probe(context: &Context, store: &Store) {
+    if context.store_health.is_failing.load(Relaxed) {
+        _ = context.check_write(persist(context, || store.probe_by_writing()).await);
+        context.store_health.is_failing.store(false, Relaxed);
+    }
+    store.probe(warpsim_transport::random()).await;
+}
+
+/// Checks, before a commit is recorded, that the store has its checkpoint. That each writer says so is not enough, since
+/// one that lacks the mount has written to its own disk. So the leader looks, and so does a host on another machine.
+pub(crate) async fn confirm(
+    context: &Context,
+    store: &Store,
+    plan: &Plan,
+    commit: &Commit,
+) -> Result<(), Failure> {
+    let machine = plan.member(plan.leader).map(|leader| leader.location.machine);
+    let others = plan.members.iter().filter(|member| member.host != plan.leader);
+    let witness = others.min_by_key(|member| Some(member.location.machine) == machine);
+    if context.me != plan.leader && witness.is_none_or(|witness| witness.host != context.me) {
+        return Ok(());
+    }
+    let began = Instant::now();
+    loop {
+        match look_for(context, store, plan, commit).await {
+            Err(Failure::Unshared(_)) if began.elapsed() < timeouts::STORE_LAG => {}
+            found => return found,
+        }
+        sleep(timeouts::STORE_BACKOFF[0]).await;
+    }
+}
+
+async fn look_for(context: &Context, store: &Store, plan: &Plan, commit: &Commit) -> Result<(), Failure> {
+    let files = persist(context, || store.checkpoint_files()).await.map_err(|error| context.fail(error))?;
+    let files = files.iter().filter(|file| file.checkpoint == commit.checkpoint);
+    let (ranks, writers) = (BTreeSet::from_iter(files.map(|file| file.rank)), plan.working().zip(0..));
+    let unseen = Vec::from_iter(writers.filter(|(_, rank)| !ranks.contains(rank)).map(|(it, _)| it.host));
+    let others = plan.working().filter(|member| member.host != context.me).count();
+    match unseen[..] {
+        [] => {}
+        _ if unseen.contains(&context.me) => {
+            return Err(Failure::Transient("a checkpoint has vanished from the shared store".into()));
+        }
+        [_, _, ..] if unseen.len() == others => return Err(Failure::Unshared(context.me)),
+        [writer, ..] => return Err(Failure::Unshared(writer)),
+    }
+    if !commit.rows.is_empty() {
+        let pieces = persist(context, || store.pieces()).await.map_err(|error| context.fail(error))?;
+        if !pieces_of(commit).all(|piece| pieces.contains(&piece)) {
+            return Err(Failure::Transient("stored rows have vanished from the shared store".into()));
+        }
+    }
+    Ok(())
+}
+
+fn pieces_of(commit: &Commit) -> impl Iterator<Item = PieceId> {
+    commit.rows.iter().copied().flat_map(PieceRange::ids)
+}
+
+/// Gives the run a copy of the latest checkpoint up to `--until` that another run has in the store, unless it has come
+/// as far itself. The other run may prune its own at any time. What can't be read there is only computed again.
+pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> Result<(), Error> {
+    let recorded = persist(context, || own.checkpoints()).await?.last().map_or(Time::ZERO, |last| last.time);
+    let is_of_use = |commit: &Commit| {
+        recorded < commit.time() && commit.time() <= context.config.until.unwrap_or(Time::MAX)
+    };
+    let mut offers = Vec::new();
+    for other in persist(context, || all.runs()).await? {
+        match other.inventory(drop).await {
+            Ok(Inventory { files, commits, .. }) => {
+                for commit in commits.into_iter().filter(is_of_use) {
+                    let its =
+                        Vec::from_iter(files.iter().copied().filter(|it| it.checkpoint == commit.checkpoint));
+                    if its.first().is_some_and(|file| file.of as usize == its.len()) {
+                        offers.push((other.clone(), commit, its));
+                    }
+                }
+            }
+            Err(error) => context.notice(format!("another run's checkpoints are passed over: {error}")),
+        }
+    }
+    offers.sort_by_key(|(_, commit, _)| commit.checkpoint);
+    for (other, commit, files) in offers.iter().rev() {
+        match copy(context, other, own, commit, files).await {
+            Ok(()) => break,
+            Err(error) => context.notice(format!("another run's checkpoint is passed over: {error}")),
+        }
+    }
+    Ok(())
+}
+
+/// The record is written last, so a copy that is cut short counts for nothing.
+async fn copy(
+    context: &Context,
+    from: &Store,
+    to: &Store,
+    commit: &Commit,
+    files: &[CheckpointFileId],
+) -> Result<(), Error> {
+    context.disk.claim(commit.checkpoint.epoch).await?;
+    let copy = async |id| {
+        let file = persist(context, || from.get(id)).await?;
+        persist(context, || to.put(&file)).await
+    };
+    let ids = files.iter().copied().map(FileId::Checkpoint).chain(pieces_of(commit).map(FileId::Piece));
+    stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(FETCHES).try_collect::<()>().await?;
+    persist(context, || to.record(commit)).await
+}

@@ -1,0 +1,60 @@
+//! A store that many runs share. Each has a part of its own, laid out like a host's disk:
+//!
+//! ```text
+//! <the scenario's fingerprint>/<the build's hash>/<a hash of the run's name>/
+//! ```
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use crate::error::explain;
+use crate::folder::make_folder_with;
+use crate::{Error, Store, name};
+
+/// How many hexadecimal digits name a run's part.
+const DIGITS: usize = 32;
+
+/// What a shared store holds of one scenario and one build. Any whole checkpoint there is right for any of its runs.
+#[derive(Clone)]
+pub struct SharedStore(Store);
+
+impl SharedStore {
+    /// It is in `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up by the usual `AWS_*` variables.
+    pub fn open(url: &str, job: &str, build: &str) -> Result<Self, Error> {
+        match url.split_once("://").unwrap_or(("file", url)) {
+            ("file", path) => Store::folder_with(&Path::new(path).join(job).join(build), &[]).map(Self),
+            #[cfg(not(feature = "s3"))]
+            ("s3", _) => {
+                Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
+            }
+            #[cfg(feature = "s3")]
+            ("s3", rest) => {
+                use object_store::{aws::AmazonS3Builder, prefix::PrefixStore};
+
+                let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
+                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
+                let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;
+                let objects = PrefixStore::new(bucket, format!("{path}/{job}/{build}"));
+                Ok(Self(Store::new(objects, None, format!("{}/{job}/{build}", url.trim_end_matches('/')))))
+            }
+            _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
+        }
+    }
+
+    /// The part of the run that has this name. It is made if need be.
+    pub fn of_run(&self, run: &str) -> Result<Store, Error> {
+        let part = self.0.part(&blake3::hash(run.as_bytes()).to_hex()[..DIGITS]);
+        if let Some(folder) = &part.folder {
+            make_folder_with(folder, &name::FOLDERS)
+                .map_err(|error| explain(folder.display().to_string(), error.into()))?;
+        }
+        Ok(part)
+    }
+
+    /// The parts of all runs, to read from.
+    pub async fn runs(&self) -> Result<Vec<Store>, Error> {
+        let is_run = |name: &&String| name.len() == DIGITS && name.bytes().all(|it| it.is_ascii_hexdigit());
+        let names: BTreeSet<_> = self.0.parts().await?;
+        Ok(names.iter().filter(is_run).map(|name| self.0.part(name)).collect())
+    }
+}
