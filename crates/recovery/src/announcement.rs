@@ -68,4 +68,6 @@ pub enum Ending {
     Reached(Commit),
     /// It can't go on, for this reason.
     Failed(String),
+    /// It can't do what was asked, for this reason, and trying again won't help.
+    Refused(String),
 }

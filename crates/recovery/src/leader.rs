@@ -124,6 +124,7 @@ impl Leader {
             && let Some(plan) =
                 view.advance(&self.followers, &self.evictions, &self.etcd, cx).map_err(Ending::Failed)?
         {
+            view.check_until(&self.followers, &self.etcd, cx.config).map_err(Ending::Refused)?;
             self.start_epoch(plan, cx);
         }
         Ok(())

@@ -180,7 +180,7 @@ impl Node {
                 let is_from_leader = matches!(role, Role::Following(leader, _) if *leader == from);
                 self.out.send(from, Body::Goodbye);
                 if matches!(ending, Ending::Reached(_))
-                    || matches!(ending, Ending::Failed(_)) && is_from_leader
+                    || matches!(ending, Ending::Failed(_) | Ending::Refused(_)) && is_from_leader
                 {
                     self.finish(ending);
                 }

@@ -12,7 +12,7 @@ use crate::eviction::{Evictions, Penalty};
 use crate::followers::Followers;
 use crate::message::{Activity, Report};
 use crate::plan::History;
-use crate::{Action, Config, HostId, Member, Origin, Plan, timeouts};
+use crate::{Action, Config, EtcdMode, HostId, Member, Origin, Plan, timeouts};
 
 pub(crate) struct ViewChange {
     pub epoch: EpochId,
@@ -66,6 +66,23 @@ impl ViewChange {
             && now - self.began < timeouts::suspicion(config.host_count()) * 2;
         let should_wait = is_short && !awaited.is_empty() || plan.lost().is_some() && may_return;
         Ok((!should_wait).then_some(plan))
+    }
+
+    /// A run that is past `--until` stops at its last commit. But if only the store or the site's etcd knows of a commit
+    /// that late, it may be another run's of the same name, and its figures are not the ones that were asked for.
+    pub fn check_until(&self, followers: &Followers, etcd: &Session, config: &Config) -> Result<(), String> {
+        let known = followers.values().filter_map(|follower| follower.status.floor).max();
+        let Some(until) = config.until.filter(|&until| known <= Some(until)) else { return Ok(()) };
+        let state = etcd.state.as_ref().filter(|_| config.etcd == EtcdMode::Site);
+        let in_etcd = state.and_then(|state| state.commit.as_ref()).map(Commit::time);
+        let in_store = self.store.as_ref().map(|store| store.recorded);
+        match [(in_etcd, "the site's etcd"), (in_store, "--store")].into_iter().max() {
+            Some((Some(time), place)) if time > until => Err(format!(
+                "{place} has a commit at {time} under this run's name, which is past --until, and --out knows nothing \
+                 of it: give --run-name to make this another run, or a later --until to go on with that one"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Any group of hosts may work, so these waits only save effort: etcd decides who may commit.

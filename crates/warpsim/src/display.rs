@@ -206,6 +206,7 @@ impl Display {
         match ending {
             Ending::Published(_) => return self.verdict(out),
             Ending::Failed(why) => return Err(Failure::Other(miette::miette!("{why}"))),
+            Ending::Refused(why) => return Err(Failure::BadInput(miette::miette!("{why}"))),
             Ending::Reached(commit) => self.stopped_at(commit.time(), commit.totals),
         }
         Ok(())

@@ -19,6 +19,7 @@ use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
 use crate::publish::{self, RunMetrics};
+use crate::records::Stores;
 use crate::scenario::Scenario;
 use crate::what_if::Branch;
 use crate::{arguments, partial};
@@ -37,6 +38,17 @@ pub(crate) fn run(
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
     let (out, until) = (arguments.common.out(), arguments.common.until.unwrap_or(Time::MAX));
+    // Like any other run, this one announces nothing below its folder's last commit.
+    let last =
+        Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
+    let floor = last.map_or(Time::ZERO, |last| last.time);
+    if floor > until {
+        let folder = out.display();
+        display.warn(&format!(
+            "{folder} is already at {floor}, so the run stops there; for {until}, give another --out"
+        ));
+    }
+    let until = until.max(floor);
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let checkpoints = arguments
@@ -81,7 +93,11 @@ pub(crate) fn run(
             Ok(Pause::BudgetSpent(time)) => {
                 display.progress(Progress { time, committed, processed, rolled_back: 0 })
             }
-            Ok(Pause::Reached) if cuts.remove(&stop) => display.commit(stop, replay.totals()),
+            Ok(Pause::Reached) if cuts.remove(&stop) => {
+                if stop >= floor {
+                    display.commit(stop, replay.totals());
+                }
+            }
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 display.commit(until, totals);

@@ -399,7 +399,7 @@ impl World {
                 );
                 self.promises.has_stopped = true;
             }
-            Action::End(Ending::Failed(why)) => self.failures.push(why),
+            Action::End(Ending::Failed(why) | Ending::Refused(why)) => self.failures.push(why),
             Action::Exit => {
                 self.machines[host.index()].disk_delay = Duration::ZERO;
                 while has_disk && !self.process(host).unwrap().disk_queue.is_empty() {
