@@ -165,6 +165,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_file_or_a_folder_that_cannot_be_read_is_not_left_out() {
+        for name in [TABLES, "summary.txt"] {
+            let out = tempfile::tempdir().unwrap();
+            fs::write(out.path().join("result.json"), "{}").unwrap();
+            assert!(Publication::read(out.path()).is_ok());
+            // Any call on a link to itself fails.
+            std::os::unix::fs::symlink(name, out.path().join(name)).unwrap();
+            assert!(Publication::read(out.path()).is_err(), "{name}");
+        }
+    }
+
+    #[test]
     fn a_peer_can_name_no_path_and_no_file_that_a_run_does_not_publish() {
         let is_accepted = |table: &str, file: &str| {
             let sent = postcard::to_stdvec(&(vec![(table, 4u64)], vec![(file, "text")])).unwrap();

@@ -157,10 +157,17 @@ fn a_shared_store_outlives_every_machine() {
     site.flags = format!("--store file://{}", site.path("store").display());
     site.start_all();
     assert_eq!(checkpoint_files_in(&site.disk(0)), [] as [PathBuf; 0]);
-    site.survive(2, |site| site.replace_all_machines(3, 2));
+    // Hosts with no disk left can't tell these from another run's.
+    let mut earlier = Vec::new();
+    site.survive(2, |site| {
+        site.cut_power();
+        earlier = checkpoint_files_in(&site.path("store"));
+        site.replace_all_machines(3, 2);
+    });
     assert!(!site.has_recomputed());
     site.finish();
-    assert!(checkpoint_files_in(&site.path("store")).len() <= 2 * 4);
+    assert!(earlier.iter().all(|file| file.exists()));
+    assert!(checkpoint_files_in(&site.path("store")).len() <= earlier.len() + 2 * 4);
 }
 
 /// A file system of its own, which can be filled.

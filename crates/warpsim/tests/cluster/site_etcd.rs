@@ -115,3 +115,19 @@ fn a_user_logs_in_by_certificate() {
     etcd.stop();
     site.finish();
 }
+
+#[test]
+fn a_new_folder_is_refused_if_its_key_is_past_its_until() {
+    let mut site = Site::new(Wiring::loopback(2));
+    let etcd = Etcd::start(&mut site, "http", "");
+    let run = |site: &mut Site, until: &str| {
+        site.run(&["--hosts", "2", "--workers", "2", "--until", until]);
+        site.await_exit(0)
+    };
+    assert_eq!([run(&mut site, "30us"), run(&mut site, "10us")], [Some(0); 2]);
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    assert_eq!([run(&mut site, "10us"), run(&mut site, "10us")], [Some(2); 2]);
+    assert!(!site.disk(0).join("partial.json").exists());
+    assert_eq!(run(&mut site, "40us"), Some(0));
+    etcd.stop();
+}

@@ -1,0 +1,171 @@
+//! Whose checkpoints are whose: several runs and builds on one store, kept checkpoints, and a store that is not shared.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::files::{checkpoint_files_in, flip_a_bit, json_in, pieces_in, whole};
+use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::wiring::{Wiring, shell};
+
+const MICROSECOND: u64 = 1_000_000;
+
+fn with_store(hosts: usize) -> Site {
+    let mut site = Site::new(Wiring::loopback(hosts));
+    site.flags = format!("--store {}", site.path("store").display());
+    site
+}
+
+/// Runs a program to its end in the folder of a `machine`, and returns its exit status.
+fn run_program(site: &mut Site, program: &Path, machine: usize, words: &str) -> Option<i32> {
+    let (mut command, mut words) = (Command::new(program), words.split(' '));
+    command.args(words.next()).arg(SCENARIO).args(words).current_dir(site.path(""));
+    site.spawn(command, site.disk(machine));
+    site.await_exit(machine)
+}
+
+fn run(site: &mut Site, machine: usize, words: &str) {
+    assert_eq!(run_program(site, WARPSIM.as_ref(), machine, words), Some(0), "{words}");
+}
+
+/// The times, in microseconds, of the lines of one type that a machine has printed.
+fn times(site: &Site, machine: usize, kind: &str) -> Vec<u64> {
+    let lines = site.lines_by(machine).into_iter().filter(|line| line["type"] == kind);
+    lines.map(|line| line["time_ps"].as_u64().unwrap() / MICROSECOND).collect()
+}
+
+fn partial_time(site: &Site, machine: usize) -> u64 {
+    json_in(&site.disk(machine).join("partial.json")).unwrap()["until_ps"].as_u64().unwrap() / MICROSECOND
+}
+
+/// Takes a run through enough commits for it to prune all that it began with.
+fn go_on(site: &mut Site, machine: usize, command: &str) {
+    (31..34).for_each(|until| run(site, machine, &format!("{command} --workers 2 --until {until}us")));
+}
+
+#[test]
+fn a_run_resumes_from_anothers_checkpoint_and_prunes_only_its_own() {
+    // Hosts that are started by hand have one name, whatever their folders.
+    for command in ["run", "host --hosts hosts --index 0"] {
+        let mut site = with_store(1);
+        run(&mut site, 0, &format!("{command} --workers 2 --until 20us"));
+        let first = checkpoint_files_in(&site.path("store"));
+        go_on(&mut site, 1, command);
+        assert_eq!(times(&site, 1, "resumed")[0], 20);
+        assert!(first.iter().all(|file| file.exists()), "{command}");
+        assert_eq!(checkpoint_files_in(&site.path("store")).len(), first.len() + 2);
+    }
+}
+
+#[test]
+fn another_runs_later_commit_is_no_floor() {
+    let mut site = with_store(1);
+    run(&mut site, 0, "run --workers 2 --until 30us");
+    run(&mut site, 1, "run --workers 2 --until 10us");
+    assert_eq!((times(&site, 1, "commit").pop(), partial_time(&site, 1)), (Some(10), 10));
+
+    checkpoint_files_in(&site.path("store")).iter().for_each(flip_a_bit);
+    run(&mut site, 2, "run --workers 2 --until 40us");
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn a_runs_own_commit_in_the_store_is_a_floor_though_its_folder_and_its_checkpoint_are_lost() {
+    let mut site = with_store(1);
+    run(&mut site, 0, "run --workers 2 --until 30us");
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    checkpoint_files_in(&site.path("store")).iter().for_each(|file| fs::remove_file(file).unwrap());
+    run(&mut site, 0, "run --workers 2 --until 40us");
+    assert!(site.has_recomputed() && times(&site, 0, "commit").is_sorted());
+}
+
+#[test]
+fn a_new_folder_is_refused_if_its_name_in_the_store_is_past_its_until() {
+    let mut site = with_store(1);
+    run(&mut site, 0, "run --workers 2 --until 30us");
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    for command in ["run --workers 2 --until 10us", "run --hosts 2 --workers 2 --until 10us"] {
+        assert_eq!(run_program(&mut site, WARPSIM.as_ref(), 0, command), Some(2));
+    }
+    run(&mut site, 0, "run --workers 2 --until 10us --run-name second");
+    assert_eq!(partial_time(&site, 0), 10);
+}
+
+#[test]
+fn a_sequential_run_goes_no_lower_than_its_folders_last_commit() {
+    let mut site = Site::new(Wiring::loopback(1));
+    run(&mut site, 0, "run --workers 2 --until 30us");
+    run(&mut site, 0, "run --sequential --until 10us --keep-checkpoints --checkpoint-at 5us");
+    assert!(times(&site, 0, "commit").is_sorted());
+    assert_eq!(partial_time(&site, 0), 30);
+}
+
+#[test]
+fn another_builds_checkpoints_are_neither_loaded_nor_pruned() {
+    let mut site = with_store(1);
+    let other = site.path("other-build");
+    shell(&format!("cp {WARPSIM:?} {other:?}; echo >> {other:?}"));
+    assert_eq!(run_program(&mut site, &other, 0, "run --workers 2 --until 20us --run-name one"), Some(0));
+    let first = checkpoint_files_in(&site.path("store"));
+    go_on(&mut site, 1, "run --run-name one");
+    assert!(!times(&site, 1, "resumed").contains(&20) && first.iter().all(|file| file.exists()));
+}
+
+#[test]
+fn kept_checkpoints_stay_when_the_run_goes_on_without_the_flag() {
+    for (mut site, how) in [
+        (Site::new(Wiring::loopback(1)), "--sequential"),
+        (Site::new(Wiring::loopback(1)), "--workers 2"),
+        (with_store(1), "--workers 2"),
+    ] {
+        run(&mut site, 0, &format!("run {how} --keep-checkpoints --checkpoint-at 5us,10us --until 20us"));
+        let kept = checkpoint_files_in(&site.path(""));
+        go_on(&mut site, 0, "run");
+        assert!(kept.len() >= 3 && kept.iter().all(|file| file.exists()), "{how}");
+        assert_eq!(checkpoint_files_in(&site.path("")).len(), kept.len() + 2);
+    }
+}
+
+/// Whether a store has every file of a checkpoint at this time.
+fn has_checkpoint(store: &Path, time: u64) -> bool {
+    let names = whole(checkpoint_files_in(store));
+    let files = Vec::from_iter(names.iter().map(|name| Vec::from_iter(name.split('-'))));
+    let is_whole =
+        |file: &Vec<&str>| Ok(files.iter().filter(|it| it[..2] == file[..2]).count()) == file[3].parse();
+    files.iter().any(|file| file[0].parse() == Ok(time) && is_whole(file))
+}
+
+#[test]
+fn commits_are_in_the_store_though_one_machine_has_not_mounted_it() {
+    for unmounted in [0, 2] {
+        let mut site = Site::new(Wiring::loopback(3));
+        // Each host finds another folder under this name, unless they work in the same one.
+        site.flags = "--store /proc/self/cwd/store --keep-checkpoints --checkpoint-at 1s".into();
+        for host in 0..3 {
+            let folder: PathBuf = site.path(if host == unmounted { "local" } else { "mounted" });
+            fs::create_dir_all(&folder).unwrap();
+            let mut command = site.host_command(host);
+            command.current_dir(folder);
+            site.spawn(command, site.disk(host));
+        }
+        (0..2).for_each(|_| site.await_commit());
+        assert!(has_checkpoint(&site.path("mounted"), site.committed()));
+    }
+}
+
+#[test]
+fn commits_go_on_after_a_followers_piece_is_lost_from_the_store() {
+    let mut site = with_store(2);
+    site.overrides.push(r#"output.records=["events"]"#);
+    site.start_all();
+    let first_pieces = |site: &Site| {
+        let is_of_second_host = |piece: &PathBuf| piece.to_str().unwrap().ends_with("-1-0");
+        Vec::from_iter(pieces_in(&site.path("store")).into_iter().filter(is_of_second_host))
+    };
+    site.wait_until("the second host has stored rows", |site| first_pieces(site).pop());
+    (0..2).for_each(|_| site.await_commit());
+    first_pieces(&site).iter().for_each(|piece| fs::remove_file(piece).unwrap());
+    site.await_line("recomputing", |_| true);
+    (0..2).for_each(|_| site.await_commit());
+    site.finish();
+}
