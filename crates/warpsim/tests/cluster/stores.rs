@@ -9,6 +9,8 @@ use crate::site::{SCENARIO, Site, WARPSIM};
 use crate::wiring::{Wiring, shell};
 
 const MICROSECOND: u64 = 1_000_000;
+/// Runs that are started like this have one name, whatever their folders.
+const BY_HAND: &str = "host --hosts hosts --index 0";
 
 fn with_store(hosts: usize) -> Site {
     let mut site = Site::new(Wiring::loopback(hosts));
@@ -45,8 +47,7 @@ fn go_on(site: &mut Site, machine: usize, command: &str) {
 
 #[test]
 fn a_run_resumes_from_anothers_checkpoint_and_prunes_only_its_own() {
-    // Hosts that are started by hand have one name, whatever their folders.
-    for command in ["run", "host --hosts hosts --index 0"] {
+    for command in ["run", BY_HAND] {
         let mut site = with_store(1);
         run(&mut site, 0, &format!("{command} --workers 2 --until 20us"));
         let first = checkpoint_files_in(&site.path("store"));
@@ -105,9 +106,9 @@ fn another_builds_checkpoints_are_neither_loaded_nor_pruned() {
     let mut site = with_store(1);
     let other = site.path("other-build");
     shell(&format!("cp {WARPSIM:?} {other:?}; echo >> {other:?}"));
-    assert_eq!(run_program(&mut site, &other, 0, "run --workers 2 --until 20us --run-name one"), Some(0));
+    assert_eq!(run_program(&mut site, &other, 0, &format!("{BY_HAND} --workers 2 --until 20us")), Some(0));
     let first = checkpoint_files_in(&site.path("store"));
-    go_on(&mut site, 1, "run --run-name one");
+    go_on(&mut site, 1, BY_HAND);
     assert!(!times(&site, 1, "resumed").contains(&20) && first.iter().all(|file| file.exists()));
 }
 
