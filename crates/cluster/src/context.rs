@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
@@ -14,7 +15,6 @@ use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Network, PendingLinks};
 
 use crate::outcome::{HostResult, Outcome};
-use crate::shared_store::StoreHealth;
 use crate::{Error, Publication, Settings};
 
 /// Something for the user to see.
@@ -58,6 +58,14 @@ pub(crate) enum Event {
     Collected(EpochId, Outcome),
     Show(Status),
     Fatal(Error),
+}
+
+/// How this host's requests to the shared store have fared.
+#[derive(Default)]
+pub(crate) struct StoreHealth {
+    pub has_ever_worked: AtomicBool,
+    /// Set by any request that fails, and cleared by the disk's probe.
+    pub is_failing: AtomicBool,
 }
 
 pub(crate) struct Context {

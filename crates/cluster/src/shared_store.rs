@@ -2,7 +2,7 @@
 //! may have failed to mount.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -32,14 +32,6 @@ impl Settings {
         let open = |url: &String| open_store(url, &self.job)?.of_run(&self.etcd_key).map_err(unusable);
         self.store.as_ref().map(open).transpose()
     }
-}
-
-/// How this host's requests to the store have fared.
-#[derive(Default)]
-pub(crate) struct StoreHealth {
-    has_ever_worked: AtomicBool,
-    /// Set by any request that fails, and cleared by the [`probe`].
-    is_failing: AtomicBool,
 }
 
 /// Repeats a request to the store until it is answered, or its outage has lasted too long.
