@@ -14,8 +14,10 @@ use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::Context;
-use crate::replication::FETCHES;
 use crate::{Settings, build_hash};
+
+/// How many of another run's files are copied at once.
+const COPIES_AT_ONCE: usize = 8;
 
 /// What all runs of a job by this build have in the store at `url`.
 pub fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
@@ -166,6 +168,6 @@ async fn copy(
         persist(context, || to.put(&file)).await
     };
     let ids = files.iter().copied().map(FileId::Checkpoint).chain(pieces_of(commit).map(FileId::Piece));
-    stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(FETCHES).try_collect::<()>().await?;
+    stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
     persist(context, || to.record(commit)).await
 }
