@@ -3,20 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointId, Commit, Retention};
+use warpsim_catalog::{CheckpointId, Commit, CommitDelta, EpochId, Retention};
 use warpsim_model::Time;
 
 use crate::etcd::LocalMember;
 use crate::eviction::Evictions;
 use crate::failure_policy::FailureCounts;
+use crate::lapses::Interruptions;
 use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, Work};
 use crate::outbox::Outbox;
+use crate::parts::{Assembly, Encoded, Receipt};
 use crate::slowdown::Reading;
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
+
+/// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
+const TOLERATED_VIEW_CHANGES: u32 = 2;
+const MOST_STRETCH: u32 = 12;
 
 #[derive(Default)]
 pub(crate) struct Participant {
     activity: Activity,
+    /// Its answer in the last view change, the records that this names, and what has come of the next plan.
+    report: Encoded,
+    listed_records: Vec<CheckpointId>,
+    next_plan: Assembly<Arc<Plan>>,
     measurements: Measurements,
     pub etcd: LocalMember,
     /// The plan of this epoch, or else of the last that this host took part in.
@@ -25,7 +35,11 @@ pub(crate) struct Participant {
     /// leader.
     pub evictions: Evictions,
     pub failure_counts: FailureCounts,
+    pub interruptions: Interruptions,
     pub disk_silence: Duration,
+    /// The listings that its disk has yet to make, each with when it was asked for, and how long the last one took.
+    listings: Vec<(EpochId, Duration)>,
+    listing_time: Duration,
     /// The time of the last commit that this host knows of, once it has listed its disk.
     floor: Option<Time>,
     /// The checkpoint that this host has begun to store, and when, until it is to be recorded.
@@ -43,6 +57,14 @@ pub(crate) struct Participant {
     pub recorded_at: Duration,
     /// How many view changes there have been since the last checkpoint.
     pub recent_view_changes: u32,
+    /// Counts view changes too, but only a commit lowers it, and only by half. Timeouts stretch with it.
+    strain: u32,
+    /// The last commit that a heartbeat has told of.
+    last_commit: Option<CheckpointId>,
+    /// When a heartbeat last told of an epoch.
+    epoch_seen_at: Duration,
+    /// When this host first recorded a checkpoint at the time to stop at.
+    pub reached_stop_at: Option<Duration>,
 }
 
 /// How much the user has been told of where this epoch resumes.
@@ -64,13 +86,33 @@ impl Participant {
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
         let (activity, etcd) = (self.activity.clone(), self.etcd.status.clone());
-        Status { activity, etcd, floor: self.floor, disk_silence: self.disk_silence, measurements }
+        Status {
+            activity,
+            etcd,
+            floor: self.floor,
+            disk_silence: self.disk_silence,
+            interruptions: self.interruptions,
+            is_listing: !self.listings.is_empty(),
+            listing_time: self.listing_time,
+            without_epoch: now - self.epoch_seen_at,
+            measurements,
+        }
     }
 
     /// How long to wait for a silent host. If machines are merely overloaded, a fixed wait would end every
-    /// epoch before its first checkpoint.
+    /// epoch before its first commit.
     pub fn suspicion(&self, config: &Config) -> Duration {
-        timeouts::suspicion(config.host_count()) * self.recent_view_changes.saturating_sub(2).clamp(1, 12)
+        timeouts::suspicion(config.host_count()) * self.stretch()
+    }
+
+    /// How many times as long as usual timeouts are.
+    pub fn stretch(&self) -> u32 {
+        self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
+    }
+
+    pub fn list_disk(&mut self, now: Duration, epoch: EpochId, out: &mut Outbox) {
+        self.listings.push((epoch, now));
+        out.act(Action::ListDisk(epoch));
     }
 
     pub fn stand_down(&mut self, out: &mut Outbox) {
@@ -80,33 +122,48 @@ impl Participant {
         }
     }
 
-    pub fn obey(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
+    pub fn obey(&mut self, now: Duration, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let orders = &heartbeat.orders;
         self.etcd.obey(orders, out);
         self.evictions.clone_from(&orders.evictions);
         self.failure_counts.clone_from(&orders.failure_counts);
-        match (&self.activity, &heartbeat.plan) {
-            (Activity::Working(epoch, _), _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
-            (Activity::Listed(epoch, report), Some(plan)) if [*epoch, plan.epoch] == [orders.epoch; 2] => {
-                self.start(plan, &report.clone(), config, out);
+        if orders.stage != Stage::ViewChange {
+            self.epoch_seen_at = now;
+        }
+        if let Some(commit) = &orders.to_announce
+            && self.last_commit.replace(commit.checkpoint) != self.last_commit
+        {
+            self.strain /= 2;
+        }
+        match &self.activity {
+            Activity::Working(epoch, _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
+            Activity::Listed(epoch, ..) if *epoch == orders.epoch => {
+                heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
+                let report = self.report.part_after(heartbeat.report);
+                self.activity = Activity::Listed(orders.epoch, report, self.next_plan.receipt());
+                let is_usable = |plan: &&Arc<Plan>| plan.epoch == orders.epoch && plan.is_well_formed(config);
+                if let Some(plan) = self.next_plan.value().filter(is_usable).cloned() {
+                    self.start(&plan, config, out);
+                }
             }
-            (Activity::Listing(epoch) | Activity::Listed(epoch, _), _) if *epoch == orders.epoch => {}
+            Activity::Listing(epoch) if *epoch == orders.epoch => {}
             _ if orders.stage == Stage::ViewChange => {
                 self.stand_down(out);
                 (self.activity, self.recent_view_changes) =
                     (Activity::Listing(orders.epoch), self.recent_view_changes + 1);
-                out.act(Action::ListDisk(orders.epoch));
+                self.strain = (self.strain + 1).min(TOLERATED_VIEW_CHANGES + MOST_STRETCH);
+                self.list_disk(now, orders.epoch, out);
             }
             _ => self.stand_down(out),
         }
     }
 
-    fn start(&mut self, plan: &Arc<Plan>, report: &Report, config: &Config, out: &mut Outbox) {
+    fn start(&mut self, plan: &Arc<Plan>, config: &Config, out: &mut Outbox) {
         out.act(Action::Start(plan.clone(), self.suspicion(config) * timeouts::LINK_FACTOR));
         // A disk that was lost or away catches up on the records that the others have.
         let mut known = Vec::from_iter(plan.origin.iter().map(|origin| &origin.commit).chain(&plan.latest));
         known.dedup();
-        known.retain(|commit| !report.inventory.commits.contains(commit));
+        known.retain(|commit| !self.listed_records.contains(&commit.checkpoint));
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
         self.activity = Activity::Working(plan.epoch, Work::default());
         (self.plan, self.floor) = (Some(plan.clone()), self.floor.max(Some(plan.floor)));
@@ -124,7 +181,7 @@ impl Participant {
             if self.storing.take_if(|(id, _)| *id == commit.checkpoint).is_some() {
                 self.measurements.copy_times.clear();
             }
-            out.act(Action::Record(commit.clone()));
+            out.act(Action::Record(plan.record_of(commit)));
         }
         if let Some(retention) = heartbeat.retention
             && self.retention.replace(retention) != self.retention
@@ -142,7 +199,7 @@ impl Participant {
     }
 
     /// Tells the user where the epoch resumes, and only then of its commits.
-    fn announce_progress(&mut self, commit: Option<&Commit>, out: &mut Outbox) {
+    fn announce_progress(&mut self, commit: Option<&CommitDelta>, out: &mut Outbox) {
         let Some(plan) = &self.plan else { return };
         if self.resumption == Resumption::Untold {
             self.resumption = plan.lost().map_or(Resumption::Told, Resumption::Recomputing);
@@ -161,7 +218,9 @@ impl Participant {
         if let Activity::Working(_, work) = &mut self.activity {
             work.has_resumed = self.resumption == Resumption::Told;
         }
-        commit.into_iter().for_each(|commit| self.announce_commit(commit, out));
+        if let Some(commit) = commit.filter(|commit| self.announced < Some(commit.time())) {
+            self.announce_commit(&plan.record_of(commit), out);
+        }
     }
 
     pub fn announce_commit(&mut self, commit: &Commit, out: &mut Outbox) {
@@ -194,14 +253,20 @@ impl Participant {
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
+                if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {
+                    self.listing_time = now - self.listings[last].1;
+                    self.listings.drain(..=last);
+                }
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {
-                    *activity = Activity::Listed(
-                        of,
-                        Arc::new(Report { inventory, workers, stolen: config.stolen, history }),
-                    );
+                    self.listed_records = inventory.commits.iter().map(|commit| commit.checkpoint).collect();
+                    let report = Report { inventory, workers, stolen: config.stolen, history };
+                    (self.report, self.next_plan) =
+                        (Encoded::new(out.unique(), &report), Assembly::default());
+                    let nothing = Receipt::default();
+                    *activity = Activity::Listed(of, self.report.part_after(nothing), nothing);
                 }
             }
             (input, &mut Activity::Working(epoch, ref mut work)) => match input {
@@ -220,7 +285,10 @@ impl Participant {
                 }
                 Input::Stored(id, stored) if id.epoch == epoch => _ = work.stored.insert(id.time, stored),
                 Input::Recorded(id) if id.epoch == epoch => {
-                    (work.recorded, self.recorded_at) = (Some(id), now)
+                    (work.recorded, self.recorded_at) = (Some(id), now);
+                    if self.plan.as_ref().is_some_and(|plan| plan.stop(config.until) == Some(id.time)) {
+                        self.reached_stop_at.get_or_insert(now);
+                    }
                 }
                 _ => {}
             },

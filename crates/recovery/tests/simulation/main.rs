@@ -4,9 +4,11 @@
 //! `scripts/weakened-rules` shows that the random tests alone catch each rule being weakened.
 
 mod authority;
+mod copies;
 mod endings;
 mod etcd;
 mod faults;
+mod long_runs;
 mod machine;
 mod moves;
 mod old_disks;
@@ -16,6 +18,7 @@ mod recoveries;
 mod regressions;
 mod sick_hosts;
 mod storms;
+mod unrest;
 mod workers;
 mod world;
 
