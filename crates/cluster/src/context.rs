@@ -74,6 +74,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
+    pub confirm_claim: Arc<crate::ConfirmClaim>,
     pub disk: Store,
     /// This run's part of the shared store, and all runs' parts.
     pub shared: Option<Store>,

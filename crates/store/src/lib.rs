@@ -17,6 +17,7 @@ mod error;
 mod file;
 mod folder;
 mod name;
+pub mod own;
 mod shared;
 mod store;
 

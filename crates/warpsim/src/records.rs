@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
-use warpsim_cluster::{Folder, open_store};
+use warpsim_cluster::{Folder, open_store, saved_name};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -28,7 +28,7 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
-        let folder = directory::of_launcher(out).join(job.fingerprint());
+        let folder = directory::of_launcher(out).join(saved_name(job));
         Ok(Self { store: Store::folder(&folder).while_("preparing to record commits")?, runtime: runtime()? })
     }
 
@@ -44,6 +44,15 @@ pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
         runtime.block_on(audit_store(&folder, &mut commits)).while_("checking the checkpoints")?;
     }
     Ok(commits)
+}
+
+/// Whether hosts have recorded commits here, and every checkpoint file is gone. That can't be said of a run that may keep
+/// them on machines that a launcher reached, or in a shared store.
+pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failure> {
+    let are_elsewhere = directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out);
+    let stores = Stores::of_run(out, job, None)?;
+    let (last, files) = (stores.last_commit().while_(OPENING)?, stores.listing().while_(OPENING)?);
+    Ok(!are_elsewhere && last.is_some() && files.is_empty())
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
@@ -95,7 +104,7 @@ impl Stores {
 
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
-        let store = Store::folder(&folder.path().join(job.fingerprint())).while_(OPENING)?;
+        let store = Store::folder(&folder.path().join(saved_name(job))).while_(OPENING)?;
         Ok(Self { stores: vec![store], runtime: runtime()? })
     }
 
@@ -103,7 +112,7 @@ impl Stores {
     pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
         let store = match shared {
             Some(store) => Ok(store),
-            None => Store::folder(&Folder::of(out, host).join(job.fingerprint())),
+            None => Store::folder(&Folder::make(out, host)?.join(saved_name(job))),
         };
         Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
     }
@@ -197,10 +206,13 @@ impl Stores {
 /// The folders that hold checkpoints or commit records of the job.
 fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
     let doing = format!("looking for checkpoints in {}", out.display());
-    let hosts = Folder::all(out).while_(&doing)?.into_iter().map(|(_, host)| host);
-    let (fingerprint, mut stores) = (job.fingerprint(), Vec::new());
-    for store in hosts.chain([directory::of_launcher(out)]).map(|owner| owner.join(&fingerprint)) {
-        stores.extend(store.try_exists().while_(&doing)?.then_some(store));
+    let owners = Folder::all(out).while_(&doing)?.into_iter().map(|(_, host)| host);
+    let (hosts, name, mut stores) = (out.join(directory::HOSTS), saved_name(job), Vec::new());
+    let is_linked = |store: &Path| store.ancestors().take(2).any(Path::is_symlink) || hosts.is_symlink();
+    for store in owners.chain([directory::of_launcher(out)]).map(|owner| owner.join(&name)) {
+        if !is_linked(&store) && store.try_exists().while_(&doing)? {
+            stores.push(store);
+        }
     }
     Ok(stores)
 }
