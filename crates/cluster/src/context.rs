@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
@@ -10,7 +11,7 @@ use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
 use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
-use warpsim_store::Store;
+use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Network, PendingLinks};
 
 use crate::keepers::Keepers;
@@ -60,13 +61,25 @@ pub(crate) enum Event {
     Fatal(Error),
 }
 
+/// How this host's requests to the shared store have fared.
+#[derive(Default)]
+pub(crate) struct StoreHealth {
+    pub has_ever_worked: AtomicBool,
+    /// Set by any request that fails, and cleared by the disk's probe.
+    pub is_failing: AtomicBool,
+}
+
 pub(crate) struct Context {
     pub me: HostId,
     pub config: Config,
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
+    pub confirm_claim: Arc<crate::ConfirmClaim>,
     pub disk: Store,
+    /// This run's part of the shared store, and all runs' parts.
     pub shared: Option<Store>,
+    pub all_runs: Option<SharedStore>,
+    pub store_health: StoreHealth,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,

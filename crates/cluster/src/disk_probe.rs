@@ -2,7 +2,6 @@
 //!
 //! A run waits for disks in many places, and some of those waits are rightly long. One probe covers them all.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -11,15 +10,17 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use warpsim_recovery::{Input, timeouts};
+use warpsim_store::own;
 
 use crate::context::{Context, offload};
+use crate::shared_store;
 
 /// In a host's folder.
 const PROBE: &str = "probe";
 /// How often a silence is reported.
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 
-/// Tells the protocol for how long the disk or the shared store has been silent. An error is an answer too.
+/// Tells the protocol for how long the disk or the shared store has been silent. The disk's error is an answer too.
 pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
     loop {
         sleep(timeouts::DISK_PROBE).await;
@@ -27,7 +28,7 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
         let mut probe = pin!(async {
             _ = offload(move || sync_a_byte(&file)).await;
             if let Some(shared) = &context.shared {
-                shared.probe(warpsim_transport::random()).await;
+                shared_store::probe(&context, shared).await;
             }
         });
         // It is added up and not read from a clock, so that a pause of this host is not blamed on its disk.
@@ -41,7 +42,7 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
 }
 
 fn sync_a_byte(path: &Path) -> io::Result<()> {
-    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let mut file = own::overwrite(path)?;
     file.write_all(b"\n")?;
     file.sync_data()
 }

@@ -8,7 +8,6 @@ use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
-use warpsim_store::Store;
 
 use crate::context::{Context, Event};
 use crate::epoch_task::EpochTask;
@@ -16,13 +15,17 @@ use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
+    saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution};
+use crate::{disk_probe, disk_queue, distribution, open_store};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
 /// How often an idle host looks whether another that shares its folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Fails if the run's folder has become another run's, as it may if it is removed while a host lives on.
+pub type ConfirmClaim = dyn Fn() -> Result<(), Error> + Send + Sync;
 
 /// One machine's part of a run.
 pub struct Host {
@@ -34,6 +37,8 @@ pub struct Host {
     pub simulation: Arc<dyn Simulation>,
     /// Called if this host leads when the run ends.
     pub publisher: Arc<Publisher>,
+    /// Called before files are published in the run's folder, or those in it are taken for this run's.
+    pub confirm_claim: Arc<ConfirmClaim>,
     /// Gets what the user should see.
     pub status_events: mpsc::Sender<StatusEvent>,
 }
@@ -79,6 +84,7 @@ impl Host {
                 _ = status_events.send(StatusEvent { source: Source::Follower, status });
             });
         let _log = folder.start_log();
+        folder.note_store(self.settings.store.is_some());
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(Error::other)?;
@@ -110,9 +116,14 @@ impl Host {
         disk_queue: UnboundedSender<(Action, bool)>,
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
-        let (me, job) = (place.me, settings.job.fingerprint());
-        let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
-        let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
+        let me = place.me;
+        let disk = folder.store(
+            &settings.out,
+            &saved_name(&settings.job),
+            me,
+            place.cluster.as_ref().map(|(hosts, _)| hosts),
+        )?;
+        let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
         let etcd = listener.as_ref().map_or(EtcdMode::None, |listener| listener.etcd.mode);
@@ -121,8 +132,11 @@ impl Host {
             config: settings.config(place, &**simulation, etcd),
             settings: settings.clone(),
             simulation: simulation.clone(),
+            confirm_claim: self.confirm_claim.clone(),
             disk,
-            shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
+            shared: settings.own_store()?,
+            all_runs,
+            store_health: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
@@ -242,6 +256,7 @@ impl Supervisor {
             }
             Action::Start(plan, timeout) => {
                 self.scaling = None;
+                _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }

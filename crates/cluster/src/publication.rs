@@ -4,13 +4,18 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use warpsim_store::{entries_of, own, unless_absent};
 
 /// A run is over once either of these is in its folder, so they are written last.
 const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub(crate) const TABLES: &str = "tables";
+/// Tells a report from a page of the user's own.
+const REPORTS_MARK: &str = r#"<span class="brand">warpsim</span>"#;
 
 /// The published files. Tables may be large, so their bytes travel apart: see [`PublicationWriter`](crate::PublicationWriter).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,38 +67,63 @@ impl TryFrom<String> for TableName {
     }
 }
 
-/// Calls `read` on each file whose name is a valid `N`, and skips the others.
+/// Calls `read` on each file whose name is a valid `N`, and skips the others, and those of which it finds nothing.
 fn read_files<N: TryFrom<String>, T>(
     paths: impl Iterator<Item = PathBuf>,
-    read: impl Fn(PathBuf) -> io::Result<T>,
+    read: impl Fn(PathBuf) -> io::Result<Option<T>>,
 ) -> io::Result<Vec<(N, T)>> {
     let named =
         paths.filter_map(|path| Some((N::try_from(path.file_name()?.to_str()?.to_owned()).ok()?, path)));
-    named.map(|(name, path)| Ok((name, read(path)?))).collect()
+    named.filter_map(|(name, path)| Some(read(path).transpose()?.map(|found| (name, found)))).collect()
 }
 
 /// Where to prepare a file or a folder. Several hosts may be publishing into one folder.
 pub fn draft_of(folder: &Path, name: &str) -> PathBuf {
-    folder.join(format!(".{name}.{:x}.draft", warpsim_transport::random()))
+    folder.join(format!(".{name}.{:016x}.draft", warpsim_transport::random()))
+}
+
+/// The name that a draft is for, if `draft` is just what [`draft_of`] makes.
+pub fn drafted_name(draft: &str) -> Option<&str> {
+    let (name, number) = draft.strip_prefix('.')?.strip_suffix(".draft")?.rsplit_once('.')?;
+    (number.len() == 16 && number.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(name)
 }
 
 /// Writes a file that appears whole or not at all, and is synced.
 pub fn write_atomically(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    write_atomically_with(folder, name, |file| file.write_all(contents))
+    write_and_place(folder, name, |file| file.write_all(contents), |draft, file| fs::rename(draft, file))
 }
 
-/// The same, for contents that are too large to gather in memory first.
-pub fn write_atomically_with(
+/// The same, unless the file is there already: of several processes that write it at once, the first wins.
+pub fn write_once(
     folder: &Path,
     name: &str,
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
+    write_and_place(folder, name, fill, |draft, file| {
+        if fs::hard_link(draft, file).is_ok() || file.try_exists()? {
+            _ = fs::remove_file(draft);
+            return Ok(());
+        }
+        // The file system has no hard links.
+        match renameat_with(CWD, draft, CWD, file, RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) => fs::remove_file(draft),
+            renamed => renamed.or_else(|_| fs::rename(draft, file)),
+        }
+    })
+}
+
+fn write_and_place(
+    folder: &Path,
+    name: &str,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+    place: impl FnOnce(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
     let draft = draft_of(folder, name);
     let write = || {
-        let mut file = File::create(&draft)?;
+        let mut file = File::create_new(&draft)?;
         fill(&mut file)?;
         file.sync_all()?;
-        fs::rename(&draft, folder.join(name))?;
+        place(&draft, &folder.join(name))?;
         File::open(folder)?.sync_all()
     };
     write().inspect_err(|_| drop(fs::remove_file(&draft)))
@@ -101,28 +131,34 @@ pub fn write_atomically_with(
 
 impl Publication {
     /// Whether the run in this folder is over.
-    pub fn is_in(out: &Path) -> bool {
-        FINAL_FILES.iter().any(|name| out.join(name).exists())
+    pub fn look_in(out: &Path) -> io::Result<bool> {
+        FINAL_FILES.iter().try_fold(false, |is_over, name| Ok(is_over || out.join(name).try_exists()?))
     }
 
-    /// Whether this folder has any table.
-    pub fn has_tables(out: &Path) -> bool {
-        fs::read_dir(out.join(TABLES)).is_ok_and(|mut tables| tables.next().is_some())
+    /// Whether it is seen to be over. This is for those who otherwise look again, or fetch or compute the files.
+    pub fn is_in(out: &Path) -> bool {
+        Self::look_in(out).unwrap_or(false)
     }
 
     /// Reads what is published. It fails if nothing is, since the files may then be incomplete.
     pub fn read(out: &Path) -> io::Result<Self> {
-        if !Self::is_in(out) {
+        if !Self::look_in(out)? {
             return Err(io::Error::other(format!("nothing is published in {}", out.display())));
         }
-        let tables = fs::read_dir(out.join(TABLES)).into_iter().flatten();
-        let tables: Vec<_> = tables.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
-        let files =
-            EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name)).filter(|path| path.exists());
+        let tables = entries_of(&out.join(TABLES))?.into_iter().map(|entry| entry.path());
+        let files = EARLIER_FILES.iter().chain(&FINAL_FILES).map(|name| out.join(name));
         Ok(Self {
-            tables: read_files(tables.into_iter(), |path| Ok(fs::metadata(path)?.len()))?,
-            files: read_files(files, |path| Ok(fs::read(path)?.into()))?,
+            tables: read_files(tables, |path| Ok(Some(fs::metadata(path)?.len())))?,
+            files: read_files(files, |path| Ok(unless_absent(own::read(&path))?.map(Into::into)))?,
         })
+    }
+
+    /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written.
+    pub fn withdraw_report(out: &Path) {
+        let page = out.join("report.html");
+        if !Self::is_in(out) && own::read_to_string(&page).is_ok_and(|text| text.contains(REPORTS_MARK)) {
+            _ = fs::remove_file(page);
+        }
     }
 
     /// Makes a draft folder the run's tables. Any that are there already have the same rows, and are kept.
@@ -134,7 +170,7 @@ impl Publication {
         }
         for entry in fs::read_dir(draft)? {
             let name = entry?.file_name();
-            if !tables.join(&name).exists() {
+            if !tables.join(&name).try_exists()? {
                 fs::rename(draft.join(&name), tables.join(&name))?;
                 File::open(&tables)?.sync_all()?;
             }
@@ -159,6 +195,18 @@ impl Publication {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_or_a_folder_that_cannot_be_read_is_not_left_out() {
+        for name in [TABLES, "summary.txt"] {
+            let out = tempfile::tempdir().unwrap();
+            fs::write(out.path().join("result.json"), "{}").unwrap();
+            assert!(Publication::read(out.path()).is_ok());
+            // Any call on a link to itself fails.
+            std::os::unix::fs::symlink(name, out.path().join(name)).unwrap();
+            assert!(Publication::read(out.path()).is_err(), "{name}");
+        }
+    }
 
     #[test]
     fn a_peer_can_name_no_path_and_no_file_that_a_run_does_not_publish() {

@@ -10,6 +10,7 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use warpsim_store::own;
 
 use crate::Unreadable;
 
@@ -85,7 +86,7 @@ fn damaged() -> ParquetError {
 
 /// Room is made for as many rows as the file claims to have, so its two counts of them must agree.
 fn open_file(path: &Path) -> Result<SerializedFileReader<File>> {
-    let file = SerializedFileReader::try_from(path)?;
+    let file = SerializedFileReader::new(own::open(path)?)?;
     let in_groups: i128 = file.metadata().row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
     if in_groups == file.metadata().file_metadata().num_rows().into() { Ok(file) } else { Err(damaged()) }
 }

@@ -11,36 +11,36 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::Simulation;
 use warpsim_store::FileId;
 
-use crate::directory::{PARTIAL, TABLES};
+use crate::directory::{PARTIAL, REPORT, TABLES};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Part, Parts};
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{directory, display, tables};
+use crate::{claim, directory, display, tables};
 
-const PAGE: &str = "report.html";
 /// A run that is going on removes old checkpoints, perhaps while one is being read. Then a newer one is tried.
 const ATTEMPTS: usize = 3;
 
 pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Failure> {
-    let scratch = tempfile::tempdir().while_("making a temporary folder, which TMPDIR chooses")?;
+    let scratch = directory::scratch().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
-    directory::write(&folders[0], PAGE, study.page())?;
-    display::print(&folders[0].join(PAGE).display().to_string());
+    directory::write(&folders[0], REPORT, study.page())?;
+    display::print(&folders[0].join(REPORT).display().to_string());
     Ok(())
 }
 
 /// How far an unfinished run has come, as far as the disks here know. Its files are made in `scratch`.
 fn snapshot(out: &Path, scratch: &Path, models: &[ModelKind]) -> Option<Snapshot> {
-    let job = directory::job_in(out).ok()?;
+    let job = claim::job_in(out).ok()?;
     let stores = Stores::of_run(out, &job, None).ok()?;
-    let mut checkpoint = stores.last_commit()?;
+    let mut checkpoint = stores.last_commit().ok()??;
     let files =
         scenario::rebuild(&job, models).map_err(|failure| failure.to_string()).and_then(|simulation| {
             let mut files = write_files(checkpoint, &stores, &*simulation, scratch);
             for _ in 1..ATTEMPTS {
-                let Some(newer) = stores.last_commit().filter(|&last| files.is_err() && last != checkpoint)
+                let Some(newer) =
+                    stores.last_commit().ok().flatten().filter(|&last| files.is_err() && last != checkpoint)
                 else {
                     break;
                 };
@@ -58,7 +58,7 @@ fn write_files(
     simulation: &dyn Simulation,
     scratch: &Path,
 ) -> Result<PathBuf, Box<dyn Error>> {
-    let files = Vec::from_iter(stores.files_of(checkpoint));
+    let files: Vec<_> = stores.files_of(checkpoint).and_then(Iterator::collect)?;
     let folder = tempfile::tempdir_in(scratch)?.keep();
     let (mut parts, mut rows) = (Parts::default(), Sorter::new(simulation.tables(), &folder)?);
     for file in files {
