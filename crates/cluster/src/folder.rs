@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{Store, own};
+use warpsim_store::{Store, entries_of, own};
 use warpsim_transport::Hosts;
 
 use crate::{Completion, Error, saved_name, write_atomically};
@@ -68,12 +68,12 @@ impl Folder {
     }
 
     /// The hosts' folders that can be seen from here.
-    pub fn all(out: &Path) -> Vec<(HostId, PathBuf)> {
-        let entries = fs::read_dir(out.join("hosts")).into_iter().flatten().flatten();
-        entries
+    pub fn all(out: &Path) -> io::Result<Vec<(HostId, PathBuf)>> {
+        Ok(entries_of(&out.join("hosts"))?
+            .into_iter()
             .filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_symlink()))
             .filter_map(|entry| Some((HostId(entry.file_name().to_str()?.parse().ok()?), entry.path())))
-            .collect()
+            .collect())
     }
 
     /// Whether a folder that is named like a host's has files that a host would write over, and no checkpoints' folder to
@@ -142,7 +142,7 @@ impl Folder {
 
     /// Whether any host here has noted so.
     pub fn any_has_store(out: &Path) -> bool {
-        Self::all(out).iter().any(|(_, host)| host.join(USES_STORE).exists())
+        Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists())
     }
 
     /// Makes an empty subfolder that only its owner can enter.
@@ -163,7 +163,10 @@ impl Folder {
     ) -> Result<Store, Error> {
         let mine = self.path.join(job);
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
-        for (host, folder) in Folder::all(out).into_iter().filter(|(host, _)| *host != me) {
+        let unusable =
+            |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
+        for (host, folder) in Folder::all(out).map_err(unusable)?.into_iter().filter(|(host, _)| *host != me)
+        {
             let was_here = || own::read_to_string(&folder.join(MACHINE)).ok().as_deref() == name_of(me);
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
             let is_orphan = name_of(host).is_none_or(|name| Some(name) != name_of(me) && was_here());
@@ -172,7 +175,7 @@ impl Folder {
                 && let Ok(idle) = own::lock_file(&folder.join(LOCK))
                 && idle.try_lock().is_ok()
             {
-                _ = Store::move_files(&folder.join(job), &mine);
+                Store::move_files(&folder.join(job), &mine).map_err(unusable)?;
                 _ = fs::remove_dir_all(folder.join(ETCD_DATA));
             }
         }

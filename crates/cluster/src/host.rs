@@ -8,7 +8,6 @@ use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
-use warpsim_store::Store;
 
 use crate::context::{Context, Event};
 use crate::epoch_task::EpochTask;
@@ -18,7 +17,7 @@ use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
     saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution};
+use crate::{disk_probe, disk_queue, distribution, open_store};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -117,14 +116,14 @@ impl Host {
         disk_queue: UnboundedSender<(Action, bool)>,
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
-        let (me, job) = (place.me, settings.job.fingerprint());
+        let me = place.me;
         let disk = folder.store(
             &settings.out,
             &saved_name(&settings.job),
             me,
             place.cluster.as_ref().map(|(hosts, _)| hosts),
         )?;
-        let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
+        let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
         let etcd = listener.as_ref().map_or(EtcdMode::None, |listener| listener.etcd.mode);
@@ -135,7 +134,9 @@ impl Host {
             simulation: simulation.clone(),
             confirm_claim: self.confirm_claim.clone(),
             disk,
-            shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
+            shared: settings.own_store()?,
+            all_runs,
+            store_health: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
@@ -255,6 +256,7 @@ impl Supervisor {
             }
             Action::Start(plan, timeout) => {
                 self.scaling = None;
+                _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }

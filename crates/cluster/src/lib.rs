@@ -27,6 +27,7 @@ mod replication;
 mod results;
 mod rows;
 mod settings;
+mod shared_store;
 mod slow_start;
 mod transfer;
 
@@ -41,6 +42,7 @@ pub use parent_death::die_with_parent;
 pub use publication::{Publication, draft_of, drafted_name, write_atomically, write_once};
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
+pub use shared_store::open_store;
 pub use slow_start::say_if_slow;
 
 /// Why a host stopped before its run did.

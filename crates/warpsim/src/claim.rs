@@ -127,7 +127,12 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
         return Ok(Standing::Claimed);
     }
     // Another host may be claiming it now, so its files are looked at before the job is read.
-    let (hosts, name) = (Folder::all(out), saved_name(job));
+    let hosts = match Folder::all(out) {
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory => Vec::new(),
+        hosts => hosts
+            .map_err(|error| directory::unusable(format_args!("can't look into {}", out.display()), error))?,
+    };
+    let name = saved_name(job);
     let has_our_checkpoints = hosts.iter().any(|(_, host)| host.join(&name).exists());
     // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
     let names = if has_our_checkpoints { VERDICT.into() } else { [VERDICT, BY_PRODUCTS, ADDITIONS].concat() };

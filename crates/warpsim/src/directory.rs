@@ -112,7 +112,7 @@ pub(crate) fn write_first(
         .map_err(|error| unusable(format_args!("can't write {}", out.join(name).display()), error))
 }
 
-fn unusable(what: impl Display, error: io::Error) -> Failure {
+pub(crate) fn unusable(what: impl Display, error: io::Error) -> Failure {
     match Error::of_path(what, &error) {
         _ if own::is_refusal(&error) => foreign(error),
         Error::BadInput(why) => {

@@ -40,14 +40,23 @@ pub(crate) fn run(
     display.started(HostId(0), &me, &me);
     let out = arguments.common.out();
     // It starts afresh, but like any run it announces nothing below the folder's last commit.
-    let floor = Stores::of_run(&out, &scenario.job, None)?.last_commit().map_or(Time::ZERO, |last| last.time);
+    let last =
+        Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
+    let floor = last.map_or(Time::ZERO, |last| last.time);
     let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
     let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
     // A commit is announced only once it is saved.
-    let checkpoints = (arguments.common.keep_checkpoints || !cuts.is_empty() || until < Time::MAX)
-        .then(|| CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation));
+    let checkpoints =
+        (arguments.common.keep_checkpoints || !cuts.is_empty() || until < Time::MAX).then(|| {
+            CheckpointWriter::new(
+                &out,
+                &scenario.job,
+                &*scenario.simulation,
+                arguments.common.keep_checkpoints,
+            )
+        });
     let mut checkpoints = checkpoints.transpose()?;
     let (mut replay, start) = match branch {
         Some(branch) => {
@@ -95,7 +104,7 @@ pub(crate) fn run(
                 display.commit(until, totals);
                 claim.confirm()?;
                 let conclusion = partial::unless_panicked(replay.conclude_partial(until));
-                partial::publish(&out, until, conclusion, display);
+                partial::publish(&out, until, conclusion, display)?;
                 publish::metrics(claim, metrics(processed), launch)?;
                 display.stopped_at(until, totals);
                 return Ok(());

@@ -135,10 +135,12 @@ fn hosts_that_list_their_disks_slowly_are_waited_for_if_commits_need_them() {
 
 #[test]
 fn a_listing_that_never_ends_does_not_keep_the_others_from_the_result() {
-    let mut world = World::new(1, Setup { end: Time(1000), ..Setup::of(3) });
-    world.machines[2].listing_delay = 1000 * SECOND;
-    world.boot_all();
-    assert!(world.publishes_within(30 * SECOND, HostId(0)));
+    for (stuck, seconds) in [(2, 30), (0, 100)] {
+        let mut world = World::new(1, Setup { end: Time(1000), ..Setup::of(3) });
+        world.machines[stuck].listing_delay = 1000 * SECOND;
+        world.boot_all();
+        assert!(world.publishes_within(seconds * SECOND, HostId(1)), "host {stuck}");
+    }
 }
 
 #[test]
@@ -180,7 +182,7 @@ fn no_short_pauses_or_slow_listings_stop_the_commits() {
             if world.random.chance(share) {
                 habits.push(draw_habit(world, host, [100, 150]));
             } else if world.random.chance(0.3) {
-                world.machines[host.index()].listing_delay = STEP * world.random.below(400) as u32;
+                world.machines[host.index()].listing_delay = STEP * world.random.below(750) as u32;
             }
         }
         // The simulated etcd answers only while most of its members are awake together.
@@ -224,18 +226,17 @@ fn draw_habit(world: &mut World, host: HostId, longest: [u64; 2]) -> Habit {
 }
 
 impl World {
-    /// Whether these hosts are on most machines, have room for a commit's copies, and keep etcd's quorum.
+    /// Whether these hosts are on most machines, and have room for a commit's copies.
     fn is_enough_to_commit(&self, hosts: &[HostId]) -> bool {
         let count = |hosts: &[HostId], part: fn(&Location) -> HostId| {
             BTreeSet::from_iter(hosts.iter().map(|host| part(&self.promises.locations[host.index()]))).len()
         };
-        let (all, voters) = (Vec::from_iter(self.hosts()), self.etcd_hosts());
+        let all = Vec::from_iter(self.hosts());
         let [machines, all_machines] = [hosts, &all].map(|hosts| count(hosts, |at| at.machine));
         hosts.len() >= 3
             && hosts.len() * 2 > all.len()
             && machines * 2 > all_machines
             && machines >= all_machines.min(3)
             && count(hosts, |at| at.rack) >= count(&all, |at| at.rack).min(2)
-            && voters.iter().filter(|voter| !hosts.contains(voter)).count() * 2 < voters.len().max(1)
     }
 }
