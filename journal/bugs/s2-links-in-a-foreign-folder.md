@@ -13,4 +13,5 @@ starts, and are made sticky if others may write in them. A `sweep.json` may list
 `a_colleagues_results_can_be_read_and_lead_to_none_of_the_readers_files`.
 
 **Cost.** `hosts` can't be a link to another disk. The owner of a folder above the run's can still move it, and what a user's
-`umask` lets others write, they can change. `--store` is not covered.
+`umask` lets others write, they can change. A run's part of a `--store` must be its
+user's own too, and it takes over no other user's checkpoints, but for a what-if.

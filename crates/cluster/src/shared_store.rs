@@ -13,7 +13,7 @@ use warpsim_recovery::{Failure, Plan, timeouts};
 use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
-use crate::context::Context;
+use crate::context::{Context, offload};
 use crate::{Settings, build_hash};
 
 /// How many of another run's files are copied at once.
@@ -130,7 +130,9 @@ pub(crate) async fn adopt(context: &Context, all: &SharedStore, own: &Store) -> 
         recorded < commit.time() && commit.time() <= context.config.until.unwrap_or(Time::MAX)
     };
     let mut offers = Vec::new();
-    for other in persist(context, || all.runs()).await? {
+    let others = persist(context, || all.runs()).await?;
+    // Another user could have forged theirs.
+    for other in offload(move || Vec::from_iter(others.into_iter().filter(Store::is_own))).await {
         match other.inventory(drop).await {
             Ok(Inventory { files, commits, .. }) => {
                 for commit in commits.into_iter().filter(is_of_use) {

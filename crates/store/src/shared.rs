@@ -9,7 +9,7 @@ use std::path::Path;
 
 use crate::error::explain;
 use crate::folder::make_folder_with;
-use crate::{Error, Store, name};
+use crate::{Error, Store, name, own};
 
 /// How many hexadecimal digits name a run's part.
 const DIGITS: usize = 32;
@@ -41,11 +41,13 @@ impl SharedStore {
         }
     }
 
-    /// The part of the run that has this name. It is made if need be.
+    /// The part of the run that has this name. It is made if need be, and must be the user's own.
     pub fn of_run(&self, run: &str) -> Result<Store, Error> {
         let part = self.0.part(&blake3::hash(run.as_bytes()).to_hex()[..DIGITS]);
         if let Some(folder) = &part.folder {
-            make_folder_with(folder, &name::FOLDERS)
+            own::make(folder)
+                .and_then(|()| own::require(folder, 1))
+                .and_then(|()| make_folder_with(folder, &name::FOLDERS))
                 .map_err(|error| explain(folder.display().to_string(), error.into()))?;
         }
         Ok(part)

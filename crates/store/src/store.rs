@@ -89,6 +89,11 @@ impl Store {
         Ok(paths.filter_map(|path| Some(path.parts().next()?.as_ref().to_owned())).collect())
     }
 
+    /// Whether this user made it. Who may write in a bucket is for its owner to say.
+    pub fn is_own(&self) -> bool {
+        self.folder.as_deref().is_none_or(|folder| crate::own::open_folder(folder).is_ok())
+    }
+
     /// Whether a folder has been made a store.
     pub fn is_in(folder: &std::path::Path) -> bool {
         name::FOLDERS.iter().any(|part| folder.join(part).is_dir())

@@ -79,7 +79,7 @@ fn run_in_folder(
         parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
     };
     // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
-    let is_over = Publication::is_in(&out);
+    let is_over = Publication::look_in(&out).while_("looking for a result")?;
     if arguments.is_sequential() && !(is_over && common.until.is_some()) {
         explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
         return sequential::run(arguments, &scenario, &claim, branch(&display), &mut display, launch);

@@ -137,6 +137,20 @@ fn a_folder_that_its_user_cannot_write_in_is_bad_input() {
 }
 
 #[test]
+fn a_run_neither_writes_in_nor_resumes_from_another_users_part_of_a_store() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let flags = "--workers 1 --store scratch --run-name";
+    desk.run(&format!("{flags} first --out first --until 10us"));
+    desk.shell(&format!("chown -R {STRANGER} scratch/*"));
+    desk.call(&format!("run design.toml {flags} first --out first")).ends_with(2, "another user");
+    let resumed = desk.run(&format!("{flags} second --out second")).times("resumed");
+    assert!(!resumed.contains(&10), "{resumed:?}");
+}
+
+#[test]
 fn no_link_among_a_runs_files_is_written_through() {
     let (run, sweep) = ("run design.toml --workers 1", "sweep design.toml --seeds 1 --workers 1");
     let of_run = ["hosts/0/machine", "hosts/0/log", "hosts/0/probe", ".lock"];
