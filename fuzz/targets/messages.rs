@@ -52,6 +52,9 @@ impl Host {
             shared_store: false,
             checkpoint_every: Some(STEP),
             until: None,
+            launcher_floor: None,
+            floor: Time::ZERO,
+            former_hosts: Default::default(),
         };
         Self {
             me: config.me,

@@ -13,6 +13,7 @@ use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::Store;
 use warpsim_transport::{Network, PendingLinks};
 
+use crate::memory::Memory;
 use crate::outcome::{HostResult, Outcome};
 use crate::{Error, Publication, Settings};
 
@@ -65,6 +66,7 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
     pub disk: Store,
+    pub memory: Memory,
     pub shared: Option<Store>,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,

@@ -8,7 +8,6 @@ use warpsim_recovery::{Action, Input};
 use warpsim_store::Store;
 
 use crate::context::{Context, offload};
-use crate::etcd;
 
 /// Works until the sender is dropped. Each action comes with whether it is for the shared store too.
 pub(crate) async fn serve(
@@ -46,7 +45,7 @@ pub(crate) async fn serve(
             }
             (Action::RememberEtcd(cluster), _) => {
                 let (context, folder) = (context.clone(), folder.clone());
-                let remember = move || match etcd::remember(&folder, &cluster) {
+                let remember = move || match context.memory.remember(&cluster) {
                     Ok(()) => Ok(Input::EtcdRemembered(cluster)),
                     Err(error) => Err(context.fail(format!("can't write in {}: {error}", folder.display()))),
                 };

@@ -6,9 +6,11 @@
 //! log              what the host has done, and why
 //! probe            synced every second, to see that the disk answers
 //! completion       how the run ended, if this host was not given its files
-//! etcd*            which etcd the run has, and the data and log of this host's member
+//! etcd.json        which etcd the run has, and which hosts files it has had
+//! etcd*            the data and log of this host's member
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -58,6 +60,11 @@ impl Folder {
         out.join("hosts").join(host.0.to_string())
     }
 
+    /// Where a launcher keeps the run's secret, and its record of the commits that it has announced.
+    pub fn of_launcher(out: &Path) -> PathBuf {
+        out.join("launcher")
+    }
+
     /// The hosts' folders that can be seen from here.
     pub fn all(out: &Path) -> Vec<(HostId, PathBuf)> {
         let entries = fs::read_dir(out.join("hosts")).into_iter().flatten().flatten();
@@ -105,7 +112,7 @@ impl Folder {
         fs::DirBuilder::new().mode(0o700).create(path)
     }
 
-    /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order,
+    /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order or at other addresses,
     /// so it first takes over those in folders that no host will now look into.
     pub(crate) fn store(
         &self,
@@ -116,16 +123,27 @@ impl Folder {
     ) -> Result<Store, Error> {
         let mine = self.path.join(job);
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
-        for (host, folder) in Folder::all(out).into_iter().filter(|(host, _)| *host != me) {
-            let was_here = || fs::read_to_string(folder.join(MACHINE)).ok().as_deref() == name_of(me);
+        let last_user = |folder: &Path| fs::read_to_string(folder.join(MACHINE)).ok();
+        let folders =
+            Vec::from_iter(Folder::all(out).into_iter().map(|(host, at)| (host, last_user(&at), at)));
+        // If only one machine has used this disk, that is this one, whatever it was called then.
+        let is_private =
+            BTreeSet::from_iter(folders.iter().filter_map(|(_, user, _)| user.as_ref())).len() == 1;
+        for (host, user, folder) in folders.iter().filter(|(host, ..)| *host != me) {
+            let was_here = user.is_some() && (is_private || user.as_deref() == name_of(me));
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
-            let is_orphan = name_of(host).is_none_or(|name| Some(name) != name_of(me) && was_here());
-            if is_orphan
-                && let Ok(idle) = File::open(&folder)
-                && idle.try_lock().is_ok()
-            {
-                _ = Store::move_files(&folder.join(job), &mine);
-                _ = fs::remove_dir_all(folder.join(ETCD_DATA));
+            let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here);
+            if is_orphan && let Ok(idle) = File::open(folder) {
+                let (lock, theirs) = (idle.try_lock(), folder.join(job));
+                let move_files = || Store::move_files(&theirs, &mine);
+                let taken = match (&lock, name_of(*host)) {
+                    (Err(TryLockError::WouldBlock), _) => continue,
+                    (_, None) => move_files().map(|()| _ = fs::remove_dir_all(folder.join(ETCD_DATA))),
+                    // If the disk is shared after all, the host that is listed must still find its files.
+                    (_, Some(_)) => Store::link_files(&theirs, &mine)
+                        .or_else(|error| if lock.is_ok() { move_files() } else { Err(error) }),
+                };
+                _ = taken.and_then(|()| fs::remove_file(folder.join(MACHINE)));
             }
         }
         _ = fs::write(self.path.join(MACHINE), name_of(me).unwrap_or(""));

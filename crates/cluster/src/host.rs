@@ -12,6 +12,8 @@ use warpsim_store::Store;
 
 use crate::context::{Context, Event};
 use crate::epoch_task::EpochTask;
+use crate::etcd::Etcd;
+use crate::memory::Memory;
 use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::{
@@ -59,6 +61,8 @@ struct Supervisor {
     context: Arc<Context>,
     node: Node,
     peers: Option<Peers>,
+    /// The site's etcd, if a host without peers is given one.
+    lone_etcd: Option<Etcd>,
     /// Actions on the disk, each with whether it is for the shared store too.
     disk_queue: UnboundedSender<(Action, bool)>,
     epoch: Option<EpochTask>,
@@ -108,13 +112,18 @@ impl Host {
         let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
         let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
-        let etcd = listener.as_ref().map_or(EtcdMode::None, |listener| listener.etcd.mode);
+        let lone_etcd =
+            (listener.is_none() && !settings.etcd.is_empty()).then(|| Etcd::of_site(settings)).transpose()?;
+        let etcd = listener.as_ref().map(|listener| &listener.etcd).or(lone_etcd.as_ref());
+        let mut config = settings.config(place, &**simulation, etcd.map_or(EtcdMode::None, |etcd| etcd.mode));
+        let memory = Memory::recall(settings, place, &mut config, notify)?;
         let context = Arc::new(Context {
             me,
-            config: settings.config(place, &**simulation, etcd),
+            config,
             settings: settings.clone(),
             simulation: simulation.clone(),
             disk,
+            memory,
             shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
@@ -124,15 +133,15 @@ impl Host {
         });
         let published =
             Publication::is_in(&settings.out).then(|| distribution::show_published(&context)).transpose()?;
-        let remembered = listener.as_ref().and_then(|listener| listener.etcd.recall());
         Ok(Supervisor {
             node: match published.clone() {
                 Some(completion) => Node::finished(context.config.clone(), completion.to_bytes()),
-                None => Node::new(context.config.clone(), remembered),
+                None => Node::new(context.config.clone(), context.memory.etcd()),
             },
             is_publishing: published.is_some(),
             ending: published.map(|completion| Ending::Published(completion.to_bytes())),
             peers: listener.map(|listener| listener.serve(&context)),
+            lone_etcd,
             scaling: context.network.as_ref().map(|_| simulation.scaling()),
             host: self,
             context,
@@ -257,9 +266,10 @@ impl Supervisor {
                 }
                 self.ending = Some(ending);
             }
-            action => {
-                self.peers.as_mut().expect("a lone host has no peers or etcd").perform(action, &self.context)
-            }
+            action => match &self.lone_etcd {
+                Some(etcd) => etcd.perform(action, &self.context),
+                None => self.peers.as_mut().expect("a lone host has no peers").perform(action, &self.context),
+            },
         }
         Ok(())
     }

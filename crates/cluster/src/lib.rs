@@ -17,6 +17,7 @@ mod epoch_task;
 mod etcd;
 mod folder;
 mod host;
+mod memory;
 mod outcome;
 mod parent_death;
 mod peers;

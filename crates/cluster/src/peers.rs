@@ -1,4 +1,4 @@
-//! A host's dealings with other hosts and with etcd. A lone host has none of this.
+//! A host's dealings with other hosts and with etcd. A lone host has none of this, though it may use the site's etcd.
 
 use std::collections::HashSet;
 use std::path::Path;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use warpsim_engine::Scaling;
 use warpsim_engine::worker::Options;
+use warpsim_model::Time;
 use warpsim_recovery::{Config, EtcdMode, HostId, Location};
 use warpsim_runtime::{Job, PausePoint, Simulation, WatchdogLimits};
 use warpsim_transport::{Hosts, Identity, Secret};
@@ -59,13 +60,15 @@ pub struct Place {
     pub cluster: Option<(Hosts, Secret)>,
     /// How the run ended, if this host was told when it last ran, and was not given the files.
     pub completion: Option<Completion>,
+    /// The last commit that its launcher has announced, or zero. A host that is started by hand has none.
+    pub launcher_floor: Option<Time>,
 }
 
 impl Settings {
-    /// The protocol's settings for one host.
+    /// The protocol's settings for one host, short of what its disk remembers.
     pub(crate) fn config(
         &self,
-        Place { me, cluster, .. }: &Place,
+        Place { me, cluster, launcher_floor, .. }: &Place,
         simulation: &dyn Simulation,
         etcd: EtcdMode,
     ) -> Config {
@@ -89,6 +92,9 @@ impl Settings {
             shared_store: self.store.is_some(),
             checkpoint_every: self.checkpoint_every,
             until: self.options.until,
+            launcher_floor: *launcher_floor,
+            floor: Time::ZERO,
+            former_hosts: Default::default(),
         }
     }
 

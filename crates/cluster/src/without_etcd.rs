@@ -1,27 +1,22 @@
 //! Takes the place of the `etcd` module in a build without the `etcd` feature. Such a build can run only one host.
 
 use std::convert::Infallible;
-use std::io;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use warpsim_recovery::{Action, EtcdCluster, EtcdMode};
+use warpsim_recovery::{Action, EtcdMode};
 use warpsim_transport::{Credentials, Hosts};
 
 use crate::context::Context;
 use crate::{Error, Settings};
 
-const ADVICE: &str = "a run on several hosts needs etcd, and this program was built without it. Add \"etcd\" to the \
-                      features of warpsim in its Cargo.toml";
+const ADVICE: &str = "a run on several hosts, or with --etcd, needs etcd, and this program was built without it. \
+                      Add \"etcd\" to the features of warpsim in its Cargo.toml";
 
 /// Fails, with how to build a program that can run several hosts.
 pub fn require_program() -> Result<(), Error> {
     Err(Error::BadInput(ADVICE.into()))
-}
-
-pub(crate) fn remember(_: &Path, _: &EtcdCluster) -> io::Result<()> {
-    Err(io::Error::other(ADVICE))
 }
 
 /// No value of this type can be made.
@@ -35,8 +30,8 @@ impl Etcd {
         Err(Error::BadInput(ADVICE.into()))
     }
 
-    pub fn recall(&self) -> Option<EtcdCluster> {
-        match self.never {}
+    pub fn of_site(_: &Settings) -> Result<Self, Error> {
+        Err(Error::BadInput(ADVICE.into()))
     }
 
     pub fn perform(&self, _: Action, _: &Arc<Context>) {

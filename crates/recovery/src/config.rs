@@ -1,13 +1,13 @@
 //! What a host knows before it has talked to any other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Segment, Time};
 
-use crate::{EtcdMode, HostId};
+use crate::{EtcdMode, FormerHosts, HostId};
 
 /// On how many machines each file of a commit is kept.
 pub(crate) const COPIES: usize = 3;
@@ -48,6 +48,12 @@ pub struct Config {
     pub checkpoint_every: Option<Duration>,
     /// The virtual time to stop at.
     pub until: Option<Time>,
+    /// The last commit that the launcher had announced when it started this host. Hosts started by hand have none.
+    pub launcher_floor: Option<Time>,
+    /// The last commit that the launcher, or any folder on this host's disk, had recorded by then.
+    pub floor: Time,
+    /// The other hosts files that those folders remember.
+    pub former_hosts: Arc<[FormerHosts]>,
 }
 
 impl Config {
@@ -68,6 +74,15 @@ impl Config {
 
     pub(crate) fn is_majority(&self, hosts: usize) -> bool {
         hosts * 2 > self.host_count()
+    }
+
+    /// How many hosts lose their records, at most, if this many machines lose their disks.
+    pub(crate) fn most_hosts_on(&self, machines: usize) -> usize {
+        let mut hosts = BTreeMap::<_, usize>::new();
+        self.locations.iter().for_each(|at| *hosts.entry(at.machine).or_default() += 1);
+        let mut hosts = Vec::from_iter(hosts.into_values());
+        hosts.sort_unstable();
+        hosts.iter().rev().take(machines).sum()
     }
 
     /// Whether these hosts can keep copies as far apart as a commit needs: on three machines in two racks,

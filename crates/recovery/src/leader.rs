@@ -213,7 +213,8 @@ impl Leader {
                 plan.working().count()
             ));
         }
-        let epoch = Epoch::new(cx.now, plan, cx.config);
+        let mut epoch = Epoch::new(cx.now, plan, cx.config);
+        epoch.is_up_to_date &= !self.etcd.lacks_former_hosts(&self.followers);
         if !epoch.is_durable {
             let need = match cx.config.etcd {
                 EtcdMode::Own(_) if !cx.config.is_majority(members) => "most of the hosts",

@@ -154,6 +154,7 @@ impl Body {
             // after another.
             Self::Status(status) => {
                 is_sound(&status.etcd.remembered)
+                    && status.etcd.former_hosts.iter().all(|former| former.generation < u32::MAX / 2)
                     && status.etcd.offered.is_none_or(|member| member.host == from)
             }
             _ => true,
@@ -182,6 +183,9 @@ mod tests {
             shared_store: false,
             checkpoint_every: None,
             until: None,
+            launcher_floor: None,
+            floor: Time::ZERO,
+            former_hosts: Arc::default(),
         };
         let offered = Some(EtcdMember { id: 1, host: HostId(1), ports });
         let status = Body::Status(Box::new(Status {

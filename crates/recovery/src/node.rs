@@ -56,6 +56,7 @@ impl Node {
         let (mut participant, now) = (Participant::default(), Duration::ZERO);
         out.act(Action::ListDisk(EpochId::default()));
         remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
+        participant.etcd.status.former_hosts = config.former_hosts.clone();
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
         let leaders = (config.me != HostId(0)).then_some((HostId(0), (None, now))).into_iter().collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());

@@ -195,6 +195,7 @@ impl Participant {
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
+                inventory.recorded = inventory.recorded.max(config.floor);
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {

@@ -11,6 +11,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
+use warpsim_model::Time;
 
 use crate::folder::make_folder_with;
 use crate::{Damaged, DataFile, FileId, checksum, name};
@@ -104,6 +105,20 @@ impl Store {
                 _ = fs::remove_file(entry.path());
             }
         }
+    }
+
+    /// The latest time that a commit record in this folder is named for, even one that is damaged.
+    pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
+        let mut entries = match fs::read_dir(folder.join(name::COMMITS)) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                return Ok(Time::ZERO);
+            }
+            entries => entries?,
+        };
+        entries.try_fold(Time::ZERO, |last, entry| {
+            let checkpoint = name::to_checkpoint(&Path::from(&*entry?.file_name().to_string_lossy()));
+            Ok(checkpoint.map_or(last, |checkpoint| checkpoint.time.max(last)))
+        })
     }
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.

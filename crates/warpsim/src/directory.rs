@@ -164,7 +164,7 @@ pub(crate) fn require_job(out: &Path) -> Result<Job, Failure> {
 
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
 pub(crate) fn of_launcher(out: &Path) -> PathBuf {
-    out.join("launcher")
+    Folder::of_launcher(out)
 }
 
 /// Writes a file that appears whole or not at all.

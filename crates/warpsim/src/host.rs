@@ -42,7 +42,12 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
 
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
-    let place = Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion() };
+    let place = Place {
+        me,
+        cluster: Some((hosts.clone(), secret)),
+        completion: folder.completion(),
+        launcher_floor: None,
+    };
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
     }

@@ -18,23 +18,6 @@ use crate::failure::{Failure, While};
 /// The totals recorded for each time. Each host has a record of its own.
 pub(crate) type Commits = BTreeMap<Time, Vec<Totals>>;
 
-/// Where a launcher records the commits that it hears of, if it can't see the hosts' own records.
-pub(crate) struct Recorder {
-    store: Store,
-    runtime: Runtime,
-}
-
-impl Recorder {
-    pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
-        let folder = directory::of_launcher(out).join(job.fingerprint());
-        Ok(Self { store: Store::folder(&folder).while_("preparing to record commits")?, runtime: runtime()? })
-    }
-
-    pub fn record(&self, commit: &Commit) -> Result<(), Error> {
-        self.runtime.block_on(self.store.record(commit))
-    }
-}
-
 /// Reads every commit record, and checks every checkpoint file and piece against its checksum.
 pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
     let (runtime, mut commits) = (runtime()?, Commits::new());
@@ -163,6 +146,6 @@ fn stores(out: &Path, job: &Job) -> impl Iterator<Item = PathBuf> + use<> {
     owners.map(move |owner| owner.join(&fingerprint)).filter(|store| store.exists())
 }
 
-fn runtime() -> Result<Runtime, Failure> {
+pub(crate) fn runtime() -> Result<Runtime, Failure> {
     Builder::new_current_thread().enable_all().build().while_("starting")
 }

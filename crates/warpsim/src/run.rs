@@ -103,7 +103,7 @@ fn run_in_folder(
         }
         None => host::supervise(
             settings,
-            Place { me: HostId(0), cluster: None, completion: None },
+            Place { me: HostId(0), cluster: None, completion: None, launcher_floor: None },
             &Folder::open(&out, HostId(0))?,
             &scenario,
             &mut display,

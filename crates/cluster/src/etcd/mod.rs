@@ -6,36 +6,25 @@ mod grpc;
 mod member;
 mod site;
 
+use std::fs;
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
 use client::Client;
 use member::MemberRunner;
 pub use member::require_program;
-use warpsim_recovery::{Action, EtcdCluster, EtcdMode, Input, timeouts};
-use warpsim_transport::{Credentials, Hosts};
+use warpsim_recovery::{Action, EtcdMode, Input, timeouts};
+use warpsim_transport::{Credentials, Hosts, Secret};
 
 use crate::context::Context;
 use crate::folder::ETCD_DATA;
-use crate::{Error, Settings, write_atomically};
-
-/// In a host's folder: the etcd that the run has, and a hash of the hosts file for which that holds.
-const CLUSTER: &str = "etcd.json";
-const HOSTS: &str = "etcd.hosts";
+use crate::{Error, Settings};
 
 pub(crate) struct Etcd {
     pub mode: EtcdMode,
     client: Arc<Client>,
-    folder: PathBuf,
     runner: Option<MemberRunner>,
-}
-
-/// Syncs to a host's folder that the run has this etcd.
-pub(crate) fn remember(folder: &Path, cluster: &EtcdCluster) -> io::Result<()> {
-    fs::create_dir_all(folder)?;
-    write_atomically(folder, CLUSTER, &serde_json::to_vec(cluster)?)
 }
 
 impl Etcd {
@@ -47,12 +36,6 @@ impl Etcd {
         folder: &Path,
     ) -> Result<Self, Error> {
         let site = &settings.etcd;
-        // The stored cluster names hosts by their lines in the hosts file, so it is dropped if that file has changed.
-        let fingerprint = blake3::hash(format!("{hosts:?} {site:?}").as_bytes()).to_string();
-        if fs::read_to_string(folder.join(HOSTS)).ok().as_ref() != Some(&fingerprint) {
-            _ = fs::remove_file(folder.join(CLUSTER));
-            _ = write_atomically(folder, HOSTS, fingerprint.as_bytes());
-        }
         // No member starts twice, so the data of one that was killed with its host are of no use.
         _ = fs::remove_dir_all(folder.join(ETCD_DATA));
         let client = Arc::new(Client::new(settings, hosts, &credentials)?);
@@ -61,12 +44,14 @@ impl Etcd {
             .then(|| MemberRunner::new(hosts, address, credentials, folder.join(ETCD_DATA)))
             .transpose()?;
         let mode = runner.as_ref().map_or(EtcdMode::Site, |runner| EtcdMode::Own(runner.ports));
-        Ok(Self { mode, client, folder: folder.into(), runner })
+        Ok(Self { mode, client, runner })
     }
 
-    /// The etcd that this host's disk names.
-    pub fn recall(&self) -> Option<EtcdCluster> {
-        serde_json::from_slice(&fs::read(self.folder.join(CLUSTER)).ok()?).ok()
+    /// The site's, for a host that has no peers.
+    pub fn of_site(settings: &Settings) -> Result<Self, Error> {
+        // Hosts and credentials are needed only to reach members that the run starts itself.
+        let client = Client::new(settings, &Hosts(Vec::new()), &Credentials::derive(&Secret::generate()))?;
+        Ok(Self { mode: EtcdMode::Site, client: Arc::new(client), runner: None })
     }
 
     pub fn perform(&self, action: Action, context: &Arc<Context>) {

@@ -1,31 +1,35 @@
 //! Founding a run's etcd, at its start and whenever the last one has lost its quorum, as in a power cut.
 //!
 //! Raft trusts its disks, and a run must not, so a member that has stopped never starts again. A new etcd takes
-//! over from the hosts' own records. Each commit is recorded by most hosts, so among enough [`Founders`] one
-//! knows of the last, even if two have lost their disks.
+//! over from the hosts' own records. An old disk looks like a good one, so hosts that were started by hand must all be
+//! [`Founders`]: any one may be the last to know of a commit. A launcher has a record of its own, so its hosts need
+//! only be enough to know of the last commit if that record is lost, and two machines' disks as well.
 //!
 //! The leader proposes the new etcd. Each host agrees by syncing its name, which also ends that host's member of
 //! the old one. Once the founders have agreed, their latest record is the new etcd's floor, and its members start.
 
-use warpsim_model::Time;
-
+use super::former_hosts;
 use super::membership::first_members;
 use crate::context::Context;
 use crate::followers::{Followers, latest_floor};
 use crate::message::Status;
 use crate::{Config, EtcdCluster, Founders, HostId};
 
-/// How many disks may come back old or empty without taking a commit back.
+/// How many disks may come back old or empty without taking a commit back, if the launcher's record is lost too.
 const LOST_DISKS: usize = 2;
 
 impl Founders {
     fn succeeding(last: Option<&EtcdCluster>, followers: &Followers, config: &Config) -> Self {
-        let all = config.host_count();
+        let (all, lost) = (config.host_count(), config.most_hosts_on(LOST_DISKS));
+        let is_same_hosts_file = former_hosts::generation_after(last, followers).is_none();
         let (count, last_voters) = match last {
-            // A group of this size shares three hosts with any majority, so one of them has the last commit.
-            Some(last) if last.is_founded() => (all.div_ceil(2) + LOST_DISKS, &last.voters[..]),
-            // Any two such groups share three hosts, so one of them would remember an earlier etcd.
-            None if latest_floor(followers) == Time::ZERO => ((all + LOST_DISKS) / 2 + 1, &[][..]),
+            _ if config.launcher_floor.is_none() => (all, &[][..]),
+            // Any two such groups share three machines, so one of them would remember an earlier etcd.
+            None if Some(latest_floor(followers)) <= config.launcher_floor => ((all + lost) / 2 + 1, &[][..]),
+            // A group of this size shares three machines with any majority, so one of them has the last commit.
+            Some(last) if last.is_founded() && is_same_hosts_file => {
+                (all.div_ceil(2) + lost, &last.voters[..])
+            }
             // Records that were made under another hosts file may be on any host. And an etcd that was only
             // proposed, as far as these hosts know, may be running among the others.
             _ => (all, &[][..]),
@@ -34,7 +38,12 @@ impl Founders {
     }
 
     /// Checks that enough followers have listed their disks and pass the test. The error says what is missing.
-    fn check(&self, followers: &Followers, test: impl Fn(&Status) -> bool) -> Result<(), String> {
+    fn check(
+        &self,
+        followers: &Followers,
+        config: &Config,
+        test: impl Fn(&Status) -> bool,
+    ) -> Result<(), String> {
         let counts = |status: &Status| status.floor.is_some() && test(status);
         let present = followers.values().filter(|follower| counts(&follower.status)).count();
         let is_present = |host: &&HostId| followers.get(host).is_some_and(|it| counts(&it.status));
@@ -43,10 +52,14 @@ impl Founders {
             (some, voters) if some * 2 < voters => {
                 Err(format!("only {some} of its {voters} members are in reach"))
             }
-            _ if present < self.count => Err(format!(
-                "it is not running, and starting it takes the disks of {} hosts, of which {present} answer",
-                self.count
-            )),
+            _ if present < self.count => {
+                let absent = config.hosts().find(|host| !is_present(&host)).unwrap_or(config.me);
+                Err(format!(
+                    "it is not running, and starting it takes the disks of {} hosts, of which {present} answer; if \
+                     one such as {absent} is gone for good, remove its line from the hosts file, and start the run again",
+                    self.count
+                ))
+            }
             _ => Ok(()),
         }
     }
@@ -67,26 +80,30 @@ pub(crate) fn advance(
     // Any leader may finish what another has proposed. The members are the same, and each starts only once.
     let id_on_disk =
         |status: &Status| status.etcd.remembered.as_ref().map(|known| (known.generation, known.id));
-    let agreement =
-        last.founders.check(followers, |status| id_on_disk(status) == Some((last.generation, last.id)));
+    let agreement = last
+        .founders
+        .check(followers, cx.config, |status| id_on_disk(status) == Some((last.generation, last.id)));
     if agreement.is_ok() && !is_lost {
         (last.version, last.floor) = (1, last.floor.max(latest_floor(followers)));
         tracing::info!(etcd = ?last, "founding etcd");
         return Ok(());
     }
     let mut remembered = followers.values().filter_map(|follower| id_on_disk(&follower.status));
-    let has_rival = remembered.any(|(generation, id)| generation == last.generation && id != last.id);
+    let has_rival = remembered.any(|(generation, id)| generation == last.generation && id != last.id)
+        || former_hosts::generation_after(Some(last), followers).is_some();
     if is_lost || has_rival { propose(etcd, followers, cx) } else { agreement }
 }
 
 fn propose(etcd: &mut Option<EtcdCluster>, followers: &Followers, cx: &mut Context) -> Result<(), String> {
     let founders = Founders::succeeding(etcd.as_ref(), followers, cx.config);
-    founders.check(followers, |_| true)?;
+    founders.check(followers, cx.config, |_| true)?;
+    former_hosts::check(etcd.as_ref(), followers)?;
     let voters =
         first_members(followers, cx.config).ok_or("its members keep stopping; their hosts say why")?;
-    let last = etcd.take().unwrap_or_default();
+    let (former, last) =
+        (former_hosts::generation_after(etcd.as_ref(), followers), etcd.take().unwrap_or_default());
     let (id, generation, floor) =
-        (cx.out.unique(), last.generation + 1, last.floor.max(latest_floor(followers)));
+        (cx.out.unique(), former.unwrap_or(last.generation) + 1, last.floor.max(latest_floor(followers)));
     *etcd = Some(EtcdCluster { id, generation, version: 0, founders, floor, voters, learner: None });
     Err("it is starting".into())
 }

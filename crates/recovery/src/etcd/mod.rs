@@ -1,10 +1,14 @@
 //! etcd, the one authority: what it holds, the rule by which that changes, and which etcd a run has.
 
+mod former_hosts;
 mod founding;
 mod local_member;
 mod membership;
 mod session;
 
+use std::sync::Arc;
+
+pub use former_hosts::FormerHosts;
 pub(crate) use local_member::LocalMember;
 pub(crate) use membership::Membership;
 use serde::{Deserialize, Serialize};
@@ -100,6 +104,8 @@ pub struct Founders {
 pub(crate) struct EtcdStatus {
     /// The etcd that its disk names.
     pub remembered: Option<EtcdCluster>,
+    /// Its [`Config::former_hosts`](crate::Config::former_hosts).
+    pub former_hosts: Arc<[FormerHosts]>,
     /// A member that it could run. Each is started once at most, so none ever votes with an old or empty disk.
     pub offered: Option<EtcdMember>,
     pub running: Option<EtcdMember>,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Membership, Term, founding};
+use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
 use crate::eviction::Evictions;
 use crate::followers::Followers;
@@ -77,6 +77,11 @@ impl Session {
         }
     }
 
+    /// Whether hosts that are no longer listed may know of a later commit than any of these.
+    pub fn lacks_former_hosts(&self, followers: &Followers) -> bool {
+        former_hosts::check(self.cluster.as_ref(), followers).is_err()
+    }
+
     fn has_quorum(&self, followers: &Followers) -> bool {
         self.cluster.as_ref().is_some_and(|etcd| etcd.is_founded() && etcd.has_quorum(followers))
     }
@@ -84,6 +89,10 @@ impl Session {
     /// Sends the proposal, unless an earlier one is under way. The caller repeats it until the state shows it.
     pub fn propose(&mut self, proposal: Proposal, followers: &Followers, cx: &mut Context) {
         if cx.config.etcd == EtcdMode::None {
+            if let Err(why) = former_hosts::check(None, followers) {
+                self.note_outage(why, cx);
+                return;
+            }
             self.state = proposal.apply(&self.state.clone().unwrap_or_default()).or(self.state.take());
         } else if self.proposing.is_none() && cx.now >= self.next_proposal {
             let failed = self.outage.as_ref().map_or(0, |outage| outage.failed_requests);

@@ -88,7 +88,7 @@ impl World {
     }
 
     /// Strikes again and again. Each run meets only a few kinds of fault, so that rare sequences of them come
-    /// often. No more disks are lost than a commit is promised to outlive, and one at most comes back old.
+    /// often. Two disks are lost at most, and one comes back old; `floors.rs` loses more.
     pub fn suffer(&mut self, span: Duration) {
         let kinds = Vec::from_iter((0..3 + self.random.below(5)).map(|_| self.random.below(15)));
         let (end, mut losses) = (self.now + span, Losses::default());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, Retention};
 use warpsim_model::Time;
-use warpsim_recovery::{EtcdCluster, HostId, Input, Node, Plan};
+use warpsim_recovery::{EtcdCluster, FormerHosts, HostId, Input, Node, Plan};
 
 use crate::etcd::MemberData;
 
@@ -85,6 +85,9 @@ pub struct Disk {
     pub commits: BTreeMap<CheckpointId, Option<Commit>>,
     pub has_joined: bool,
     pub etcd: Option<EtcdCluster>,
+    /// What it remembers from other hosts files.
+    pub former_hosts: Vec<FormerHosts>,
+    pub floor: Time,
     pub etcd_member: Option<MemberData>,
     pub published: Option<Vec<u8>>,
 }

@@ -7,6 +7,7 @@ mod authority;
 mod endings;
 mod etcd;
 mod faults;
+mod floors;
 mod machine;
 mod moves;
 mod old_disks;

@@ -67,7 +67,7 @@ fn cut_power_and_lose_disks(world: &mut World, mut witnesses: Vec<HostId>, count
     world.commits_within(13 * SECOND);
 }
 
-fn commit_with_every_host(world: &mut World) {
+pub fn commit_with_every_host(world: &mut World) {
     world.heal();
     let before = world.promises.announced;
     let is_whole = |world: &World| world.last_plan().members.len() == world.machines.len();

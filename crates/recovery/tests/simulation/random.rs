@@ -6,7 +6,7 @@ use warpsim_model::{Random, Time};
 
 use crate::SECOND;
 use crate::workers::Runaway;
-use crate::world::{Setup, World};
+use crate::world::{Setup, Starter, World};
 
 #[test]
 fn no_faults_retract_a_commit_or_keep_the_run_from_committing_and_ending() {
@@ -100,12 +100,17 @@ fn draw_setup(seed: u64) -> Setup {
     let mut random = Random::new(seed, 1);
     let hosts = [1, 2, 3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9][random.below(13) as usize];
     let racks = [1, 1, 2, 3][random.below(4) as usize];
+    let racks = (0..hosts).map(|_| random.below(racks) as u32).collect();
+    let shares_a_machine = hosts > 1 && random.chance(0.1);
     Setup {
-        racks: (0..hosts).map(|_| random.below(racks) as u32).collect(),
-        shares_a_machine: hosts > 1 && random.chance(0.1),
+        racks,
+        machines: (0..hosts as u32)
+            .map(|host| if shares_a_machine && host == 1 { 0 } else { host })
+            .collect(),
         has_store: random.chance(0.25),
         has_site_etcd: random.chance(0.25),
         checkpoint_every: random.chance(0.5).then_some(SECOND / 3),
+        starter: [Starter::Hand, Starter::Launcher, Starter::ForgetfulLauncher][random.below(3) as usize],
         end: Time::MAX,
         ..Setup::of(hosts)
     }
@@ -118,7 +123,7 @@ pub fn for_each_seed(trial: fn(&mut World)) {
     let fails = |&seed: &u64| {
         let mut world = World::new(seed, draw_setup(seed));
         world.trace = seeds.end - seeds.start == 1;
-        world.log(format_args!("{:?}", world.promises.locations));
+        world.log(format_args!("{:?} {:?}", world.setup.starter, world.promises.locations));
         let is_late = |world: &mut World| world.random.chance(0.1);
         world.hosts().for_each(|host| {
             if !is_late(&mut world) {

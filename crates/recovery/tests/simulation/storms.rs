@@ -11,7 +11,7 @@ use warpsim_recovery::HostId;
 use crate::SECOND;
 use crate::random::{for_each_seed, keep_running};
 use crate::workers::Runaway;
-use crate::world::{STEP, World};
+use crate::world::{STEP, Starter, World};
 
 const END: Time = Time(1000);
 
@@ -88,8 +88,9 @@ fn end_after_storm(world: &mut World, each_step: impl Fn(&mut World)) {
 fn storm(world: &mut World, span: Duration, each_step: impl Fn(&mut World)) {
     let (end, longest_wait) = (world.now + span, 10 << world.random.below(5));
     world.loss = [0.0, 0.01, 0.2][world.random.below(3) as usize];
-    // A commit is promised to outlive two disks, which may come back old or empty.
-    let mut disks_to_lose = (world.machines.len() / 2).min(2);
+    // Most disks record each commit. If the launcher's record is lost as well, two of them may be.
+    let most = if world.setup.starter == Starter::ForgetfulLauncher { 2 } else { usize::MAX };
+    let mut disks_to_lose = (world.machines.len() / 2).min(most);
     while world.now < end {
         for _ in 0..world.random.below(longest_wait) {
             each_step(world);

@@ -18,13 +18,23 @@ use crate::workers::{Progress, Runaway};
 
 pub const STEP: Duration = Duration::from_millis(20);
 
+/// Who starts the hosts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Starter {
+    Hand,
+    Launcher,
+    /// One whose own record is always lost, so that only the hosts' quorum keeps commits.
+    ForgetfulLauncher,
+}
+
 /// What a run is started with.
 #[derive(Clone)]
 pub struct Setup {
     /// Each host's rack.
     pub racks: Vec<u32>,
-    /// Whether hosts 0 and 1 share a machine.
-    pub shares_a_machine: bool,
+    /// Each host's machine, which is named by its first host.
+    pub machines: Vec<u32>,
+    pub starter: Starter,
     pub has_store: bool,
     pub has_site_etcd: bool,
     pub checkpoint_every: Option<Duration>,
@@ -36,10 +46,27 @@ pub struct Setup {
 
 impl Setup {
     pub fn of(hosts: usize) -> Self {
-        let (shares_a_machine, has_store, has_site_etcd, until) = Default::default();
+        let (machines, starter) = ((0..hosts as u32).collect(), Starter::ForgetfulLauncher);
+        let (has_store, has_site_etcd, until) = Default::default();
         let (racks, checkpoint_every) = (vec![0; hosts], Some(Duration::from_millis(700)));
         let (most_working, end) = (usize::MAX, Time(10_000));
-        Self { racks, shares_a_machine, has_store, has_site_etcd, checkpoint_every, until, most_working, end }
+        Self {
+            racks,
+            machines,
+            starter,
+            has_store,
+            has_site_etcd,
+            checkpoint_every,
+            until,
+            most_working,
+            end,
+        }
+    }
+
+    pub fn locations(&self) -> Vec<Location> {
+        let first_in = |rack| HostId(self.racks.iter().position(|&other| other == rack).unwrap() as u32);
+        let locate = |&first| Location { machine: HostId(first), rack: first_in(self.racks[first as usize]) };
+        self.machines.iter().map(locate).collect()
     }
 }
 
@@ -83,16 +110,8 @@ pub struct World {
 impl World {
     /// No host is running yet.
     pub fn new(seed: u64, setup: Setup) -> Self {
-        let first_in = |rack| HostId(setup.racks.iter().position(|&other| other == rack).unwrap() as u32);
         let mut promises = Promises::default();
-        promises.locations.extend(
-            (0..)
-                .zip(&setup.racks)
-                .map(|(host, &rack)| Location { machine: HostId(host), rack: first_in(rack) }),
-        );
-        if setup.shares_a_machine {
-            promises.locations[1] = promises.locations[0];
-        }
+        promises.locations = setup.locations();
         promises.has_store = setup.has_store;
         Self {
             now: Duration::ZERO,
@@ -135,6 +154,11 @@ impl World {
 
     /// Starts the host, unless it is running.
     pub fn boot(&mut self, me: HostId) {
+        let launcher_floor = match self.setup.starter {
+            Starter::Hand => None,
+            Starter::Launcher => Some(self.promises.announced),
+            Starter::ForgetfulLauncher => Some(Time::ZERO),
+        };
         let config = Config {
             me,
             locations: self.promises.locations.clone(),
@@ -145,13 +169,16 @@ impl World {
             may_resize: false,
             layout: self.layout.clone(),
             etcd: match self.machines.len() {
-                1 => EtcdMode::None,
                 _ if self.setup.has_site_etcd => EtcdMode::Site,
+                1 => EtcdMode::None,
                 _ => EtcdMode::Own(Ports { client: 1, peer: 2 }),
             },
             shared_store: self.setup.has_store,
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
+            launcher_floor,
+            floor: self.machines[me.index()].disk.floor.max(launcher_floor.unwrap_or_default()),
+            former_hosts: self.machines[me.index()].disk.former_hosts.clone().into(),
         };
         let Machine { process, disk, .. } = &mut self.machines[me.index()];
         process.get_or_insert_with(|| Process {

@@ -7,12 +7,18 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
 use warpsim_transport::Secret;
 
 use super::protocol;
+
+/// How long a host of another launch gets to answer, and to stop. One that is paused stops when it wakes.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const STOP_POLL: Duration = Duration::from_millis(20);
 
 /// Where the socket is.
 pub(super) struct ControlSocket {
@@ -41,10 +47,15 @@ impl ControlSocket {
 
     /// Connects to a running host. If that belongs to a launch with another secret, it hangs up and stops.
     pub fn connect(&self, secret: &Secret) -> io::Result<BufReader<UnixStream>> {
+        self.call(secret, None)
+    }
+
+    fn call(&self, secret: &Secret, timeout: Option<Duration>) -> io::Result<BufReader<UnixStream>> {
         let mut host = self.with_short_path(|path| UnixStream::connect(path))?;
+        host.set_read_timeout(timeout)?;
         host.write_all(protocol::encode(secret).as_bytes())?;
         let mut host = BufReader::new(host);
-        if host.fill_buf()?.is_empty() { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(host) }
+        if host.fill_buf()?.is_empty() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(host) }
     }
 
     /// Names the socket through a file descriptor, since a socket's path may have about 100 bytes at most.
@@ -52,6 +63,26 @@ impl ControlSocket {
         let folder = File::open(&self.folder)?;
         open(&format!("/proc/self/fd/{}/socket", folder.as_raw_fd()))
     }
+}
+
+/// Stops the hosts that other launches have left on this machine, whatever their numbers were, and waits until they
+/// have let go of their folders.
+pub(super) fn stop_other_launches(out: &Path, secret: &Secret) {
+    let began = Instant::now();
+    let stop = |host| {
+        let hangs_up = || {
+            let answer = ControlSocket::of(out, host).call(secret, Some(ANSWER_TIMEOUT));
+            answer.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionAborted)
+        };
+        while hangs_up() && began.elapsed() < STOP_TIMEOUT {
+            thread::sleep(STOP_POLL);
+        }
+    };
+    thread::scope(|scope| {
+        for (host, _) in Folder::all(out) {
+            scope.spawn(move || stop(host));
+        }
+    });
 }
 
 fn accept(listener: &UnixListener) -> Option<Caller> {

@@ -13,7 +13,7 @@ use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
 
-use super::control_socket::{Caller, ControlSocket, forward_stdio};
+use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
 use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
@@ -77,18 +77,22 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, age } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, age, floor } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     let _lock = (!is_local).then(|| directory::lock(&out, false)).transpose()?;
     directory::claim(&out, &settings.job)?;
     let simulation = scenario::rebuild(&settings.job, models)?;
+    if !is_local {
+        stop_other_launches(&out, &secret);
+    }
     let folder = Folder::open(&out, me)?;
     let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
-    let place = Place { me, cluster: Some((hosts, secret.clone())), completion: None };
+    let place =
+        Place { me, cluster: Some((hosts, secret.clone())), completion: None, launcher_floor: Some(floor) };
     let on_start = |stop_handle: StopHandle| {
         let handler = RequestHandler { stop_handle, grace_period: grace_period.clone() };
         if let Some(Ok(callers)) = callers {

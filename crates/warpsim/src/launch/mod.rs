@@ -6,7 +6,7 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `process`, `download`, `outage` |
+//! | the launcher | this one, `fleet`, `supervisor`, `process`, `download`, `outage`, `recorder` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
@@ -18,6 +18,7 @@ mod host_side;
 mod outage;
 mod process;
 mod protocol;
+mod recorder;
 mod subscribers;
 mod supervisor;
 
@@ -31,11 +32,12 @@ use miette::miette;
 use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
+use recorder::Recorder;
 use supervisor::Supervisor;
 use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
@@ -44,7 +46,6 @@ use crate::display::Display;
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignal, StopSignals};
-use crate::records::Recorder;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
@@ -65,6 +66,10 @@ struct Launcher<'a> {
     recorder: Option<Recorder>,
     quorum_last_heard: Option<Instant>,
     last_commit: Option<Time>,
+    /// The last commit that earlier launchers have recorded. It may not have been shown, but no earlier one may be.
+    floor: Time,
+    /// A commit that is to be shown once it is recorded.
+    held_back: Option<Commit>,
     partial_result: Parts,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
@@ -84,7 +89,8 @@ pub(crate) fn run(
 ) -> Result<(), Failure> {
     let config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
-    let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
+    let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
+    let mut launcher = Launcher { recorder, floor, ..Launcher::new(fleet, out, display, signals) };
     let ending = launcher.run_to_end(config, simulation, launch);
     launcher.shut_down();
     ending
@@ -103,7 +109,15 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
     let secret = secret.derive(flags.finalize().as_bytes());
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
-    Ok(HostConfig { settings, hosts: fleet.hosts.clone(), secret, is_local, compiled, age: Duration::ZERO })
+    Ok(HostConfig {
+        settings,
+        hosts: fleet.hosts.clone(),
+        secret,
+        is_local,
+        compiled,
+        age: Duration::ZERO,
+        floor: Time::ZERO,
+    })
 }
 
 impl<'a> Launcher<'a> {
@@ -119,6 +133,8 @@ impl<'a> Launcher<'a> {
             recorder: None,
             quorum_last_heard: None,
             last_commit: None,
+            floor: Time::ZERO,
+            held_back: None,
             partial_result: Parts::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
@@ -133,7 +149,8 @@ impl<'a> Launcher<'a> {
         launch: Instant,
     ) -> Result<(), Failure> {
         loop {
-            config.age = launch.elapsed();
+            (config.age, config.floor) = (launch.elapsed(), self.floor());
+            self.release_commit(Duration::ZERO);
             self.restart_hosts(&config)?;
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(ending) = self.handle_events()? {
@@ -281,6 +298,10 @@ impl<'a> Launcher<'a> {
             Ok(ending) => {
                 if let Ending::Reached(commit) = &ending {
                     self.show_commit(commit.clone());
+                    if !self.release_commit(timeouts::LAST_COMMIT) {
+                        let why = "the run reached --until, but can't commit it, because the launcher can't record it";
+                        return Err(Error::Other(why.into()));
+                    }
                 }
                 return Ok(Some(ending));
             }
@@ -300,7 +321,10 @@ impl<'a> Launcher<'a> {
         if self.is_outdated(source, &status) {
             return;
         }
-        self.preemption.observe(&status);
+        // A commit counts only once it is shown.
+        if !matches!(status, Status::Announcement(Announcement::Commit(_))) {
+            self.preemption.observe(&status);
+        }
         match status {
             Status::Announcement(Announcement::Commit(commit)) => {
                 // A deposed leader's `started` line may have come late, and must not stand for the epoch that commits.
@@ -319,8 +343,8 @@ impl<'a> Launcher<'a> {
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
     fn is_outdated(&self, source: Source, status: &Status) -> bool {
         match status {
-            Status::Announcement(Announcement::Commit(commit)) => Some(commit.time()) <= self.last_commit,
-            Status::Announcement(Announcement::Resumed(time)) if Some(*time) < self.last_commit => true,
+            Status::Announcement(Announcement::Commit(commit)) => !self.is_news(commit),
+            Status::Announcement(Announcement::Resumed(time)) if *time < self.floor() => true,
             _ => {
                 source == Source::MinorityLeader
                     && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT)
@@ -329,22 +353,44 @@ impl<'a> Launcher<'a> {
     }
 
     fn show_start(&mut self, leader: HostId, started: Announcement) {
+        // It would seem to be the new epoch's, and that may resume from a later time.
+        self.held_back = None;
         self.starts.retain(|(other, _)| *other != leader);
         self.starts.push((leader, started.clone()));
         self.display.show(Status::Announcement(started));
     }
 
-    /// Shows a commit, unless a later one has been shown already.
+    /// No line may be earlier than this.
+    fn floor(&self) -> Time {
+        self.floor.max(self.last_commit.unwrap_or_default())
+    }
+
+    fn is_news(&self, commit: &Commit) -> bool {
+        commit.time() >= self.floor && Some(commit.time()) > self.last_commit
+    }
+
+    /// Records a commit and then shows it, unless a later one has been shown already.
     fn show_commit(&mut self, commit: Commit) {
-        if self.last_commit < Some(commit.time()) {
-            self.last_commit = Some(commit.time());
-            self.outage.reset();
-            self.display.commit(commit.time(), commit.totals);
-            // Only `verify` and `report` read these records, so the run can go on without them.
-            if let Some(Err(error)) = self.recorder.as_ref().map(|recorder| recorder.record(&commit)) {
-                self.display.warn(&error.to_string());
-            }
+        if self.is_news(&commit) {
+            // Lines keep their order while the disk is well. One that is not must not hold up all else.
+            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(commit.clone()));
+            self.held_back = Some(commit);
+            self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
         }
+    }
+
+    /// Shows the commit that is held back, if it is recorded within this time. Returns whether none is left.
+    fn release_commit(&mut self, wait: Duration) -> bool {
+        let Some(time) = self.held_back.as_ref().map(Commit::time) else { return true };
+        let warn = |text: &str| self.display.warn(text);
+        let is_recorded = self.recorder.as_mut().is_none_or(|recorder| recorder.await_sync(time, wait, warn));
+        if let Some(commit) = self.held_back.take_if(|_| is_recorded) {
+            self.last_commit = Some(time);
+            self.outage.reset();
+            self.display.commit(time, commit.totals);
+            self.preemption.observe(&Status::Announcement(Announcement::Commit(commit)));
+        }
+        is_recorded
     }
 
     /// Stops every host, and leaves no process behind.

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_cluster::{Error, Settings, StatusEvent};
+use warpsim_model::Time;
 use warpsim_recovery::Ending;
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
@@ -38,6 +39,8 @@ pub(super) struct HostConfig {
     pub compiled: Vec<CompiledLocation>,
     /// How long ago the run was launched.
     pub age: Duration,
+    /// The last commit that this launcher, or an earlier one in its folder, has announced.
+    pub floor: Time,
 }
 
 /// A line from a host.

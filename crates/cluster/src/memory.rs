@@ -1,0 +1,194 @@
+//! What a host's disk says of the run's past, beside that host's own checkpoints: which etcd the run has, which hosts
+//! files it has had, and the last commit in any other folder.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::Time;
+use warpsim_recovery::{Config, EtcdCluster, FormerHosts, HostId};
+use warpsim_store::Store;
+
+use crate::{Error, Folder, Place, Settings, write_atomically};
+
+const FILE: &str = "etcd.json";
+/// How many hosts files a folder remembers, beside the one that had the last etcd.
+const HOSTS_FILES: usize = 16;
+
+/// One host's `etcd.json`.
+pub(crate) struct Memory {
+    folder: PathBuf,
+    /// The hosts file of this start.
+    id: u64,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Contents {
+    /// The last etcd that this folder's host has heard of.
+    #[serde(flatten)]
+    etcd: Option<EtcdCluster>,
+    /// That names hosts by their lines, so it holds only under this hosts file.
+    etcd_hosts_file: u64,
+    hosts_files: Vec<HostsFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    #[serde(flatten)]
+    contents: Contents,
+    checksum: u64,
+}
+
+/// A hosts file under which this folder's host was started.
+#[derive(Clone, Serialize, Deserialize)]
+struct HostsFile {
+    id: u64,
+    machines: Vec<HostId>,
+    had_launcher: bool,
+    /// A hash of the shared store's URL, which may hold a password.
+    store: Option<u64>,
+    /// Those of its last etcd.
+    generation: u32,
+    floor: Time,
+}
+
+fn hash(value: &impl Serialize) -> u64 {
+    let hash = blake3::hash(&serde_json::to_vec(value).expect("it is plain data"));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+impl HostsFile {
+    /// Ports are left out of its name, since a launcher may draw others each time.
+    fn of(settings: &Settings, place: &Place, config: &Config) -> Self {
+        let hosts = place.cluster.iter().flat_map(|(hosts, _)| &hosts.0);
+        let (lines, had_launcher) =
+            (Vec::from_iter(hosts.map(|host| (&host.name, &host.rack))), place.launcher_floor.is_some());
+        Self {
+            id: hash(&(lines, had_launcher, &settings.store, &settings.etcd)),
+            machines: config.locations.iter().map(|at| at.machine).collect(),
+            had_launcher,
+            store: settings.store.as_ref().map(hash),
+            generation: 0,
+            floor: Time::ZERO,
+        }
+    }
+}
+
+impl Contents {
+    /// A file that is damaged is named, and counts as an empty disk's.
+    fn read(folder: &Path, notify: impl Fn(String)) -> Result<Self, Error> {
+        let file = folder.join(FILE);
+        let bytes = match fs::read(&file) {
+            Err(error) if is_absent(&error) => return Ok(Self::default()),
+            bytes => {
+                bytes.map_err(|error| Error::Other(format!("can't read {}: {error}", file.display())))?
+            }
+        };
+        let checked = serde_json::from_slice(&bytes).ok();
+        let intact = checked.filter(|Checked { contents, checksum }| hash(contents) == *checksum);
+        if intact.is_none() {
+            notify(format!(
+                "{} is damaged: it does not match its checksum, and is passed over",
+                file.display()
+            ));
+        }
+        Ok(intact.map(|checked| checked.contents).unwrap_or_default())
+    }
+
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        let checked = Checked { contents: self.clone(), checksum: hash(self) };
+        write_atomically(folder, FILE, &serde_json::to_vec(&checked)?)
+    }
+
+    fn add(&mut self, current: HostsFile) {
+        let files = &mut self.hosts_files;
+        let latest = files.iter().map(|file| file.generation).max();
+        if files.len() > HOSTS_FILES {
+            let oldest = files.iter().position(|file| Some(file.generation) < latest);
+            files.remove(oldest.unwrap_or(0));
+        }
+        files.push(current);
+    }
+}
+
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+impl Memory {
+    /// Reads every folder of the run on this disk, whichever host it was for, and tells `config` what they say.
+    pub fn recall(
+        settings: &Settings,
+        place: &Place,
+        config: &mut Config,
+        notify: impl Fn(String),
+    ) -> Result<Self, Error> {
+        let (current, job) = (HostsFile::of(settings, place, config), settings.job.fingerprint());
+        let last_commit_in = |folder: &Path| {
+            let failure = |error| Error::Other(format!("can't list {}: {error}", folder.display()));
+            Store::last_recorded(&folder.join(&job)).map_err(failure)
+        };
+        let announced = last_commit_in(&Folder::of_launcher(&settings.out))?
+            .max(place.launcher_floor.unwrap_or_default());
+        let (mut floor, mut former_hosts, mut own) = (announced, Vec::<FormerHosts>::new(), None);
+        for (host, folder) in Folder::all(&settings.out) {
+            let contents = Contents::read(&folder, &notify)?;
+            floor = floor.max(last_commit_in(&folder)?);
+            for file in &contents.hosts_files {
+                floor = floor.max(file.floor);
+                let is_covered = file.had_launcher && announced > Time::ZERO
+                    || file.store.is_some() && file.store == current.store;
+                if file.id != current.id {
+                    note_former(&mut former_hosts, file, host, is_covered);
+                }
+            }
+            own = own.or((host == place.me).then_some(contents));
+        }
+        (config.floor, config.former_hosts) = (floor, former_hosts.into());
+
+        let (folder, id, mut own) =
+            (Folder::of(&settings.out, place.me), current.id, own.unwrap_or_default());
+        if own.hosts_files.iter().all(|file| file.id != id) {
+            own.add(current);
+            // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be
+            // written is found out by the first write that is needed.
+            if config.locations.len() > 1 {
+                _ = own.write(&folder);
+            }
+        }
+        Ok(Self { folder, id, contents: Mutex::new(own) })
+    }
+
+    /// The etcd that this host's disk names.
+    pub fn etcd(&self) -> Option<EtcdCluster> {
+        let contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
+        contents.etcd.clone().filter(|_| contents.etcd_hosts_file == self.id)
+    }
+
+    /// Syncs that the run has this etcd.
+    pub fn remember(&self, etcd: &EtcdCluster) -> io::Result<()> {
+        let mut contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
+        (contents.etcd, contents.etcd_hosts_file) = (Some(etcd.clone()), self.id);
+        for file in contents.hosts_files.iter_mut().filter(|file| file.id == self.id) {
+            (file.generation, file.floor) =
+                (file.generation.max(etcd.generation), file.floor.max(etcd.floor));
+        }
+        contents.write(&self.folder)
+    }
+}
+
+/// Adds what the folder of `host` remembers of a hosts file.
+fn note_former(all: &mut Vec<FormerHosts>, file: &HostsFile, host: HostId, is_covered: bool) {
+    if all.iter().all(|former| former.id != file.id) {
+        let (id, machines, had_store) = (file.id, file.machines.clone(), file.store.is_some());
+        all.push(FormerHosts { id, generation: 0, machines, seen: BTreeSet::new(), had_store, is_covered });
+    }
+    for former in all.iter_mut().filter(|former| former.id == file.id) {
+        former.generation = former.generation.max(file.generation);
+        former.seen.extend(file.machines.get(host.index()));
+    }
+}

@@ -1,0 +1,61 @@
+//! Going on under another hosts file. The machines that are no longer listed may have the last commit, so nothing is
+//! announced until so many of the former machines have been heard that the rest could not have committed by themselves.
+//!
+//! A machine is known by what its disk remembers, since its address and its line may both have changed.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::COPIES;
+use crate::followers::Followers;
+use crate::{EtcdCluster, HostId};
+
+/// A hosts file that the run had before, as the folders that one host can see remember it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerHosts {
+    /// Tells it from other hosts files.
+    pub id: u64,
+    /// The generation of its last etcd, or zero if none was heard of.
+    pub generation: u32,
+    /// Each of its hosts' [machine](crate::Location::machine).
+    pub machines: Vec<HostId>,
+    /// The machines whose disks this host has read.
+    pub seen: BTreeSet<HostId>,
+    /// Whether its checkpoints went to a shared store, so that its commits did not need three machines.
+    pub had_store: bool,
+    /// Whether this host also knows a record of all that was announced under it: the launcher's, or the store's.
+    pub is_covered: bool,
+}
+
+fn all(followers: &Followers) -> impl Iterator<Item = &FormerHosts> + Clone {
+    followers.values().flat_map(|follower| follower.status.etcd.former_hosts.iter())
+}
+
+/// The generation of the last etcd that any follower remembers, if that was under another hosts file.
+pub(super) fn generation_after(last: Option<&EtcdCluster>, followers: &Followers) -> Option<u32> {
+    let latest = all(followers).map(|former| former.generation).max();
+    latest.filter(|&latest| latest >= last.map_or(1, |last| last.generation))
+}
+
+/// Checks that some follower knows of the last commit under the former hosts file. The error says what is missing.
+pub(super) fn check(last: Option<&EtcdCluster>, followers: &Followers) -> Result<(), String> {
+    // Each etcd has taken over the floor of those before it, so only the last one's hosts matter.
+    let Some(generation) = generation_after(last, followers) else { return Ok(()) };
+    let Some(former) = all(followers).find(|former| former.generation == generation) else { return Ok(()) };
+    let mut witnesses = all(followers).filter(|other| other.id == former.id);
+    let seen = BTreeSet::from_iter(witnesses.clone().flat_map(|witness| &witness.seen));
+    let absent = Vec::from_iter(former.machines.iter().filter(|machine| !seen.contains(machine)));
+    let machines = BTreeSet::from_iter(&former.machines).len();
+    let has_room = former.had_store || BTreeSet::from_iter(&absent).len() >= machines.min(COPIES);
+    let could_commit = absent.len() * 2 > former.machines.len() && has_room;
+    if could_commit && !witnesses.any(|witness| witness.is_covered) {
+        return Err(format!(
+            "the hosts file has changed, and only {} of the former {machines} machines are here, so the others may \
+             have a later commit; list more of them, or if they are gone for good, remove hosts/*/etcd.json from \
+             every machine and start the run again",
+            seen.len()
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! The launcher's record of the commits that it announces. Each is synced before its line is printed, so the record is a
+//! floor that outlives every host's disk. It is written by a thread of its own, since that disk may hang.
+
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use warpsim_catalog::Commit;
+use warpsim_model::Time;
+use warpsim_runtime::Job;
+use warpsim_store::Store;
+
+use crate::failure::{Failure, While};
+use crate::{directory, records};
+
+/// The pause after a write has failed.
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(super) struct Recorder {
+    commits: mpsc::Sender<Commit>,
+    answers: mpsc::Receiver<Result<Time, String>>,
+    synced: Time,
+    /// Whether the user has been told that lines are held back, and not yet that they no longer are.
+    has_complained: bool,
+}
+
+impl Recorder {
+    pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
+        let folder = directory::of_launcher(out).join(job.fingerprint());
+        let store = Store::folder(&folder).while_("preparing to record commits")?;
+        let synced = Store::last_recorded(&folder).while_(format_args!("listing {}", folder.display()))?;
+        let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
+        let runtime = records::runtime()?;
+        thread::spawn(move || {
+            let mut next = to_record.recv().ok();
+            while let Some(commit) = next {
+                let written = runtime.block_on(store.record(&commit)).map(|()| commit.time());
+                let is_written = written.is_ok();
+                if answer.send(written.map_err(|error| error.to_string())).is_err() {
+                    return;
+                }
+                next = if is_written {
+                    to_record.recv().ok()
+                } else {
+                    thread::sleep(RETRY);
+                    to_record.try_iter().last().or(Some(commit))
+                };
+            }
+        });
+        Ok(Self { commits, answers, synced, has_complained: false })
+    }
+
+    /// The time of the last commit that is recorded.
+    pub fn synced(&self) -> Time {
+        self.synced
+    }
+
+    /// Begins to record a commit. Returns whether the disk has been keeping up.
+    pub fn record(&self, commit: Commit) -> bool {
+        self.commits.send(commit).is_ok() && !self.has_complained
+    }
+
+    /// Waits at most this long for a commit of this time to be recorded, and says so if it is not.
+    pub fn await_sync(&mut self, time: Time, wait: Duration, warn: impl Fn(&str)) -> bool {
+        let deadline = Instant::now() + wait;
+        let mut complain = |why: &str| {
+            if !std::mem::replace(&mut self.has_complained, true) {
+                warn(&format!(
+                    "commits are not announced until the launcher can record them ({why}); work goes on"
+                ));
+            }
+        };
+        while self.synced < time {
+            match self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                Ok(Ok(synced)) => self.synced = self.synced.max(synced),
+                Ok(Err(why)) => complain(&why),
+                Err(_) => {
+                    complain("its disk does not answer");
+                    return false;
+                }
+            }
+        }
+        if std::mem::take(&mut self.has_complained) {
+            warn("the launcher's disk answers again");
+        }
+        true
+    }
+}
