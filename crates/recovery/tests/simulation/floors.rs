@@ -55,7 +55,7 @@ impl Site {
         world.run_for(3 * SECOND);
         world.log(format_args!("the hosts file now lists {lines:?}"));
         let (id, machines) =
-            (world.random.bits(), Vec::from_iter(world.setup.machines.iter().copied().map(HostId)));
+            (world.random.bits(), Vec::from_iter(world.promises.locations.iter().map(|at| at.machine)));
         let (had_store, has_record) = (world.setup.has_store, world.setup.starter == Starter::Launcher);
         for at in self.listed() {
             let (hosts, disk) = (self.hosts_on(&[at]), &mut self.disks[at]);

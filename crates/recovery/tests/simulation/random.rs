@@ -108,7 +108,7 @@ fn draw_setup(seed: u64) -> Setup {
             .map(|host| if shares_a_machine && host == 1 { 0 } else { host })
             .collect(),
         has_store: random.chance(0.25),
-        has_site_etcd: random.chance(0.25),
+        has_site_etcd: random.chance(0.25) && hosts > 1,
         checkpoint_every: random.chance(0.5).then_some(SECOND / 3),
         starter: [Starter::Hand, Starter::Launcher, Starter::ForgetfulLauncher][random.below(3) as usize],
         end: Time::MAX,

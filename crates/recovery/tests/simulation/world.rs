@@ -32,7 +32,7 @@ pub enum Starter {
 pub struct Setup {
     /// Each host's rack.
     pub racks: Vec<u32>,
-    /// Each host's machine, which is named by its first host.
+    /// Each host's machine, which is named by its first host. With none, each has its own.
     pub machines: Vec<u32>,
     pub starter: Starter,
     pub has_store: bool,
@@ -46,7 +46,7 @@ pub struct Setup {
 
 impl Setup {
     pub fn of(hosts: usize) -> Self {
-        let (machines, starter) = ((0..hosts as u32).collect(), Starter::ForgetfulLauncher);
+        let (machines, starter) = (Vec::new(), Starter::ForgetfulLauncher);
         let (has_store, has_site_etcd, until) = Default::default();
         let (racks, checkpoint_every) = (vec![0; hosts], Some(Duration::from_millis(700)));
         let (most_working, end) = (usize::MAX, Time(10_000));
@@ -65,8 +65,9 @@ impl Setup {
 
     pub fn locations(&self) -> Vec<Location> {
         let first_in = |rack| HostId(self.racks.iter().position(|&other| other == rack).unwrap() as u32);
-        let locate = |&first| Location { machine: HostId(first), rack: first_in(self.racks[first as usize]) };
-        self.machines.iter().map(locate).collect()
+        let machine_of = |host| self.machines.get(host).map_or(host, |&first| first as usize);
+        let locate = |first| Location { machine: HostId(first as u32), rack: first_in(self.racks[first]) };
+        (0..self.racks.len()).map(machine_of).map(locate).collect()
     }
 }
 
