@@ -85,6 +85,7 @@ impl Host {
                         self.epoch = Some(plan.epoch);
                         Input::Started(plan.epoch, Pids { host: 1, workers: vec![2] })
                     }
+                    Action::AnnounceOrDrop(..) => Input::Announced(true),
                     Action::Record(commit) => Input::Recorded(commit.checkpoint),
                     Action::RememberEtcd(etcd) => Input::EtcdRemembered(etcd),
                     Action::Propose(request, _, proposal, _) => {

@@ -36,8 +36,9 @@ pub struct Host {
     pub simulation: Arc<dyn Simulation>,
     /// Called if this host leads when the run ends.
     pub publisher: Arc<Publisher>,
-    /// Gets what the user should see.
-    pub status_events: mpsc::Sender<StatusEvent>,
+    /// Gets what the user should see. An event that comes with a deadline is to be dropped after that, and answered
+    /// with [`StopHandle::note_announced`].
+    pub status_events: mpsc::Sender<(StatusEvent, Option<Instant>)>,
 }
 
 /// Stops a host, from another thread.
@@ -53,6 +54,11 @@ impl StopHandle {
     /// Says that the run will soon be stopped. From now on, if this host leads, it takes checkpoints without a pause.
     pub fn prepare_to_stop(&self) {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
+    }
+
+    /// Says whether a line was printed by its deadline.
+    pub fn note_announced(&self, is_printed: bool) {
+        _ = self.0.send(Event::Input(Input::Announced(is_printed)));
     }
 }
 
@@ -110,7 +116,8 @@ impl Host {
         let (me, job) = (place.me, settings.job.fingerprint());
         let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
         let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
-        let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
+        let notify =
+            |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
         let lone_etcd =
             (listener.is_none() && !settings.etcd.is_empty()).then(|| Etcd::of_site(settings)).transpose()?;
@@ -151,12 +158,12 @@ impl Host {
         })
     }
 
-    fn show(&self, source: Source, status: Status) {
+    fn show(&self, source: Source, status: Status, deadline: Option<Instant>) {
         if let Status::Announcement(announcement) = &status {
             tracing::info!("{announcement:?}");
         }
         // If nobody listens, the run goes on all the same.
-        _ = self.status_events.send(StatusEvent { source, status });
+        _ = self.status_events.send((StatusEvent { source, status }, deadline));
     }
 }
 
@@ -176,7 +183,7 @@ impl Supervisor {
                     inbox.try_iter().for_each(|event| drop(self.receive(event)));
                     return Ok(self.ending.take().expect("a run ends before its hosts exit"));
                 }
-                self.perform(action)?;
+                self.perform(action, now)?;
             }
             if self.epoch.is_none()
                 && !self.is_publishing
@@ -229,7 +236,7 @@ impl Supervisor {
         Ok(Input::Tick)
     }
 
-    fn perform(&mut self, action: Action) -> Result<(), Error> {
+    fn perform(&mut self, action: Action, decided: Instant) -> Result<(), Error> {
         match action {
             Action::ListDisk(_)
             | Action::ListStore(_)
@@ -257,6 +264,9 @@ impl Supervisor {
                 self.is_publishing = true;
             }
             Action::Announce(announcement) => self.show(Status::Announcement(announcement)),
+            Action::AnnounceOrDrop(line, within) => {
+                self.host.show(self.source(), Status::Announcement(line), Some(decided + within))
+            }
             Action::End(ending) => {
                 if let Ending::Reached(commit) = &ending
                     && self.leads_epoch()
@@ -279,12 +289,15 @@ impl Supervisor {
     }
 
     fn show(&self, status: Status) {
+        self.host.show(self.source(), status, None);
+    }
+
+    fn source(&self) -> Source {
         let all = self.context.config.locations.len();
-        let source = match self.node.follower_count() {
+        match self.node.follower_count() {
             Some(count) if count * 2 <= all => Source::MinorityLeader,
             None if !self.leads_epoch() => Source::Follower,
             _ => Source::Leader,
-        };
-        self.host.show(source, status);
+        }
     }
 }

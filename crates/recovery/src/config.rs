@@ -72,6 +72,11 @@ impl Config {
         (self.etcd == EtcdMode::Site || self.is_majority(hosts.len())) && self.has_room_for_copies(hosts)
     }
 
+    /// Whether several hosts print the run's lines. A launcher prints them all, and drops any that comes late.
+    pub(crate) fn needs_leases(&self) -> bool {
+        self.launcher_floor.is_none() && self.host_count() > 1
+    }
+
     pub(crate) fn is_majority(&self, hosts: usize) -> bool {
         hosts * 2 > self.host_count()
     }

@@ -30,6 +30,10 @@ pub(crate) struct Epoch {
     pub is_up_to_date: bool,
     /// Whether every member has printed where it resumes. One that did so after a commit would seem to go back.
     have_all_resumed: bool,
+    /// Whether no host can still print an earlier line than the next commit's.
+    are_lines_out: bool,
+    /// The time by which the hosts that it lacks have lost their leases, if they need any.
+    pub leases_end: Option<Duration>,
     /// The time of the last commit that another epoch has made. Only later commits are announced.
     pub floor: Time,
     /// When a checkpoint was last asked for.
@@ -76,6 +80,8 @@ impl Epoch {
             is_durable: config.can_commit(plan.members.iter().map(|member| member.host)),
             is_up_to_date: plan.has_every_record(config),
             have_all_resumed: false,
+            are_lines_out: false,
+            leases_end: config.needs_leases().then_some(now),
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
@@ -120,6 +126,10 @@ impl Epoch {
     /// Takes the next checkpoint one step further. Returns whether all members have just recorded it.
     pub fn advance(&mut self, now: Duration, works: &[&Work], followers: &Followers) -> Result<bool, String> {
         self.have_all_resumed = works.iter().all(|work| work.has_resumed);
+        let committed = self.committed.as_ref().map(Commit::time);
+        self.are_lines_out = self
+            .leases_end
+            .is_none_or(|end| now >= end && works.iter().all(|work| work.announced >= committed));
         if self.roster.is_none() {
             let pids = self
                 .plan
@@ -215,7 +225,8 @@ impl Epoch {
         }
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
         let manifest = self.plan.working().filter(|_| !config.shared_store).map(holders);
-        let commit = self.uncommitted(config).filter(|_| self.have_all_resumed)?;
+        let commit =
+            self.uncommitted(config).filter(|_| self.have_all_resumed).filter(|_| self.are_lines_out)?;
         Some(Proposal::Commit(commit.clone(), manifest.collect()))
     }
 

@@ -59,6 +59,8 @@ pub enum Input {
     EtcdMemberStopped(EtcdMember),
     /// This host has published the run's files, or is done with [`Action::Fetch`]. The bytes are for every host.
     Published(Vec<u8>),
+    /// Answers [`Action::AnnounceOrDrop`] with whether the line was printed.
+    Announced(bool),
     /// [`Action::Fetch`] has failed.
     FetchFailed,
 }
@@ -96,6 +98,8 @@ pub enum Action {
     Fetch(HostId, Vec<u8>),
     /// Tell the user.
     Announce(Announcement),
+    /// Tell the user, unless this much time has passed since the input that led to it.
+    AnnounceOrDrop(Announcement, Duration),
     /// The run is over. Others may still need to hear of it, so carry on until [`Action::Exit`].
     End(Ending),
     /// Nothing is left to do.

@@ -20,6 +20,7 @@ mod failure_policy;
 mod followers;
 mod io;
 mod leader;
+mod lease;
 mod message;
 mod migration;
 mod node;

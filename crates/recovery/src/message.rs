@@ -12,6 +12,7 @@ use warpsim_model::Time;
 use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
 use crate::failure_policy::FailureCounts;
+use crate::lease::Stamp;
 use crate::plan::History;
 use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan};
 
@@ -22,6 +23,9 @@ pub struct Message {
     pub(crate) number: u64,
     /// The sender's [`Node::age`](crate::Node::age).
     pub(crate) age: Duration,
+    /// The sender's clock, and the receiver's when the sender last heard from it.
+    pub(crate) clock: Duration,
+    pub(crate) echo: Stamp,
     pub(crate) body: Body,
 }
 
@@ -111,8 +115,9 @@ pub(crate) struct Report {
 pub(crate) struct Work {
     pub pids: Option<Pids>,
     pub has_roster: bool,
-    /// Whether it has told the user where the epoch resumes.
+    /// Whether it has told the user where the epoch resumes, and the last commit that it has told of.
     pub has_resumed: bool,
+    pub announced: Option<Time>,
     /// Its parts of the checkpoints that are not yet recorded.
     pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,

@@ -104,11 +104,13 @@ impl Node {
         let heartbeat = timeouts::heartbeat(self.config.host_count());
         self.now += (clock - self.clock).min(heartbeat);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
-        self.clock = clock;
+        (self.clock, self.out.lease.clock) = (clock, clock);
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
+        self.participant.consider_skipping_lines(self.now);
         match (input, &mut self.role) {
             (Input::PrepareToStop, _) => self.config.checkpoint_every = Some(heartbeat),
             (Input::NetworkMeasured(round_trip, hosts), _) => {
+                self.out.lease.round_trip = round_trip;
                 (self.participant.round_trip, self.config.most_working) = (round_trip, hosts)
             }
             (Input::Message(from, message), _) => self.receive(from, message),
@@ -161,12 +163,13 @@ impl Node {
         }
     }
 
-    fn receive(&mut self, from: HostId, Message { incarnation, number, age, body }: Message) {
+    fn receive(&mut self, from: HostId, Message { incarnation, number, age, clock, echo, body }: Message) {
         self.out.age = self.out.age.max(age);
         let last = self.last_messages.entry((from, incarnation)).or_default();
         if std::mem::replace(last, number.max(*last)) >= number || !body.is_well_formed(from, &self.config) {
             return;
         }
+        self.out.lease.note_message(from, (incarnation, clock), echo);
         match (body, &mut self.role) {
             (_, Role::Exited | Role::Fetching(..)) => {}
             (body, Role::Finished(shutdown)) => shutdown.receive(self.now, from, body, &mut self.out),
@@ -205,6 +208,7 @@ impl Node {
             leading.0.followers.remove(&from);
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
+            self.participant.has_lease = self.out.lease.is_granted_by(from, &self.config);
             self.participant.obey(heartbeat, &self.config, &mut self.out);
             self.participant.etcd.probe(self.now, orders, &mut self.out);
         }
@@ -259,7 +263,11 @@ impl Node {
             let activity = status.activity.clone();
             note_status(leader, *now, config.me, config.incarnation, status);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
-            let is_news = std::mem::replace(sent, leader.orders(config)) != *sent;
+            let members = participant.plan.as_ref().map_or(&[][..], |plan| &plan.members);
+            participant.has_lease = out.lease.is_granted_by_most(members, config);
+            let mut orders = leader.orders(config);
+            orders.is_up_to_date &= participant.has_lease;
+            let is_news = std::mem::replace(sent, orders) != *sent;
             // Hosts that don't follow yet hear only the regular heartbeats.
             let is_due = |host: &HostId| is_beat || is_news && leader.followers.contains_key(host);
             for host in config.hosts().filter(|host| *host != config.me).filter(is_due) {
@@ -297,7 +305,7 @@ impl Node {
         let mut shutdown = Shutdown::new(ending.clone(), self.now);
         self.followers().into_iter().for_each(|host| shutdown.tell(self.now, host, &mut self.out));
         if let Ending::Reached(commit) = &ending {
-            self.participant.announce_commit(commit, &mut self.out);
+            self.participant.announce_last_commit(commit, &mut self.out);
         }
         self.out.act(Action::End(ending));
         self.participant.stand_down(&mut self.out);

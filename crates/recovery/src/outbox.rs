@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::lease::Lease;
 use crate::message::Body;
 use crate::{Action, Announcement, HostId, Message};
 
@@ -12,6 +13,7 @@ pub(crate) struct Outbox {
     pub incarnation: u64,
     pub count: u64,
     pub age: Duration,
+    pub lease: Lease,
     pub actions: VecDeque<Action>,
 }
 
@@ -23,7 +25,8 @@ impl Outbox {
     pub fn send(&mut self, to: HostId, body: Body) {
         self.count += 1;
         let Self { incarnation, count: number, age, .. } = *self;
-        self.act(Action::Send(to, Message { incarnation, number, age, body }));
+        let (clock, echo) = (self.lease.clock, self.lease.echo(to));
+        self.act(Action::Send(to, Message { incarnation, number, age, clock, echo, body }));
     }
 
     pub fn announce(&mut self, announcement: Announcement) {

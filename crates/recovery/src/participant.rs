@@ -35,6 +35,13 @@ pub(crate) struct Participant {
     retention: Option<Retention>,
     resumption: Resumption,
     announced: Option<Time>,
+    /// Whether the last heartbeat is fresh enough to print a line on.
+    pub has_lease: bool,
+    /// The line that is being printed.
+    printing: Option<Announcement>,
+    /// When this host last had a lease and no line to wait for, and whether that is so long ago that it skips lines.
+    could_print_at: Duration,
+    skips_lines: bool,
     /// The round trip to other hosts, as it was measured before work began.
     pub round_trip: Duration,
     /// How far the workers of this epoch had got when they last said so.
@@ -86,7 +93,9 @@ impl Participant {
         self.evictions.clone_from(&orders.evictions);
         self.failure_counts.clone_from(&orders.failure_counts);
         match (&self.activity, &heartbeat.plan) {
-            (Activity::Working(epoch, _), _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
+            (Activity::Working(epoch, _), _) if *epoch == orders.epoch => {
+                self.follow_epoch(heartbeat, config, out)
+            }
             (Activity::Listed(epoch, report), Some(plan)) if [*epoch, plan.epoch] == [orders.epoch; 2] => {
                 self.start(plan, &report.clone(), config, out);
             }
@@ -113,7 +122,7 @@ impl Participant {
         (self.recording, self.retention, self.resumption) = Default::default();
     }
 
-    fn follow_epoch(&mut self, heartbeat: &Heartbeat, out: &mut Outbox) {
+    fn follow_epoch(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let (Activity::Working(_, work), Some(plan)) = (&mut self.activity, &self.plan) else { return };
         let orders = &heartbeat.orders;
         if let Some(commit) = &orders.to_record
@@ -136,39 +145,87 @@ impl Participant {
             work.has_roster = true;
             out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
         }
-        if work.has_roster && orders.is_up_to_date {
-            self.announce_progress(orders.to_announce.as_ref(), out);
+        if work.has_roster && orders.is_up_to_date && (self.can_print() || self.skips_lines) {
+            self.announce_progress(orders.to_announce.as_ref(), config, out);
         }
     }
 
     /// Tells the user where the epoch resumes, and only then of its commits.
-    fn announce_progress(&mut self, commit: Option<&Commit>, out: &mut Outbox) {
-        let Some(plan) = &self.plan else { return };
+    fn announce_progress(&mut self, commit: Option<&Commit>, config: &Config, out: &mut Outbox) {
+        let Some(plan) = self.plan.clone() else { return };
         if self.resumption == Resumption::Untold {
             self.resumption = plan.lost().map_or(Resumption::Told, Resumption::Recomputing);
             if let Some(lost) = plan.lost() {
                 out.announce(Announcement::Recomputing { from: plan.start(), to: lost });
             } else if plan.origin.is_some() || plan.recoveries > 0 || plan.moves > 0 {
-                out.announce(Announcement::Resumed(plan.start()));
+                self.print(Announcement::Resumed(plan.start()), config, out);
             }
         }
         if let Resumption::Recomputing(lost) = self.resumption
             && (commit.is_some() || self.retention.is_some_and(|retention| retention.from >= lost))
         {
             self.resumption = Resumption::Told;
-            out.announce(Announcement::Resumed(lost));
+            self.print(Announcement::Resumed(lost), config, out);
         }
-        if let Activity::Working(_, work) = &mut self.activity {
-            work.has_resumed = self.resumption == Resumption::Told;
+        match commit.filter(|commit| self.announced < Some(commit.time())) {
+            Some(commit) if Some(commit.time()) == plan.stop(config.until) => {
+                self.announce_last_commit(commit, out)
+            }
+            Some(commit) => {
+                self.announced = Some(commit.time());
+                self.print(Announcement::Commit(commit.clone()), config, out);
+            }
+            None => {}
         }
-        commit.into_iter().for_each(|commit| self.announce_commit(commit, out));
+        self.report_lines();
     }
 
-    pub fn announce_commit(&mut self, commit: &Commit, out: &mut Outbox) {
+    /// The commit that the run stops at can't be late, since none follows it.
+    pub fn announce_last_commit(&mut self, commit: &Commit, out: &mut Outbox) {
         if self.announced < Some(commit.time()) {
             self.announced = Some(commit.time());
             out.announce(Announcement::Commit(commit.clone()));
         }
+    }
+
+    /// Prints a line that a later commit, on any host, would make untrue.
+    fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
+        if !config.needs_leases() {
+            return out.announce(line);
+        }
+        if self.can_print() {
+            self.printing = Some(line.clone());
+            out.act(Action::AnnounceOrDrop(line, timeouts::printing(config.host_count())));
+        }
+    }
+
+    fn can_print(&self) -> bool {
+        self.has_lease && self.printing.is_none()
+    }
+
+    /// Lets the leader go on to the next commit, once this host's lines are out.
+    fn report_lines(&mut self) {
+        if let Activity::Working(_, work) = &mut self.activity
+            && (self.printing.is_none() || self.skips_lines)
+        {
+            (work.has_resumed, work.announced) = (self.resumption == Resumption::Told, self.announced);
+        }
+    }
+
+    fn note_announced(&mut self, is_printed: bool) {
+        match self.printing.take() {
+            _ if is_printed || self.skips_lines => self.report_lines(),
+            Some(Announcement::Commit(_)) => self.announced = None,
+            _ => self.resumption = Resumption::Untold,
+        }
+    }
+
+    /// A host whose output nobody reads, or whose link is too slow for a lease, must not stop the run's commits.
+    pub fn consider_skipping_lines(&mut self, now: Duration) {
+        if self.can_print() || !matches!(self.activity, Activity::Working(..)) {
+            self.could_print_at = now;
+        }
+        self.skips_lines = now - self.could_print_at >= timeouts::WAIT_NOTICE;
     }
 
     pub fn has_hung_disk(&self) -> bool {
@@ -192,6 +249,7 @@ impl Participant {
             (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
             (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
+            (Input::Announced(is_printed), _) => self.note_announced(is_printed),
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());

@@ -16,6 +16,11 @@ pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
 }
 
+/// A line that is not printed within this time of being decided is dropped, and decided afresh.
+pub fn printing(hosts: usize) -> Duration {
+    heartbeat(hosts) * 2
+}
+
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.

@@ -10,7 +10,7 @@ use crate::epoch::Epoch;
 use crate::followers::Followers;
 use crate::message::{Activity, Work};
 use crate::view_change::ViewChange;
-use crate::{HostId, timeouts};
+use crate::{HostId, Member, timeouts};
 
 /// How many hosts are named.
 const NAMED: usize = 5;
@@ -76,6 +76,12 @@ impl Epoch {
             Some(lacking("load the checkpoint and start the workers", &|work, _| work.pids.is_some()))
         } else if let Some(commit) = self.recording.as_ref().filter(|_| self.recording != self.recorded) {
             Some(lacking("record a checkpoint", &|work, _| work.recorded == Some(commit.checkpoint)))
+        } else if !cx.me.has_lease {
+            let has_answered = |member: &&Member| cx.out.lease.is_granted_by(member.host, cx.config);
+            let hosts =
+                self.plan.members.iter().filter(|member| !has_answered(member)).map(|member| member.host);
+            let step = Step { epoch: self.plan.epoch, after: None, task: "answer soon enough for a lease" };
+            Some(Wait { step, hosts: hosts.collect() })
         } else {
             let has_stored = |work: &Work, workers| workers == 0 || !work.stored.is_empty();
             cx.me.storing.map(|_| lacking("store the copies of a checkpoint", &has_stored))

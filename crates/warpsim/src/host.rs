@@ -158,11 +158,16 @@ pub(crate) fn serve(
         let running =
             scope.spawn(|| host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone())));
         while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(TICK) {
-            if let Ok(StatusEvent { status: Status::Announcement(Announcement::Commit { .. }), .. }) = heard {
+            let Some(stop_handle) = stop_handle.get() else { continue };
+            let (event, deadline) = heard.ok().unzip();
+            let status = event.as_ref().map(|event| &event.status);
+            let is_commit = matches!(status, Some(Status::Announcement(Announcement::Commit(_))));
+            // Nothing slow may come between this check and the line.
+            let is_in_time = deadline.flatten().map(|deadline| Instant::now() < deadline);
+            on_status(event.filter(|_| is_in_time != Some(false)), stop_handle);
+            is_in_time.into_iter().for_each(|is_printed| stop_handle.note_announced(is_printed));
+            if is_commit {
                 warpsim_runtime::release_free_memory();
-            }
-            if let Some(stop_handle) = stop_handle.get() {
-                on_status(heard.ok(), stop_handle);
             }
         }
         running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -20,12 +20,15 @@ const LOST_DISKS: usize = 2;
 
 impl Founders {
     fn succeeding(last: Option<&EtcdCluster>, followers: &Followers, config: &Config) -> Self {
-        let (all, lost) = (config.host_count(), config.most_hosts_on(LOST_DISKS));
+        let all = config.host_count();
+        // Nothing outlives the disk of a run on one machine, so only its hosts' folders can be lost one by one.
+        let lost = if config.most_hosts_on(1) == all { LOST_DISKS } else { config.most_hosts_on(LOST_DISKS) };
         let is_same_hosts_file = former_hosts::generation_after(last, followers).is_none();
         let (count, last_voters) = match last {
-            _ if config.launcher_floor.is_none() => (all, &[][..]),
             // Any two such groups share three machines, so one of them would remember an earlier etcd.
-            None if Some(latest_floor(followers)) <= config.launcher_floor => ((all + lost) / 2 + 1, &[][..]),
+            None if latest_floor(followers) <= config.launcher_floor.unwrap_or_default() => {
+                ((all + lost) / 2 + 1, &[][..])
+            }
             // A group of this size shares three machines with any majority, so one of them has the last commit.
             Some(last) if last.is_founded() && is_same_hosts_file => {
                 (all.div_ceil(2) + lost, &last.voters[..])
@@ -34,7 +37,8 @@ impl Founders {
             // proposed, as far as these hosts know, may be running among the others.
             _ => (all, &[][..]),
         };
-        Self { count: count.min(all), last_voters: last_voters.iter().map(|voter| voter.host).collect() }
+        let count = if config.launcher_floor.is_some() { count.min(all) } else { all };
+        Self { count, last_voters: last_voters.iter().map(|voter| voter.host).collect() }
     }
 
     /// Checks that enough followers have listed their disks and pass the test. The error says what is missing.
@@ -47,21 +51,22 @@ impl Founders {
         let counts = |status: &Status| status.floor.is_some() && test(status);
         let present = followers.values().filter(|follower| counts(&follower.status)).count();
         let is_present = |host: &&HostId| followers.get(host).is_some_and(|it| counts(&it.status));
-        match (self.last_voters.iter().filter(is_present).count(), self.last_voters.len()) {
-            (0, voters @ 1..) => Err(format!("none of its {voters} members is in reach")),
+        let why = match (self.last_voters.iter().filter(is_present).count(), self.last_voters.len()) {
+            (0, voters @ 1..) => format!("none of its {voters} members is in reach"),
             (some, voters) if some * 2 < voters => {
-                Err(format!("only {some} of its {voters} members are in reach"))
+                format!("only {some} of its {voters} members are in reach")
             }
-            _ if present < self.count => {
-                let absent = config.hosts().find(|host| !is_present(&host)).unwrap_or(config.me);
-                Err(format!(
-                    "it is not running, and starting it takes the disks of {} hosts, of which {present} answer; if \
-                     one such as {absent} is gone for good, remove its line from the hosts file, and start the run again",
-                    self.count
-                ))
-            }
-            _ => Ok(()),
-        }
+            _ if present < self.count => format!(
+                "it is not running, and starting it takes the disks of {} hosts, of which {present} answer",
+                self.count
+            ),
+            _ => return Ok(()),
+        };
+        let absent = config.hosts().find(|host| !is_present(&host)).unwrap_or(config.me);
+        Err(format!(
+            "{why}; if one such as {absent} is gone for good, remove its line from the hosts file, and start the run \
+             again"
+        ))
     }
 }
 

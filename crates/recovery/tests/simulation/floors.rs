@@ -22,7 +22,7 @@ struct Site {
 impl Site {
     /// Starts the run afresh, on as many machines as it had hosts.
     fn new(world: &mut World) -> Self {
-        let mut site = Self { disks: vec![Disk::default(); 12], lines: Vec::new() };
+        let mut site = Self { disks: vec![Disk::default(); 16], lines: Vec::new() };
         let machines = Vec::from_iter(0..world.machines.len());
         site.crowd_and_list(world, &machines);
         site

@@ -8,6 +8,7 @@ mod endings;
 mod etcd;
 mod faults;
 mod floors;
+mod late_lines;
 mod machine;
 mod moves;
 mod old_disks;

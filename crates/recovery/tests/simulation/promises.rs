@@ -23,6 +23,8 @@ pub struct Promises {
     pub records: BTreeMap<CheckpointId, BTreeSet<Option<HostId>>>,
     /// Whether the run has ended at the time that it was to stop at.
     pub has_stopped: bool,
+    /// Whether two groups that can't reach each other may both commit, as they can in the site's etcd.
+    pub may_be_late: bool,
     /// The checkpoints that etcd has accepted, each with its manifest.
     accepted: BTreeMap<CheckpointId, Vec<Vec<HostId>>>,
     by_host: BTreeMap<HostId, Time>,
@@ -73,6 +75,16 @@ impl Promises {
         if time > self.announced {
             (self.announced, self.announced_at) = (time, now);
         }
+    }
+
+    /// Holds a line against all that any host has printed.
+    pub fn check_not_late(&self, host: HostId, line: &Announcement) {
+        let time = match line {
+            Announcement::Commit(commit) => commit.time(),
+            Announcement::Resumed(time) => *time,
+            _ => return,
+        };
+        assert!(time >= self.announced || self.may_be_late, "{host} printed {time} after {}", self.announced);
     }
 
     /// Takes any other announcement, from a host that may be working in an epoch.

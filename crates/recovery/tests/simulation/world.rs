@@ -91,6 +91,8 @@ pub struct World {
     pub one_way_cuts: BTreeSet<(HostId, HostId)>,
     /// The chance that a message is lost, and that one is late.
     pub loss: f64,
+    /// The chance that a line misses its deadline.
+    pub late_lines: f64,
     pub layout: Arc<[Segment]>,
     /// The LPs that have nearly all the load.
     pub hot_spot: Option<Range<u32>>,
@@ -113,7 +115,7 @@ impl World {
     pub fn new(seed: u64, setup: Setup) -> Self {
         let mut promises = Promises::default();
         promises.locations = setup.locations();
-        promises.has_store = setup.has_store;
+        (promises.has_store, promises.may_be_late) = (setup.has_store, setup.has_site_etcd);
         Self {
             now: Duration::ZERO,
             random: Random::new(seed, 0),
@@ -124,6 +126,7 @@ impl World {
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
             loss: 0.0,
+            late_lines: 0.0,
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),
             hot_spot: None,
             checkpoint_cost: Duration::ZERO,
@@ -411,6 +414,14 @@ impl World {
                 Some(time) => self.deliver_after(time, host, Input::Published(bytes)),
                 None => self.tell(host, Input::FetchFailed),
             },
+            Action::AnnounceOrDrop(line, _) => {
+                let is_in_time = self.late_lines == 0.0 || !self.random.chance(self.late_lines);
+                if is_in_time {
+                    self.promises.check_not_late(host, &line);
+                    self.perform(host, Action::Announce(line));
+                }
+                self.tell(host, Input::Announced(is_in_time));
+            }
             Action::Announce(Announcement::Commit(commit)) => {
                 let machine = &mut self.machines[host.index()];
                 if machine.backup.commits.is_empty() || self.random.chance(0.02) {

@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 
 use crate::files::{checkpoint_files_in, files_in, records_in};
+use crate::floors::assert_commits_wait;
 use crate::site::{Site, signal};
 use crate::wiring::Wiring;
 
@@ -10,7 +11,8 @@ use crate::wiring::Wiring;
 fn hosts_may_start_in_any_order_and_a_late_one_takes_a_share() {
     let mut site = Site::new(Wiring::loopback(6));
     [3, 5, 1, 4, 2].into_iter().for_each(|host| site.start(host));
-    site.await_commit();
+    assert_commits_wait(&mut site, "such as host 0 is gone for good", 1);
+    assert_eq!(site.committed(), 0);
     site.survive(6, |site| site.start(0));
     site.finish();
 }

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::files::{files_in, json_in, records_in};
+use crate::floors::assert_commits_wait;
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::{Wiring, shell};
 
@@ -60,16 +61,20 @@ fn members_that_are_lost_one_after_another_are_replaced_through_learners() {
 }
 
 #[test]
-fn after_a_power_cut_a_new_etcd_takes_over_though_a_machine_stays_away() {
+fn after_a_power_cut_a_new_etcd_takes_over_once_the_line_of_a_machine_that_stays_away_is_removed() {
     let mut site = Site::under_way(Wiring::loopback(6));
-    let voters = await_voters(&mut site, 5, &[]);
+    await_voters(&mut site, 5, &[]);
     (0..3).for_each(|_| site.await_commit());
-    let id = remembered(&site, voters[1])["id"].clone();
+    let id = remembered(&site, 1)["id"].clone();
+    site.cut_power();
+    (0..5).for_each(|host| site.start(host));
+    assert_commits_wait(&mut site, "such as host 5 is gone for good, remove its line", 1);
     site.survive(5, |site| {
         site.cut_power();
-        (0..6).filter(|&host| host != voters[0]).for_each(|host| site.start(host));
+        site.list_hosts(5);
+        (0..5).for_each(|host| site.start(host));
     });
-    assert_ne!(remembered(&site, voters[1])["id"], id);
+    assert_ne!(remembered(&site, 1)["id"], id);
     site.finish();
 }
 

@@ -11,7 +11,7 @@ use crate::wiring::Wiring;
 
 /// Launches through a script that, like `ssh`, takes a name, talks, and has a shell read the rest.
 /// `prelude` runs on the machine first.
-fn launch(site: &mut Site, workers: &str, prelude: &str) {
+pub fn launch(site: &mut Site, workers: &str, prelude: &str) {
     let (script, hosts) = (site.path("ssh"), site.path("hosts"));
     if !script.exists() {
         fs::write(

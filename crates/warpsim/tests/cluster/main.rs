@@ -8,6 +8,7 @@ mod disks;
 mod endings;
 mod etcd;
 mod files;
+mod floors;
 mod launcher;
 mod moves;
 mod neighbours;

@@ -72,6 +72,26 @@ fn a_run_commits_without_a_host_that_never_starts_and_finds_its_last_commit_with
 }
 
 #[test]
+fn a_lone_host_finds_the_last_commit_there_and_leaves_its_own() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let etcd = Etcd::start(&mut site, "http", "");
+    site.flags += " --run-name job";
+    start_three_hosts(&mut site, &[]);
+    for _ in 0..2 {
+        (0..3).for_each(|_| site.await_commit());
+        site.cut_power();
+        site.skip_lines();
+        let committed = site.committed();
+        std::fs::remove_dir_all(site.disk(0)).unwrap();
+        site.run(&["--workers", "2"]);
+        let line = site.await_line("commit", |_| true);
+        assert!(line["time_ps"].as_u64() > Some(committed), "{line} after a commit at {committed}");
+    }
+    site.finish();
+    etcd.stop();
+}
+
+#[test]
 fn a_user_logs_in_by_password_and_is_told_if_it_is_wrong() {
     let mut site = Site::new(Wiring::loopback(3));
     let etcd = Etcd::start(&mut site, "http", "");

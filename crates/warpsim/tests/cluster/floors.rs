@@ -1,0 +1,197 @@
+//! No commit is taken back by old disks, by another hosts file, or by another way to start the run; and commits resume.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::files::records_in;
+use crate::launcher::launch;
+use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::wiring::{Wiring, shell};
+
+/// Waits until the run has said these words and has taken more checkpoints, none of which it may announce.
+pub fn assert_commits_wait(site: &mut Site, words: &str, disk: usize) {
+    site.wait_until("the run says why", |site| site.stderr().contains(words).then_some(()));
+    site.skip_lines();
+    let records = |site: &Site| records_in(&site.disk(disk)).len();
+    let commits = |site: &Site| site.lines().iter().filter(|(_, line)| line["type"] == "commit").count();
+    let (recorded, announced) = (records(site), commits(site));
+    site.wait_until("checkpoints go on", |site| (records(site) >= recorded + 6).then_some(()));
+    assert_eq!(commits(site), announced);
+}
+
+/// Does something, and demands a new commit before which no host prints a line below the last.
+fn go_on(site: &mut Site, change: impl FnOnce(&mut Site)) {
+    site.cut_power();
+    site.skip_lines();
+    let (floor, earlier) = (site.committed(), site.lines().len());
+    change(site);
+    site.await_commit();
+    for (_, line) in site.lines().split_off(earlier) {
+        let is_claim = line["type"] == "commit" || line["type"] == "resumed";
+        assert!(!is_claim || line["time_ps"].as_u64() >= Some(floor), "{line} after a commit at {floor}");
+    }
+}
+
+/// A machine is off while there is a file of its name.
+fn launch_unless_off(site: &mut Site) {
+    launch(site, "6", &format!("[ -e {:?}/$machine ] && exit 255;", site.path("")));
+}
+
+/// Ends a launcher, and then the hosts that outlive it.
+fn kill_launch(site: &mut Site) {
+    site.kill(0);
+    site.wait_until("no process is left", |site| {
+        let alive = site.alive();
+        alive.iter().for_each(|(pid, _)| shell(&format!("kill -9 {pid} || true")));
+        alive.is_empty().then_some(())
+    });
+}
+
+#[test]
+fn hosts_started_by_hand_wait_for_the_one_disk_that_knows_the_last_commit() {
+    let mut site = Site::under_way(Wiring::loopback(6));
+    go_on(&mut site, |site| {
+        (0..5).for_each(|host| fs::remove_dir_all(site.disk(host)).unwrap());
+        (0..5).for_each(|host| site.start(host));
+        assert_commits_wait(site, "such as host 5 is gone for good, remove its line", 0);
+        site.start(5);
+    });
+}
+
+#[test]
+fn machines_find_their_checkpoints_under_other_numbers_and_addresses() {
+    let mut site = Site::under_way(Wiring::loopback(4));
+    for disks in [&[1, 2, 3, 0][..], &[2, 3, 1]] {
+        go_on(&mut site, |site| {
+            site.list_hosts(disks.len());
+            for (host, &disk) in disks.iter().enumerate() {
+                site.spawn(site.host_command(host), site.disk(disk));
+            }
+        });
+    }
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn under_another_hosts_file_commits_wait_for_half_of_the_former_machines() {
+    let mut site = Site::under_way(Wiring::loopback(5));
+    let start = |site: &mut Site, disks: [usize; 3]| {
+        (0..3).for_each(|host| site.spawn(site.host_command(host), site.disk(disks[host])))
+    };
+    // So that the two disks which are kept have synced the name of the etcd.
+    site.wait_until("all hosts print it", |site| {
+        (0..5).all(|host| site.lines_by(host).iter().any(|line| line["type"] == "commit")).then_some(())
+    });
+    go_on(&mut site, |site| {
+        site.list_hosts(3);
+        start(site, [5, 3, 4]);
+        assert_commits_wait(site, "only 2 of the former 5 machines", 3);
+        site.cut_power();
+        start(site, [2, 3, 4]);
+    });
+}
+
+#[test]
+fn a_launchers_record_outlives_every_hosts_disk_and_binds_a_plain_run_too() {
+    let mut site = Site::new(Wiring::loopback(3));
+    launch(&mut site, "3", "");
+    (0..3).for_each(|_| site.await_commit());
+    kill_launch(&mut site);
+    go_on(&mut site, |site| {
+        fs::remove_dir_all(site.disk(0).join("hosts")).unwrap();
+        launch(site, "3", "");
+        site.await_line("recomputing", |_| true);
+    });
+    kill_launch(&mut site);
+    go_on(&mut site, |site| {
+        fs::remove_dir_all(site.disk(0).join("hosts")).unwrap();
+        site.run(&["--workers", "2"]);
+        site.await_line("recomputing", |_| true);
+    });
+    site.finish();
+}
+
+#[test]
+fn a_launcher_holds_back_the_commits_that_it_cannot_record() {
+    let mut site = Site::new(Wiring::loopback(2));
+    launch(&mut site, "2", "");
+    site.await_commit();
+    let folder = records_in(&site.disk(0).join("launcher"))[0].parent().unwrap().to_owned();
+    // A write makes its folder again if that is missing.
+    site.wait_until("a file is in its place", |_| {
+        _ = fs::remove_dir_all(&folder);
+        fs::write(&folder, "").ok()
+    });
+    assert_commits_wait(&mut site, "until the launcher can record them", 0);
+    fs::remove_file(&folder).unwrap();
+    site.await_commit();
+    site.finish();
+}
+
+#[test]
+fn a_launch_commits_though_a_machine_never_starts_and_again_after_a_power_cut() {
+    let mut site = Site::new(Wiring::loopback(6));
+    fs::write(site.path(&site.wiring.address(5).to_string()), "").unwrap();
+    launch_unless_off(&mut site);
+    site.await_commit();
+    kill_launch(&mut site);
+    go_on(&mut site, launch_unless_off);
+    site.finish();
+}
+
+#[test]
+fn a_launch_with_fewer_lines_stops_every_host_of_the_last() {
+    let mut site = Site::new(Wiring::loopback(3));
+    launch(&mut site, "3", "");
+    site.await_commit();
+    site.wait_until("all hosts have started", |site| {
+        (site.disk(0).join("hosts/2/control/socket").exists()).then_some(())
+    });
+    go_on(&mut site, |site| {
+        site.list_hosts(2);
+        launch(site, "3", "");
+    });
+    let is_third =
+        |pid| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|words| words.ends_with(b"--index\x002\0"));
+    site.wait_until("the third host is gone", |site| {
+        site.alive().into_iter().all(|(pid, _)| !is_third(pid)).then_some(())
+    });
+    signal(&site.pid(0), Signal::INT);
+    site.assert_no_process_is_left();
+}
+
+#[test]
+fn fewer_hosts_find_the_checkpoint_on_a_file_system_without_locks() {
+    let mut site = Site::new(Wiring::loopback(1));
+    let (source, library) = (site.path("no-locks.c"), site.path("no-locks.so"));
+    fs::write(&source, "#include <errno.h>\nint flock(int file, int how) { errno = ENOSYS; return -1; }")
+        .unwrap();
+    shell(&format!("cc -shared -fPIC -o {library:?} {source:?}"));
+    site.run(&["--hosts", "5", "--workers", "5", "--until", "50us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    go_on(&mut site, |site| {
+        let mut command = Command::new(WARPSIM);
+        command.args(["run", SCENARIO, "--workers", "2"]).env("LD_PRELOAD", &library);
+        site.spawn(command, site.disk(0));
+    });
+    assert!(!site.has_recomputed());
+}
+
+#[test]
+fn a_damaged_etcd_json_is_named_and_moves_no_stop() {
+    let mut site = Site::new(Wiring::loopback(2));
+    for until in [100, 110, 200] {
+        if until == 200 {
+            let file = site.disk(0).join("hosts/0/etcd.json");
+            fs::write(&file, fs::read_to_string(&file).unwrap().replace(r#""floor":"1"#, r#""floor":"5"#))
+                .unwrap();
+        }
+        site.flags = format!("--until {until}us");
+        (0..2).for_each(|host| site.start(host));
+        assert_eq!([0, 1].map(|host| site.await_exit(host)), [Some(0); 2]);
+        assert_eq!(site.committed(), until * 1_000_000);
+    }
+    assert!(site.stderr().contains("etcd.json is damaged"), "{}", site.stderr());
+}
