@@ -87,8 +87,8 @@ fn a_lone_host_finds_the_last_commit_there_and_leaves_its_own() {
         let line = site.await_line("commit", |_| true);
         assert!(line["time_ps"].as_u64() > Some(committed), "{line} after a commit at {committed}");
     }
-    site.finish();
     etcd.stop();
+    site.finish();
 }
 
 #[test]
