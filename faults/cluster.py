@@ -31,10 +31,12 @@ class Stream:
     killed: bool = False
     read_up_to: int = 0
     heard_up_to: int = 0  # In its standard error.
+    after_ps: int = 0  # The latest commit that was printed before any of its lines that are yet to be read.
 
 
 class Cluster:
     def __init__(self, plan, tools, scratch, record, moments):
+        self.committed_ps = 0
         self.plan, self.program, self.scratch, self.record, self.moments = plan, tools.program, scratch, record, moments
         self.other_build = tools.other_build
         self.hosts, self.workers = plan.hosts, plan.workers
@@ -121,19 +123,29 @@ class Cluster:
 
     def read_streams(self):
         for stream in self.running.values():
+            after_ps, stream.after_ps = stream.after_ps, self.committed_ps
             with stream.log.open("rb") as log:
                 log.seek(stream.read_up_to)
                 for line in log:
                     if not line.endswith(b"\n"):
+                        stream.after_ps = after_ps
                         break  # It is being written. Reading on would take its rest for a line.
                     stream.read_up_to += len(line)
                     self.record.add_line(stream.name, line.decode(errors="replace"))
+                    self._order(self.record.entries[-1], after_ps)
                     self.moments.printed(self.record.entries[-1])
             with stream.log.with_suffix(".err").open("rb") as log:
                 log.seek(stream.heard_up_to)
                 for line in log.read().split(b"\n")[:-1]:
                     stream.heard_up_to += len(line) + 1
                     self.record.add("said", by=stream.name, text=line.decode(errors="replace"))
+
+    def _order(self, line, after_ps):
+        """Notes which commit of other hosts a line is sure to have followed, though the streams are read in turn."""
+        if line["kind"] in ("commit", "resumed") and self.plan.mode == "by-hand" and not self.plan.site_etcd:
+            line["after_ps"] = after_ps
+        if line["kind"] == "commit":
+            self.committed_ps = max(self.committed_ps, line["time_ps"])
 
     def look_at_folders(self):
         for seat in self.seats:

@@ -81,6 +81,8 @@ class Plan:
     until: float | None = None  # The share at which `--until` stops it, before it is launched to its end.
     racks: tuple = ()  # Each host's rack, if the hosts file names any.
     site_etcd: bool = False
+    loses_most_disks: bool = False  # Whether all but one of the disks that know the last commit come back old.
+    once_founded: bool = False  # Whether faults wait for the first commit, which by hand takes every host.
     crowd: int = 1  # Above 1, each host has so many workers, and the run has fewer cores than that.
     robbed: tuple = ()  # The hosts whose kernels report much stolen time.
     keeps_checkpoints: bool = False
@@ -237,7 +239,12 @@ def with_racks(seed):
     loss = random.choice(["lose-rack", "lose-rack", "replace-rack"]), random.choice(["under-way", "mid-checkpoint"])
     steps = (*before, loss)
     shape = {"store": random.random() < 0.1, "leash": 0.1, "racks": racks}
-    return Plan(seed, random.choice(NETWORKED), len(racks), len(racks), random.choice(DRAWN_LOADS), steps, **shape)
+    return lasting(Plan(seed, random.choice(NETWORKED), len(racks), len(racks), random.choice(DRAWN_LOADS), steps, **shape))
+
+
+def lasting(plan):
+    """A plan whose faults last. Hosts started by hand owe commits meanwhile only if they had founded their etcd."""
+    return replace(plan, once_founded=bool(plan.leash) and plan.mode == "by-hand" and not plan.site_etcd)
 
 
 def on_ai_fabrics(seed):
@@ -293,7 +300,8 @@ def with_a_sick_host(seed):
     can_commit = hosts > 4 or (hosts == 4 and (site_etcd or moment == "under-way"))
     leash = 0.1 if can_commit and moment not in ("last-stretch", "publishing") else None
     load = random.choice(DRAWN_LOADS + (AI_LOADS if seed >= FIRST_TRAINING_SEED else ETHERNET_LOADS))
-    return Plan(seed, mode, hosts, hosts + 1, load, steps, random.random() < 0.1, leash=leash, site_etcd=site_etcd)
+    store = random.random() < 0.1
+    return lasting(Plan(seed, mode, hosts, hosts + 1, load, steps, store, leash=leash, site_etcd=site_etcd))
 
 
 def sick_among_many_pieces(seed):
@@ -303,13 +311,17 @@ def sick_among_many_pieces(seed):
 
 
 def with_old_disks(seed):
-    """After a power cut some disks are old, and those that know the last commit come back late."""
+    """After a power cut some disks are old, and those that know the last commit come back late.
+
+    From seed 201, only one disk is left that knows it.
+    """
     random = Random(f"old-disks/{seed}")
     hosts = random.choice([5, 6, 7, 7, 8])
     load = random.choice(DRAWN_LOADS + (AI_LOADS if seed >= FIRST_TRAINING_SEED else ETHERNET_LOADS))
     site_etcd = seed % 4 == 0
     steps = (("every-disk-old" if site_etcd else "old-disks-after-a-power-cut", "under-way"),)
-    return Plan(seed, random.choice(NETWORKED), hosts, hosts, load, steps, leash=0.1, site_etcd=site_etcd)
+    shape = {"leash": 0.1, "site_etcd": site_etcd, "loses_most_disks": seed > 200}
+    return Plan(seed, random.choice(NETWORKED), hosts, hosts, load, steps, **shape)
 
 
 def stopping_slowly(seed):

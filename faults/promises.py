@@ -33,15 +33,15 @@ def breaches(record, reference):
 def with_announced(record):
     """Each entry, with the latest commit that its process must know of.
 
-    That is any that it printed itself, and any that was printed before it was started. Two
-    processes that run side by side may be behind each other, if one is paused for example.
+    That is any that it printed itself, any that was printed before it was started, and among hosts
+    that were started by hand, any that another is sure to have printed first.
     """
     latest, known = 0, defaultdict(int)
     for entry in record.entries:
         stream = entry.get("stream")
         if entry["kind"] == "launched":
             known[stream] = latest
-        yield entry, known[stream]
+        yield entry, max(known[stream], entry.get("after_ps", 0))
         if entry["kind"] == "commit":
             latest = max(latest, entry["time_ps"])
             known[stream] = max(known[stream], entry["time_ps"])

@@ -69,6 +69,12 @@ class Checker(unittest.TestCase):
         record.add("commit", stream="again", time_ps=1, **self.prefix(1))
         self.assertIn("commits_never_go_back", self.caught())
 
+    def test_a_commit_below_that_of_a_host_beside_it_is_caught(self):
+        record = self.given(CRASHED)
+        record.add("commit", stream=record.of("commit")[0]["stream"], time_ps=1, after_ps=2, **self.prefix(1))
+        record.entries.insert(record.entries.index(record.of("commit")[0]), record.entries.pop())
+        self.assertIn("commits_never_go_back", self.caught())
+
     def test_resuming_too_early_is_caught(self):
         record = self.given(CRASHED)
         self.launch("again")

@@ -61,6 +61,8 @@ class Trial:
                     task.result()
 
     async def _aim(self):
+        while self.plan.once_founded and not self.record.of("commit"):
+            await asyncio.sleep(TICK_S)
         for step, (fault, moment) in enumerate(self.plan.steps):
             random = Random(f"{self.plan.seed}/{step}")
             host = random.randrange(self.plan.hosts)

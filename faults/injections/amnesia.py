@@ -18,7 +18,7 @@ async def amnesia(strike):
 
 @fault(modes=())
 async def double_amnesia(strike):
-    """Likewise with two empty disks, the most that is promised. One absent host alone knows the last commit."""
+    """Likewise with two empty disks. One absent host alone knows the last commit."""
     await restart_without_witnesses(strike, empty_disks=2)
 
 

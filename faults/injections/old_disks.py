@@ -16,7 +16,7 @@ WITNESSES_RETURN_AFTER_S = [0, 2, 8, 14]
 
 @fault(modes=())
 async def old_disks_after_a_power_cut(strike):
-    """Some hosts miss the last commits, and one or two of those that made them come back as they were before.
+    """Some hosts miss the last commits, and some of those that made them come back as they were before.
 
     The rest are the only witnesses, and come back last. Both kinds of victim are etcd's members where they can be, and
     some that miss the commits leave their member running, so that etcd's quorum is not that of the records.
@@ -25,6 +25,8 @@ async def old_disks_after_a_power_cut(strike):
     members = {process.host for process in cluster.processes.alive() if process.role == "etcd"}
     hosts = sorted(random.sample(strike.everyone, cluster.hosts), key=lambda host: host not in members)
     old_count, behind_count = random.choice([1, 2, 2]), min(random.choice([2, 2, 3, 4]), cluster.hosts - 3)
+    if cluster.plan.loses_most_disks:
+        old_count = cluster.hosts - behind_count - 1
     old, behind = hosts[:old_count], hosts[old_count : old_count + behind_count]
     witnesses = hosts[old_count + behind_count :]
     if 2 * len(witnesses) > cluster.hosts:

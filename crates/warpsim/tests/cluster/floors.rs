@@ -158,6 +158,8 @@ fn a_launch_with_fewer_lines_stops_every_host_of_the_last() {
     site.wait_until("the third host is gone", |site| {
         site.alive().into_iter().all(|(pid, _)| !is_third(pid)).then_some(())
     });
+    let log = fs::read_to_string(site.disk(0).join("hosts/2/log")).unwrap();
+    assert!(log.contains("taken over by another launch"), "it went on to the end");
     signal(&site.pid(0), Signal::INT);
     site.assert_no_process_is_left();
 }

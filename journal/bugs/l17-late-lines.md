@@ -1,0 +1,19 @@
+# L17: a paused host printed a commit below another host's
+
+**How it showed.** A host that was stopped for a second woke, found a heartbeat in its socket, and printed its commit after the
+others had printed later ones.
+
+**Cause.** A host's timeouts leave out its own pauses, so an old heartbeat looked new. Nor did a commit wait for the last one's
+lines.
+
+**Fix.** Hosts started by hand print under [a lease](../../docs/recovery.md#late-lines), which is checked again just before the
+write. A commit waits for the last one's lines, and for the leases of absent hosts. What is left is a stop between that check and
+the write, which are two steps in any program; and, with the site's etcd, two groups that can both commit and can't reach each
+other.
+
+**Test.** `late_lines::no_host_that_was_paused_prints_a_line_below_another_hosts_commit` in the recovery simulation. Every random
+run there with its own etcd now holds each line against all hosts' lines, and so does the fault harness.
+
+**Cost.** By hand only: the first commit of an epoch that lacks a host waits 0.7 s, or 1.2 s under a new leader. A host whose
+output is not read, or whose round trip has grown by more than about 0.3 s, holds commits up for 5 s and then skips lines; if that
+is the leader's to most hosts, none prints, and the run says so. Messages carry two readings of clocks.

@@ -1,0 +1,15 @@
+# L4: a launcher ignored its own record
+
+**How it showed.** Launched again on three other machines, a run announced commits from zero, though the launcher's folder had the
+record of each.
+
+**Cause.** The launcher printed a commit first and recorded it afterwards, for `verify` alone. It started with no last commit.
+
+**Fix.** It syncs the record before it prints, on a thread of its own. It loads the last as a floor, drops lines below that, and
+gives it to each host that it starts. Any host also reads `DIR/launcher`, so a plain `run` keeps to it too.
+
+**Test.** `floors::a_launchers_record_outlives_every_hosts_disk_and_binds_a_plain_run_too` and
+`floors::a_launcher_holds_back_the_commits_that_it_cannot_record` in the cluster suite.
+
+**Cost.** Each `commit` line waits for one more sync. A full or hung disk at the launcher holds the lines back, with a notice, and
+fails `--until` after 60 s. The launcher's first line to a host has one more field.
