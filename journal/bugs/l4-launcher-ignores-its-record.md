@@ -6,7 +6,8 @@ record of each.
 **Cause.** The launcher printed a commit first and recorded it afterwards, for `verify` alone. It started with no last commit.
 
 **Fix.** It syncs the record before it prints, on a thread of its own. It loads the last as a floor, drops lines below that, and
-gives it to each host that it starts. Any host also reads `DIR/launcher`, so a plain `run` keeps to it too.
+gives it to each host that it starts. Any host also reads `DIR/launcher`, so a plain `run` keeps to it too, and
+the launcher reads `DIR/hosts` for what a plain `run` left there.
 
 **Test.** `floors::a_launchers_record_outlives_every_hosts_disk_and_binds_a_plain_run_too` and
 `floors::a_launcher_holds_back_the_commits_that_it_cannot_record` in the cluster suite.

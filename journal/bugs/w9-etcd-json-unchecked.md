@@ -5,10 +5,10 @@ committed.
 
 **Cause.** The file had no checksum.
 
-**Fix.** It has one. A damaged file is named and counts as an empty disk's; one that can't be read stops the host. `etcd.hosts` is
-now part of it. Of the other small files, commit records had checksums, `joined` is empty, `job.json` is compared in full, and
+**Fix.** It has one. A damaged file is named and counts as an empty disk's; one that can't be read stops the host. `etcd.hosts` is now part of it, and `completion`
+has a checksum too. Of the other small files, commit records had checksums, `joined` is empty, `job.json` is compared in full, and
 `machine` only says whose files to take over.
 
-**Test.** `floors::a_damaged_etcd_json_is_named_and_moves_no_stop` in the cluster suite.
+**Test.** `floors::a_damaged_etcd_json_is_named_and_moves_no_stop` in the cluster suite; `no_flipped_bit_is_believed` for `completion`.
 
 **Cost.** The file's format has changed. One from an earlier build is named as damaged, once.

@@ -123,7 +123,7 @@ impl Host {
             (listener.is_none() && !settings.etcd.is_empty()).then(|| Etcd::of_site(settings)).transpose()?;
         let etcd = listener.as_ref().map(|listener| &listener.etcd).or(lone_etcd.as_ref());
         let mut config = settings.config(place, &**simulation, etcd.map_or(EtcdMode::None, |etcd| etcd.mode));
-        let memory = Memory::recall(settings, place, &mut config, notify)?;
+        let memory = Memory::recall(settings, place, &job, &mut config, notify)?;
         let context = Arc::new(Context {
             me,
             config,

@@ -35,6 +35,7 @@ pub use context::{Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
 pub use host::{Host, StopHandle};
+pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
 pub use publication::{Publication, draft_of, write_atomically, write_atomically_with};

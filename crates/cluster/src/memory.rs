@@ -27,6 +27,8 @@ pub(crate) struct Memory {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Contents {
+    /// The name under which the run keeps its checkpoints.
+    job: String,
     /// The last etcd that this folder's host has heard of.
     #[serde(flatten)]
     etcd: Option<EtcdCluster>,
@@ -78,11 +80,11 @@ impl HostsFile {
 }
 
 impl Contents {
-    /// A file that is damaged is named, and counts as an empty disk's.
-    fn read(folder: &Path, notify: impl Fn(String)) -> Result<Self, Error> {
-        let file = folder.join(FILE);
+    /// A file that is damaged is named, and counts as an empty disk's. So does another job's.
+    fn read(folder: &Path, job: &str, notify: impl Fn(String)) -> Result<Self, Error> {
+        let (file, empty) = (folder.join(FILE), Self { job: job.into(), ..Self::default() });
         let bytes = match fs::read(&file) {
-            Err(error) if is_absent(&error) => return Ok(Self::default()),
+            Err(error) if is_absent(&error) => return Ok(empty),
             bytes => {
                 bytes.map_err(|error| Error::Other(format!("can't read {}: {error}", file.display())))?
             }
@@ -95,7 +97,7 @@ impl Contents {
                 file.display()
             ));
         }
-        Ok(intact.map(|checked| checked.contents).unwrap_or_default())
+        Ok(intact.map(|checked| checked.contents).filter(|contents| contents.job == job).unwrap_or(empty))
     }
 
     fn write(&self, folder: &Path) -> io::Result<()> {
@@ -119,25 +121,32 @@ fn is_absent(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 
+/// The last commit of the job that is recorded in any of these hosts' or launchers' folders.
+pub fn last_recorded(folders: impl IntoIterator<Item: AsRef<Path>>, job: &str) -> Result<Time, Error> {
+    folders.into_iter().try_fold(Time::ZERO, |last, folder| {
+        let store = folder.as_ref().join(job);
+        let failure = |error| Error::Other(format!("can't list {}: {error}", store.display()));
+        Ok(Store::last_recorded(&store).map_err(failure)?.max(last))
+    })
+}
+
 impl Memory {
     /// Reads every folder of the run on this disk, whichever host it was for, and tells `config` what they say.
     pub fn recall(
         settings: &Settings,
         place: &Place,
+        job: &str,
         config: &mut Config,
         notify: impl Fn(String),
     ) -> Result<Self, Error> {
-        let (current, job) = (HostsFile::of(settings, place, config), settings.job.fingerprint());
-        let last_commit_in = |folder: &Path| {
-            let failure = |error| Error::Other(format!("can't list {}: {error}", folder.display()));
-            Store::last_recorded(&folder.join(&job)).map_err(failure)
-        };
-        let announced = last_commit_in(&Folder::of_launcher(&settings.out))?
-            .max(place.launcher_floor.unwrap_or_default());
-        let (mut floor, mut former_hosts, mut own) = (announced, Vec::<FormerHosts>::new(), None);
-        for (host, folder) in Folder::all(&settings.out) {
-            let contents = Contents::read(&folder, &notify)?;
-            floor = floor.max(last_commit_in(&folder)?);
+        let (current, out) = (HostsFile::of(settings, place, config), &settings.out);
+        let announced =
+            last_recorded([Folder::of_launcher(out)], job)?.max(place.launcher_floor.unwrap_or_default());
+        let folders = Folder::all(out);
+        let mut floor = last_recorded(folders.iter().map(|(_, folder)| folder), job)?.max(announced);
+        let (mut former_hosts, mut own) = (Vec::new(), None);
+        for (host, folder) in folders {
+            let contents = Contents::read(&folder, job, &notify)?;
             for file in &contents.hosts_files {
                 floor = floor.max(file.floor);
                 let is_covered = file.had_launcher && announced > Time::ZERO
@@ -150,8 +159,10 @@ impl Memory {
         }
         (config.floor, config.former_hosts) = (floor, former_hosts.into());
 
-        let (folder, id, mut own) =
-            (Folder::of(&settings.out, place.me), current.id, own.unwrap_or_default());
+        let (folder, id) = (Folder::of(out, place.me), current.id);
+        // A listing that lacks this host's own folder has failed, and may lack others.
+        let mut own =
+            own.ok_or_else(|| Error::Other(format!("can't list the folders beside {}", folder.display())))?;
         if own.hosts_files.iter().all(|file| file.id != id) {
             own.add(current);
             // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be

@@ -74,6 +74,8 @@ impl Setup {
 enum Event {
     Input(Input),
     Etcd(Request),
+    /// A line is written, unless its host is paused.
+    Line(Announcement),
 }
 
 pub struct World {
@@ -91,7 +93,7 @@ pub struct World {
     pub one_way_cuts: BTreeSet<(HostId, HostId)>,
     /// The chance that a message is lost, and that one is late.
     pub loss: f64,
-    /// The chance that a line misses its deadline.
+    /// The chance that a line misses its deadline, and that one only just makes it.
     pub late_lines: f64,
     pub layout: Arc<[Segment]>,
     /// The LPs that have nearly all the load.
@@ -211,6 +213,8 @@ impl World {
                 match event {
                     Event::Input(input) => self.tell(host, input),
                     Event::Etcd(request) => self.serve_etcd(host, request),
+                    Event::Line(line) if self.is_awake(host) => self.promises.check_not_late(host, &line),
+                    Event::Line(_) => {}
                 }
             }
             for host in self.hosts() {
@@ -370,6 +374,20 @@ impl World {
         if self.random.chance(self.loss) { STEP * self.random.below(100) as u32 } else { Duration::ZERO }
     }
 
+    fn print_within(&mut self, host: HostId, line: Announcement, within: Duration) {
+        let mut is_slow = || self.late_lines > 0.0 && self.random.chance(self.late_lines);
+        if is_slow() {
+            return self.tell(host, Input::Announced(false));
+        } else if is_slow() {
+            self.in_flight.push((self.now + within - STEP, host, Event::Line(line.clone())));
+            self.deliver_after(within - STEP, host, Input::Announced(true));
+        } else {
+            self.tell(host, Input::Announced(true));
+        }
+        self.promises.check_not_late(host, &line);
+        self.perform(host, Action::Announce(line));
+    }
+
     fn perform(&mut self, host: HostId, action: Action) {
         if !matches!(action, Action::Send(..)) {
             self.log(format_args!("{host}: {action:?}"));
@@ -414,14 +432,7 @@ impl World {
                 Some(time) => self.deliver_after(time, host, Input::Published(bytes)),
                 None => self.tell(host, Input::FetchFailed),
             },
-            Action::AnnounceOrDrop(line, _) => {
-                let is_in_time = self.late_lines == 0.0 || !self.random.chance(self.late_lines);
-                if is_in_time {
-                    self.promises.check_not_late(host, &line);
-                    self.perform(host, Action::Announce(line));
-                }
-                self.tell(host, Input::Announced(is_in_time));
-            }
+            Action::AnnounceOrDrop(line, within) => self.print_within(host, line, within),
             Action::Announce(Announcement::Commit(commit)) => {
                 let machine = &mut self.machines[host.index()];
                 if machine.backup.commits.is_empty() || self.random.chance(0.02) {

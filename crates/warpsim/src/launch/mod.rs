@@ -87,9 +87,10 @@ pub(crate) fn run(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
-    let config = host_config(&fleet, settings, out)?;
+    let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
+    config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
     let mut launcher = Launcher { recorder, floor, ..Launcher::new(fleet, out, display, signals) };
     let ending = launcher.run_to_end(config, simulation, launch);
     launcher.shut_down();
@@ -149,7 +150,7 @@ impl<'a> Launcher<'a> {
         launch: Instant,
     ) -> Result<(), Failure> {
         loop {
-            (config.age, config.floor) = (launch.elapsed(), self.floor());
+            (config.age, config.floor) = (launch.elapsed(), config.floor.max(self.floor()));
             self.release_commit(Duration::ZERO);
             self.restart_hosts(&config)?;
             self.check_for_failure(POLL_INTERVAL)?;

@@ -39,7 +39,7 @@ pub(super) struct HostConfig {
     pub compiled: Vec<CompiledLocation>,
     /// How long ago the run was launched.
     pub age: Duration,
-    /// The last commit that this launcher, or an earlier one in its folder, has announced.
+    /// The last commit that this launcher, or an earlier run in its folder, may have announced.
     pub floor: Time,
 }
 

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::Commit;
+use warpsim_cluster::{Folder, last_recorded};
 use warpsim_model::Time;
 use warpsim_runtime::Job;
 use warpsim_store::Store;
@@ -21,15 +22,20 @@ pub(super) struct Recorder {
     commits: mpsc::Sender<Commit>,
     answers: mpsc::Receiver<Result<Time, String>>,
     synced: Time,
+    /// The last commit in the hosts' folders on this disk, when it was opened. An earlier run on this machine may have
+    /// announced it, though no host is here now.
+    pub hosts_floor: Time,
     /// Whether the user has been told that lines are held back, and not yet that they no longer are.
     has_complained: bool,
 }
 
 impl Recorder {
     pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
-        let folder = directory::of_launcher(out).join(job.fingerprint());
+        let name = job.fingerprint();
+        let folder = directory::of_launcher(out).join(&name);
         let store = Store::folder(&folder).while_("preparing to record commits")?;
-        let synced = Store::last_recorded(&folder).while_(format_args!("listing {}", folder.display()))?;
+        let synced = last_recorded([directory::of_launcher(out)], &name)?;
+        let hosts_floor = last_recorded(Folder::all(out).into_iter().map(|(_, folder)| folder), &name)?;
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
         let runtime = records::runtime()?;
         thread::spawn(move || {
@@ -48,7 +54,7 @@ impl Recorder {
                 };
             }
         });
-        Ok(Self { commits, answers, synced, has_complained: false })
+        Ok(Self { commits, answers, synced, hosts_floor, has_complained: false })
     }
 
     /// The time of the last commit that is recorded.

@@ -6,8 +6,8 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::files::records_in;
-use crate::launcher::launch;
-use crate::site::{SCENARIO, Site, WARPSIM, signal};
+use crate::launcher::{launch, launch_on_own_disks};
+use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
 /// Waits until the run has said these words and has taken more checkpoints, none of which it may announce.
@@ -111,6 +111,20 @@ fn a_launchers_record_outlives_every_hosts_disk_and_binds_a_plain_run_too() {
         site.await_line("recomputing", |_| true);
     });
     site.finish();
+}
+
+#[test]
+fn a_run_that_began_on_the_launchers_machine_goes_on_from_its_last_commit_on_others() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(2));
+    site.run(&["--workers", "2"]);
+    site.await_commit();
+    go_on(&mut site, |site| {
+        launch_on_own_disks(site);
+        site.await_line("recomputing", |_| true);
+    });
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub fn launch(site: &mut Site, workers: &str, prelude: &str) {
 }
 
 /// Each machine sees a disk of its own where the launcher has its folder.
-fn launch_on_own_disks(site: &mut Site) {
+pub fn launch_on_own_disks(site: &mut Site) {
     let (out, disks) = (site.disk(0), site.path("disk-of-"));
     let own_disk = format!(
         "mkdir -p {disks:?}$machine; unshare --mount sh -c 'mount --bind $0 {out:?}; exec \"$@\"' {disks:?}$machine"
