@@ -5,7 +5,7 @@ committed.
 
 **Cause.** The file had no checksum.
 
-**Fix.** It has one. A damaged file is named and counts as an empty disk's; one that can't be read stops the host. `etcd.hosts` is now part of it, and `completion`
+**Fix.** It has one. A damaged file is named and counts as an empty disk's, and so does one that stays unreadable. `etcd.hosts` is now part of it, and `completion`
 has a checksum too. Of the other small files, commit records had checksums, `joined` is empty, `job.json` is compared in full, and
 `machine` only says whose files to take over.
 

@@ -8,7 +8,6 @@ use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
-use warpsim_store::Store;
 
 use crate::context::{Context, Event};
 use crate::epoch_task::EpochTask;
@@ -18,13 +17,17 @@ use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
+    saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution};
+use crate::{disk_probe, disk_queue, distribution, open_store};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
 /// How often an idle host looks whether another that shares its folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Fails if the run's folder has become another run's, as it may if it is removed while a host lives on.
+pub type ConfirmClaim = dyn Fn() -> Result<(), Error> + Send + Sync;
 
 /// One machine's part of a run.
 pub struct Host {
@@ -36,6 +39,8 @@ pub struct Host {
     pub simulation: Arc<dyn Simulation>,
     /// Called if this host leads when the run ends.
     pub publisher: Arc<Publisher>,
+    /// Called before files are published in the run's folder, or those in it are taken for this run's.
+    pub confirm_claim: Arc<ConfirmClaim>,
     /// Gets what the user should see. An event that comes with a deadline is to be dropped after that, and answered
     /// with [`StopHandle::note_announced`].
     pub status_events: mpsc::Sender<(StatusEvent, Option<Instant>)>,
@@ -82,7 +87,14 @@ struct Supervisor {
 impl Host {
     /// Takes part in the run until it is over. `on_start` is given the means to stop it sooner.
     pub fn run(self, folder: &Folder, on_start: impl FnOnce(StopHandle)) -> Result<Ending, Error> {
+        let status_events = self.status_events.clone();
+        let starting =
+            crate::say_if_slow(format!("the disk of {}, or a port", folder.path().display()), move |text| {
+                let status = Status::Announcement(Announcement::Notice(text));
+                _ = status_events.send((StatusEvent { source: Source::Follower, status }, None));
+            });
         let _log = folder.start_log();
+        folder.note_store(self.settings.store.is_some());
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(Error::other)?;
@@ -90,6 +102,7 @@ impl Host {
         on_start(StopHandle(events.clone()));
         let inside = runtime.enter();
         let mut supervisor = self.prepare(folder, events, &inbox, disk_queue)?;
+        drop(starting);
         let context = &supervisor.context;
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
         let probe = context.spawn(disk_probe::watch(context.clone(), folder.path().into()));
@@ -113,9 +126,9 @@ impl Host {
         disk_queue: UnboundedSender<(Action, bool)>,
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
-        let (me, job) = (place.me, settings.job.fingerprint());
+        let (me, job) = (place.me, saved_name(&settings.job));
         let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
-        let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
+        let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
         let notify =
             |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
@@ -129,12 +142,16 @@ impl Host {
             config,
             settings: settings.clone(),
             simulation: simulation.clone(),
+            confirm_claim: self.confirm_claim.clone(),
             disk,
             memory,
-            shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
+            shared: settings.own_store()?,
+            all_runs,
+            store_health: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
+            keepers: Default::default(),
             earlier_stats: Default::default(),
             events,
         });
@@ -225,7 +242,9 @@ impl Supervisor {
             Event::HostResult(epoch, host, result) => self.collector.add(&self.context, epoch, host, *result),
             // The outcome is complete, so it is published even if the epoch fails from now on.
             Event::Collected(epoch, outcome) => {
-                if let Some(statistics) = self.collector.take(epoch).filter(|_| !self.is_publishing) {
+                if let Some(statistics) =
+                    self.collector.take(epoch, &self.node).filter(|_| !self.is_publishing)
+                {
                     let (plan, publisher) = (statistics.plan.clone(), self.host.publisher.clone());
                     let write = move || publisher(outcome, statistics);
                     self.context.spawn(distribution::publish(self.context.clone(), plan, write));
@@ -248,6 +267,7 @@ impl Supervisor {
             }
             Action::Start(plan, timeout) => {
                 self.scaling = None;
+                _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }
@@ -270,7 +290,7 @@ impl Supervisor {
             Action::End(ending) => {
                 if let Ending::Reached(commit) = &ending
                     && self.leads_epoch()
-                    && let Some(statistics) = self.collector.take(commit.checkpoint.epoch)
+                    && let Some(statistics) = self.collector.take(commit.checkpoint.epoch, &self.node)
                 {
                     (self.host.publisher)(Outcome::Reached, statistics).map_err(Error::Other)?;
                 }

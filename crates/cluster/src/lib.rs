@@ -17,6 +17,7 @@ mod epoch_task;
 mod etcd;
 mod folder;
 mod host;
+mod keepers;
 mod memory;
 mod outcome;
 mod parent_death;
@@ -27,20 +28,24 @@ mod replication;
 mod results;
 mod rows;
 mod settings;
+mod shared_store;
+mod slow_start;
 mod transfer;
 
-pub use build::build_hash;
+pub use build::{build_hash, saved_name};
 pub use completion::Completion;
 pub use context::{Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
-pub use host::{Host, StopHandle};
+pub use host::{ConfirmClaim, Host, StopHandle};
 pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
-pub use publication::{Publication, draft_of, write_atomically, write_atomically_with};
+pub use publication::{Publication, draft_of, drafted_name, write_atomically, write_once};
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
+pub use shared_store::open_store;
+pub use slow_start::say_if_slow;
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
@@ -48,6 +53,9 @@ pub enum Error {
     /// Its settings or its folder can't be used, and trying again won't help.
     #[error("{0}")]
     BadInput(String),
+    /// Another process has its folder. That may be its predecessor, which is slow to stop.
+    #[error("{0}")]
+    Busy(String),
     /// It was told to.
     #[error("it was stopped, or taken over by another launch")]
     Stopped,
@@ -57,6 +65,19 @@ pub enum Error {
 }
 
 impl Error {
+    /// The failure to use a path that the user gave. It is bad input if the path is to blame, and not a full
+    /// disk, say, or a lack of memory.
+    pub fn of_path(what: impl std::fmt::Display, error: &std::io::Error) -> Self {
+        use std::io::ErrorKind::*;
+        match error.kind() {
+            NotFound | PermissionDenied | AlreadyExists | NotADirectory | IsADirectory
+            | ReadOnlyFilesystem | InvalidInput | InvalidFilename => {
+                Self::BadInput(format!("{what}: {error}"))
+            }
+            _ => Self::Other(format!("{what}: {error}")),
+        }
+    }
+
     fn other(error: impl ToString) -> Self {
         Self::Other(error.to_string())
     }

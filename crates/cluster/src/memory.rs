@@ -4,18 +4,21 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
-use std::{fs, io};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 use warpsim_recovery::{Config, EtcdCluster, FormerHosts, HostId};
-use warpsim_store::Store;
+use warpsim_store::{Store, own, unless_absent};
 
 use crate::{Error, Folder, Place, Settings, write_atomically};
 
 const FILE: &str = "etcd.json";
 /// How many hosts files a folder remembers, beside the one that had the last etcd.
 const HOSTS_FILES: usize = 16;
+/// The pauses between the tries to read.
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 /// One host's `etcd.json`.
 pub(crate) struct Memory {
@@ -50,7 +53,7 @@ struct HostsFile {
     id: u64,
     machines: Vec<HostId>,
     had_launcher: bool,
-    /// A hash of the shared store's URL, which may hold a password.
+    /// A hash of the shared store's URL, and of the run's name in it.
     store: Option<u64>,
     /// Those of its last etcd.
     generation: u32,
@@ -68,11 +71,12 @@ impl HostsFile {
         let hosts = place.cluster.iter().flat_map(|(hosts, _)| &hosts.0);
         let (lines, had_launcher) =
             (Vec::from_iter(hosts.map(|host| (&host.name, &host.rack))), place.launcher_floor.is_some());
+        let store = settings.store.as_ref().map(|url| hash(&(url, &settings.etcd_key)));
         Self {
-            id: hash(&(lines, had_launcher, &settings.store, &settings.etcd)),
+            id: hash(&(lines, had_launcher, store, &settings.etcd)),
             machines: config.locations.iter().map(|at| at.machine).collect(),
             had_launcher,
-            store: settings.store.as_ref().map(hash),
+            store,
             generation: 0,
             floor: Time::ZERO,
         }
@@ -80,24 +84,22 @@ impl HostsFile {
 }
 
 impl Contents {
-    /// A file that is damaged is named, and counts as an empty disk's. So does another job's.
-    fn read(folder: &Path, job: &str, notify: impl Fn(String)) -> Result<Self, Error> {
-        let (file, empty) = (folder.join(FILE), Self { job: job.into(), ..Self::default() });
-        let bytes = match fs::read(&file) {
-            Err(error) if is_absent(&error) => return Ok(empty),
-            bytes => {
-                bytes.map_err(|error| Error::Other(format!("can't read {}: {error}", file.display())))?
-            }
+    /// A file that is damaged, or stays unreadable, is named and counts as an empty disk's. So does another job's.
+    fn read(folder: &Path, job: &str, notify: impl Fn(String)) -> Self {
+        let file = folder.join(FILE);
+        let check = |bytes: Vec<u8>| {
+            let checked = serde_json::from_slice(&bytes).ok();
+            let intact = checked.filter(|Checked { contents, checksum }| hash(contents) == *checksum);
+            intact.ok_or("is damaged: it does not match its checksum".to_owned())
         };
-        let checked = serde_json::from_slice(&bytes).ok();
-        let intact = checked.filter(|Checked { contents, checksum }| hash(contents) == *checksum);
-        if intact.is_none() {
-            notify(format!(
-                "{} is damaged: it does not match its checksum, and is passed over",
-                file.display()
-            ));
+        let bytes =
+            persist(|| unless_absent(own::read(&file))).map_err(|error| format!("can't be read: {error}"));
+        match bytes.and_then(|bytes| bytes.map(check).transpose()) {
+            Ok(Some(Checked { contents, .. })) if contents.job == job => return contents,
+            Ok(_) => {}
+            Err(why) => notify(format!("{} {why}; it is passed over", file.display())),
         }
-        Ok(intact.map(|checked| checked.contents).filter(|contents| contents.job == job).unwrap_or(empty))
+        Self { job: job.into(), ..Self::default() }
     }
 
     fn write(&self, folder: &Path) -> io::Result<()> {
@@ -117,8 +119,14 @@ impl Contents {
     }
 }
 
-fn is_absent(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+/// Tries a few times, since what a failed read hides may be the only record of a commit.
+fn persist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    PAUSES.iter().fold(read(), |last, &pause| {
+        last.or_else(|_| {
+            thread::sleep(pause);
+            read()
+        })
+    })
 }
 
 /// The last commit of the job that is recorded in any of these hosts' or launchers' folders.
@@ -126,7 +134,7 @@ pub fn last_recorded(folders: impl IntoIterator<Item: AsRef<Path>>, job: &str) -
     folders.into_iter().try_fold(Time::ZERO, |last, folder| {
         let store = folder.as_ref().join(job);
         let failure = |error| Error::Other(format!("can't list {}: {error}", store.display()));
-        Ok(Store::last_recorded(&store).map_err(failure)?.max(last))
+        Ok(persist(|| Store::last_recorded(&store)).map_err(failure)?.max(last))
     })
 }
 
@@ -142,11 +150,12 @@ impl Memory {
         let (current, out) = (HostsFile::of(settings, place, config), &settings.out);
         let announced =
             last_recorded([Folder::of_launcher(out)], job)?.max(place.launcher_floor.unwrap_or_default());
-        let folders = Folder::all(out);
+        let folders = persist(|| Folder::all(out))
+            .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
         let mut floor = last_recorded(folders.iter().map(|(_, folder)| folder), job)?.max(announced);
-        let (mut former_hosts, mut own) = (Vec::new(), None);
+        let (mut former_hosts, mut own) = (Vec::new(), Contents { job: job.into(), ..Contents::default() });
         for (host, folder) in folders {
-            let contents = Contents::read(&folder, job, &notify)?;
+            let contents = Contents::read(&folder, job, &notify);
             for file in &contents.hosts_files {
                 floor = floor.max(file.floor);
                 let is_covered = file.had_launcher && announced > Time::ZERO
@@ -155,14 +164,13 @@ impl Memory {
                     note_former(&mut former_hosts, file, host, is_covered);
                 }
             }
-            own = own.or((host == place.me).then_some(contents));
+            if host == place.me {
+                own = contents;
+            }
         }
         (config.floor, config.former_hosts) = (floor, former_hosts.into());
 
         let (folder, id) = (Folder::of(out, place.me), current.id);
-        // A listing that lacks this host's own folder has failed, and may lack others.
-        let mut own =
-            own.ok_or_else(|| Error::Other(format!("can't list the folders beside {}", folder.display())))?;
         if own.hosts_files.iter().all(|file| file.id != id) {
             own.add(current);
             // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be

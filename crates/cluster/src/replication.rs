@@ -10,6 +10,7 @@ use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, offload};
+use crate::shared_store::persist;
 
 /// How many files a host fetches at once.
 pub(crate) const FETCHES: usize = 4;
@@ -28,8 +29,8 @@ pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec
 pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[HostId]) -> Result<(), Failure> {
     let copy = async |holder: HostId| {
         match context.shared.as_ref().filter(|_| holders.is_empty()) {
-            Some(shared) => put(context, shared, file).await?,
-            None if holder == context.me => put(context, &context.disk, file).await?,
+            Some(shared) => context.check_write(persist(context, || shared.put(file)).await)?,
+            None if holder == context.me => put(context, file).await?,
             None => _ = bulk::ask(context, holder, Request::Put(file.id()), file.bytes()).await?,
         }
         if let FileId::Checkpoint(id) = file.id()
@@ -43,30 +44,36 @@ pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[Hos
     try_join_all(targets.iter().copied().map(copy)).await.map(drop)
 }
 
-/// Syncs a file. A checkpoint counts on the pieces before it, so it fails if any has vanished from the store.
-pub(crate) async fn put(context: &Context, store: &Store, file: &DataFile) -> Result<(), Failure> {
-    context.check_write(store.put(file).await)?;
-    match file.id() {
-        FileId::Checkpoint(_) if store.has_lost_pieces().await.unwrap_or(true) => {
-            Err(Failure::Transient("stored rows have vanished from its disk".into()))
-        }
-        _ => Ok(()),
+/// Syncs a file to this host's disk. A checkpoint counts on the pieces before it, so it fails if any has vanished.
+pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failure> {
+    context.check_write(context.disk.put(file).await)?;
+    if let FileId::Checkpoint(_) = file.id()
+        && context.disk.has_lost_pieces().await.map_err(|error| Failure::Transient(error.to_string()))?
+    {
+        return Err(Failure::Transient("stored rows have vanished from its disk".into()));
     }
+    Ok(())
 }
 
-/// Reads a file. A damaged one is removed, so that the next view change does not count on it.
+/// Reads a file. The next view change does not count on one that is damaged or stays unreadable, but only a damaged one
+/// is removed.
 pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
-    let (file, is_own_disk) = (store.get(id).await, std::ptr::eq(store, &context.disk));
-    if let Err(error @ Error::TooManyFiles(_)) = &file {
-        return Err(context.fail(error));
-    }
-    // A shared store that fails in another way may only be out of reach.
-    if let Some(error) = file.as_ref().err().filter(|error| is_own_disk || matches!(error, Error::Damaged(_)))
-    {
+    let is_own_disk = std::ptr::eq(store, &context.disk);
+    let file = if is_own_disk { store.get(id).await } else { persist(context, || store.get(id)).await };
+    let error = match file {
+        Ok(file) => return Ok(file),
+        Err(error @ Error::Other(..)) if !is_own_disk => return Err(context.fail(error)),
+        Err(error @ Error::TooManyFiles(_)) => return Err(context.fail(error)),
+        Err(error) => error,
+    };
+    if let Error::Damaged(_) | Error::Unreadable(..) = error {
         context.notice(format!("{error}; another copy is used, or else it is computed again"));
+        store.pass_over(id);
+    }
+    if let Error::Damaged(_) = error {
         store.remove([id]).await;
     }
-    file.map_err(|error| if is_own_disk { Failure::Transient } else { Failure::Crashed }(error.to_string()))
+    Err(Failure::Transient(error.to_string()))
 }
 
 /// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
@@ -74,6 +81,7 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
 /// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
 pub(crate) async fn fetch(
     context: &Context,
+    leader: HostId,
     id: FileId,
     holders: &[HostId],
     lps: Option<Vec<Range<u32>>>,
@@ -96,22 +104,27 @@ pub(crate) async fn fetch(
             file = bytes.and_then(|bytes| DataFile::check(id, bytes.into()).map_err(garbled));
         }
     }
-    match &context.shared {
-        Some(shared) if file.is_err() => get(context, shared, id).await,
-        _ => file,
+    let Some(shared) = context.shared.as_ref().filter(|_| file.is_err()) else { return file };
+    match get(context, shared, id).await {
+        // Only the leader lists the store, so it must see the fault for itself. If it sees none, this host has it.
+        Err(Failure::Transient(why)) if leader != context.me => {
+            bulk::ask(context, leader, Request::Check(id), &[]).await.and(Err(Failure::Crashed(why)))
+        }
+        file => file,
     }
 }
 
 /// Gathers the shards of these LPs.
 pub(crate) async fn load(
     context: &Context,
+    leader: HostId,
     origin: &Origin,
     lps: &[Range<u32>],
 ) -> Result<Checkpoint, Failure> {
     let garbled = |error| Failure::Crashed(format!("a checkpoint file: {error}"));
     let fetch_file = async |rank: usize| {
         let (id, holders) = origin.files.get(rank).ok_or(garbled(Damaged))?;
-        fetch(context, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
+        fetch(context, leader, FileId::Checkpoint(*id), holders, Some(lps.to_vec())).await
     };
     // Any file says which others are needed. One on this host's disk is the quickest to read.
     let first_rank = origin.files.iter().position(|(_, holders)| holders.contains(&context.me));
@@ -139,11 +152,14 @@ pub(crate) async fn repair(
     holders: &[HostId],
 ) -> Result<(), Failure> {
     let has_workers = |&&holder: &&HostId| plan.member(holder).is_some_and(|member| member.workers > 0);
+    if *holders.iter().find(has_workers).unwrap_or(&plan.leader) != context.me {
+        return Ok(());
+    }
     let new_holders = if context.shared.is_some() { Vec::new() } else { plan.further_holders(holders) };
-    let is_short = !new_holders.is_empty() || context.shared.is_some();
-    if is_short && *holders.iter().find(has_workers).unwrap_or(&plan.leader) == context.me {
-        let copy =
-            async |id| replicate(context, &fetch(context, id, holders, None).await?, &new_holders).await;
+    if !new_holders.is_empty() || context.shared.is_some() {
+        let copy = async |id| {
+            replicate(context, &fetch(context, plan.leader, id, holders, None).await?, &new_holders).await
+        };
         stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(REPAIRS).try_collect::<()>().await?;
     }
     Ok(())

@@ -1,12 +1,11 @@
 //! Takes the place of the `etcd` module in a build without the `etcd` feature. Such a build can run only one host.
 
 use std::convert::Infallible;
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
 use warpsim_recovery::{Action, EtcdMode};
-use warpsim_transport::{Credentials, Hosts};
+use warpsim_transport::{Credentials, Hosts, Network};
 
 use crate::context::Context;
 use crate::{Error, Settings};
@@ -26,7 +25,7 @@ pub(crate) struct Etcd {
 }
 
 impl Etcd {
-    pub fn new(_: &Settings, _: &Hosts, _: IpAddr, _: Credentials, _: &Path) -> Result<Self, Error> {
+    pub fn new(_: &Settings, _: &Hosts, _: &Network, _: Credentials, _: &Path) -> Result<Self, Error> {
         Err(Error::BadInput(ADVICE.into()))
     }
 

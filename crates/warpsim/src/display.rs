@@ -1,6 +1,5 @@
 //! What a run shows as it goes: a progress bar, or JSON lines.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -41,6 +40,11 @@ pub(crate) fn answer(text: &str) -> Result<(), Failure> {
 /// Prints a line on standard error, and ignores errors.
 pub(crate) fn warn(line: &str) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
+pub(crate) fn warn_if_disk_is_slow(folder: &Path) -> impl Sized + use<> {
+    warpsim_cluster::say_if_slow(format!("the disk of {}", folder.display()), |text| warn(&text))
 }
 
 /// Tells the user of a failure, and returns the exit status.
@@ -111,7 +115,8 @@ impl Display {
 
     pub fn started(&mut self, leader: HostId, hosts: &[Process], workers: &[Process]) {
         self.first_progress = None;
-        self.next_line.get_or_insert_with(Instant::now);
+        // The next progress is shown at once, since a new epoch may have set it back.
+        self.next_line = Some(Instant::now());
         self.print_json(&json!({ "type": "started", "workers": workers, "hosts": hosts, "leader": leader }));
     }
 
@@ -214,6 +219,7 @@ impl Display {
         match ending {
             Ending::Published(_) => return self.verdict(out),
             Ending::Failed(why) => return Err(Failure::Other(miette::miette!("{why}"))),
+            Ending::Refused(why) => return Err(Failure::BadInput(miette::miette!("{why}"))),
             Ending::Reached(commit) => self.stopped_at(commit.time(), commit.totals),
         }
         Ok(())
@@ -225,7 +231,7 @@ impl Display {
         if !result.exists() {
             return Err(Failure::Impossible(read_json(&out.join("diagnostic.json"))?));
         }
-        let read = |name: &str| fs::read(out.join(name)).ok();
+        let read = |name: &str| warpsim_store::own::read(&out.join(name)).ok();
         let location_json = ("result", json!(result.to_string_lossy()));
         self.summarise(&read_json(&result)?, read, location_json, &format!("in {}", result.display()));
         Ok(())

@@ -7,7 +7,6 @@ mod member;
 mod site;
 
 use std::fs;
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,7 +14,7 @@ use client::Client;
 use member::MemberRunner;
 pub use member::require_program;
 use warpsim_recovery::{Action, EtcdMode, Input, timeouts};
-use warpsim_transport::{Credentials, Hosts, Secret};
+use warpsim_transport::{Credentials, Hosts, Network, Secret};
 
 use crate::context::Context;
 use crate::folder::ETCD_DATA;
@@ -31,7 +30,7 @@ impl Etcd {
     pub fn new(
         settings: &Settings,
         hosts: &Hosts,
-        address: IpAddr,
+        network: &Network,
         credentials: Credentials,
         folder: &Path,
     ) -> Result<Self, Error> {
@@ -41,7 +40,15 @@ impl Etcd {
         let client = Arc::new(Client::new(settings, hosts, &credentials)?);
         let runner = site
             .is_empty()
-            .then(|| MemberRunner::new(hosts, address, credentials, folder.join(ETCD_DATA)))
+            .then(|| {
+                MemberRunner::new(
+                    hosts,
+                    network.me(),
+                    network.interface().address,
+                    credentials,
+                    folder.join(ETCD_DATA),
+                )
+            })
             .transpose()?;
         let mode = runner.as_ref().map_or(EtcdMode::Site, |runner| EtcdMode::Own(runner.ports));
         Ok(Self { mode, client, runner })

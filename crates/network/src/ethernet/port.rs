@@ -24,7 +24,7 @@ use crate::{Context, Network};
 pub struct Port {
     /// When all that has been booked will have left, and when the last data packet will.
     pub free_at: Time,
-    data_gone_at: Time,
+    pub data_gone_at: Time,
     pub bytes_sent: u64,
     /// Those of them that are in the measuring window.
     measured: u64,
@@ -147,8 +147,8 @@ impl Port {
                 due -= fastest.time_for(bytes);
             }
         }
-        let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops));
-        cx.send_over(self.peer, due - cx.now(), || Event::Frame(onward));
+        let onward = frame.on_link(self.peer_port, frame.hops.saturating_add(self.hops.into()));
+        cx.send_over(self.peer, cx.within_step_limit(due - cx.now()), || Event::Frame(onward));
     }
 
     /// Takes the next free stretch of the link, and returns its start.

@@ -2,7 +2,9 @@
 
 use warpsim_model::{Distribution, Keyed, Max, Output, Series, Sum, Time, statistics};
 
+use super::arrival::Arrival;
 use super::bottleneck::BottleneckTally;
+use super::credits::AuditTally;
 use super::deadlock::WaitTally;
 use super::quarters::QuarterTally;
 use super::series::SampleTally;
@@ -18,10 +20,13 @@ statistics! {
     pub struct Tally => Totals {
         /// By the start of each interval in which anything happened.
         pub(super) series: Series<SampleTally>,
+        /// Of a packet, even if its message fails. A measuring window with no end lasts until then.
         pub(super) last_delivery: Max<Time>,
+        /// When the last bit of any kind left any port.
+        pub(super) last_sending: Max<Time>,
         pub(super) hops: Sum,
-        /// The wire bytes delivered in the measuring window.
-        pub(super) accepted: Sum,
+        /// The amount of data that has [arrived](Arrival) in the measuring window.
+        pub(super) accepted: Sum<u128>,
         /// What has come through scale-up switches.
         pub(super) scale_up_messages: Sum,
         pub(super) scale_up_bytes: Sum,
@@ -29,12 +34,15 @@ statistics! {
         /// Delivered by way of a waypoint, and round dead links.
         pub(super) indirect: Sum,
         pub(super) detoured: Sum,
+        /// The most virtual channels that any detour needed.
+        pub(super) channels_needed: Max<u16>,
         /// The messages that were given up because of `transport.max_trims`.
         pub(super) trimmed_out: Sum,
         /// Left in routers' buffers at the end.
         pub(super) stuck: Sum,
         /// The bytes that senders have not been credited at the end.
         pub(super) credits_owed: Sum,
+        pub(super) audit: AuditTally,
         pub(super) waits: WaitTally,
         /// Those that still wait at the end for a message, without which their job can't go on.
         pub(super) waiting_endpoints: Sum,
@@ -87,7 +95,7 @@ impl Tally {
 
     #[inline(always)]
     fn deliver(&mut self, delivery: Delivery, network: &Network) {
-        let Delivery { time, latency, payload, hops, leg, measured } = delivery;
+        let Delivery { time, latency, payload, hops, leg, measured, .. } = delivery;
         let sample = self.sample(time, network);
         sample.delivered += 1;
         sample.payload += u64::from(payload);
@@ -97,12 +105,29 @@ impl Tally {
         self.hops += u64::from(hops);
         self.indirect += u64::from(matches!(leg, Leg::Outbound | Leg::Inbound));
         self.detoured += u64::from(leg == Leg::Detour);
-        if network.recording.window.contains(time) {
-            self.accepted += u64::from(network.transport.wire_bytes(payload));
-        }
+        self.accept(Arrival::of(delivery, network), network);
         if measured {
             self.packet_latency.record(latency.0);
         }
+    }
+
+    /// Shares a packet's bits out. The intervals between its first and its last, which can be many, get only its rate.
+    #[inline(always)]
+    fn accept(&mut self, arrival: Arrival, network: &Network) {
+        let (window, every) = (network.recording.window, network.recording.sample_every);
+        self.accepted += arrival.within(window.from()..window.end());
+        let last = Time(arrival.last_bit.0 - arrival.last_bit.0 % every.0);
+        if arrival.first_bit >= last {
+            self.sample(last, network).arrived += arrival.amount;
+            return;
+        }
+        let second = every * (arrival.first_bit.0 / every.0 + 1);
+        let sample = self.sample(arrival.first_bit, network);
+        sample.arrived += arrival.within(Time::ZERO..second);
+        sample.rate_begun += arrival.rate;
+        let sample = self.sample(last, network);
+        sample.arrived += arrival.within(last..Time::MAX);
+        sample.rate_ended += arrival.rate;
     }
 }
 
@@ -117,6 +142,7 @@ pub fn tally(observation: Observation, network: &Network, output: &mut Output<Ta
         Observation::Lost { .. } => {}
         Observation::Delivered(delivery) => totals.deliver(delivery, network),
         Observation::Duplicate => totals.duplicates += 1,
+        Observation::ChannelsNeeded(channels) => totals.channels_needed.record(channels),
         Observation::Marked(time) => totals.sample(time, network).marked += 1,
         Observation::Trimmed(time) => totals.sample(time, network).trimmed += 1,
         Observation::Paused(time) => totals.sample(time, network).pauses += 1,

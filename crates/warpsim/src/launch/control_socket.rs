@@ -1,7 +1,6 @@
 //! A Unix socket in a remote host's folder, through which a new launcher attaches to a host that has
 //! outlived the old one. Only the host's user can reach it.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -9,8 +8,10 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::net::sockopt::socket_peercred;
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
+use warpsim_store::own;
 use warpsim_transport::Secret;
 
 use super::protocol;
@@ -52,6 +53,7 @@ impl ControlSocket {
 
     fn call(&self, secret: &Secret, timeout: Option<Duration>) -> io::Result<BufReader<UnixStream>> {
         let mut host = self.with_short_path(|path| UnixStream::connect(path))?;
+        require_own_peer(&host)?;
         host.set_read_timeout(timeout)?;
         host.write_all(protocol::encode(secret).as_bytes())?;
         let mut host = BufReader::new(host);
@@ -60,7 +62,7 @@ impl ControlSocket {
 
     /// Names the socket through a file descriptor, since a socket's path may have about 100 bytes at most.
     fn with_short_path<T>(&self, open: impl FnOnce(&str) -> io::Result<T>) -> io::Result<T> {
-        let folder = File::open(&self.folder)?;
+        let folder = own::open_folder(&self.folder)?;
         open(&format!("/proc/self/fd/{}/socket", folder.as_raw_fd()))
     }
 }
@@ -79,14 +81,21 @@ pub(super) fn stop_other_launches(out: &Path, secret: &Secret) {
         }
     };
     thread::scope(|scope| {
-        for (host, _) in Folder::all(out) {
+        for (host, _) in Folder::all(out).unwrap_or_default() {
             scope.spawn(move || stop(host));
         }
     });
 }
 
+/// The secret goes over the socket, so the process at its other end must be this user's.
+fn require_own_peer(socket: &UnixStream) -> io::Result<()> {
+    let is_own = own::is_trusted(socket_peercred(socket)?.uid.as_raw());
+    if is_own { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
 fn accept(listener: &UnixListener) -> Option<Caller> {
     let (output, _) = listener.accept().ok()?;
+    require_own_peer(&output).ok()?;
     let (mut input, mut line) = (BufReader::new(output.try_clone().ok()?), String::new());
     input.read_line(&mut line).ok()?;
     Some(Caller { secret: protocol::decode(&line)?, input, output })

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::Commit;
-use warpsim_cluster::{Folder, last_recorded};
+use warpsim_cluster::{Folder, last_recorded, saved_name};
 use warpsim_model::Time;
 use warpsim_runtime::Job;
 use warpsim_store::Store;
@@ -31,11 +31,12 @@ pub(super) struct Recorder {
 
 impl Recorder {
     pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
-        let name = job.fingerprint();
+        let name = saved_name(job);
         let folder = directory::of_launcher(out).join(&name);
         let store = Store::folder(&folder).while_("preparing to record commits")?;
         let synced = last_recorded([directory::of_launcher(out)], &name)?;
-        let hosts_floor = last_recorded(Folder::all(out).into_iter().map(|(_, folder)| folder), &name)?;
+        let hosts = Folder::all(out).while_("listing the hosts' folders")?;
+        let hosts_floor = last_recorded(hosts.into_iter().map(|(_, folder)| folder), &name)?;
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
         let runtime = records::runtime()?;
         thread::spawn(move || {
