@@ -21,6 +21,7 @@ mod followers;
 mod io;
 mod lapses;
 mod leader;
+mod lease;
 mod message;
 mod migration;
 mod node;
@@ -37,7 +38,7 @@ mod waiting;
 
 pub use announcement::{Announcement, Ending, Move, Pids};
 pub use config::{Config, Location, Spread};
-pub use etcd::{EtcdCluster, EtcdMember, EtcdMode, Founders, Ports, Proposal, RunState};
+pub use etcd::{EtcdCluster, EtcdMember, EtcdMode, FormerHosts, Founders, Ports, Proposal, RunState};
 pub use failure_policy::Failure;
 pub use io::{Action, Input};
 pub use message::{Message, Stored};

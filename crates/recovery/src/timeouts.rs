@@ -16,6 +16,11 @@ pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
 }
 
+/// A line that is not printed within this time of being decided is dropped, and decided afresh.
+pub fn printing(hosts: usize) -> Duration {
+    heartbeat(hosts) * 2
+}
+
 /// The time that a leader allows for this many bytes to reach it, on a slow network.
 pub fn to_receive(bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64)

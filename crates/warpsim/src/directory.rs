@@ -145,7 +145,7 @@ fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
 
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
 pub(crate) fn of_launcher(out: &Path) -> PathBuf {
-    out.join(LAUNCHER)
+    warpsim_cluster::Folder::of_launcher(out)
 }
 
 /// Writes a file that appears whole or not at all.

@@ -116,7 +116,7 @@ fn run_in_folder(
         }
         None => host::supervise(
             settings,
-            Place { me: HostId(0), cluster: None, completion: None },
+            Place { me: HostId(0), cluster: None, completion: None, launcher_floor: None },
             (&claim, &Folder::open(&out, HostId(0))?),
             &scenario,
             &mut display,

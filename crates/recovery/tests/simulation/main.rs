@@ -8,6 +8,8 @@ mod copies;
 mod endings;
 mod etcd;
 mod faults;
+mod floors;
+mod late_lines;
 mod long_runs;
 mod machine;
 mod moves;
