@@ -6,7 +6,7 @@ core never finished a recovery.
 **Cause.** Every wait of a view change ran from the last arrival, and each return was an arrival. Behind that, the wait for a silent host fell back
 to its shortest when a checkpoint was recorded, so the epoch ended before etcd had the commit.
 
-**Fix.** A host arrives once in a view change. Timeouts stretch until a commit is made, and each commit only halves that. Going through the other waits found four more:
+**Fix.** A host arrives once in a view change. Timeouts stretch until a commit is printed, and each commit only halves that. Going through the other waits found four more:
 a first host that keeps restarting took the lead each time, and began every wait again; each epoch began the 60 s at `--until` again; a needed
 disk that took 5 s over a sync was always quarantined; and with `--checkpoint-every`, epochs shorter than a second took no checkpoint.
 

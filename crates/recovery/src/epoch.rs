@@ -105,8 +105,12 @@ impl Epoch {
     /// Every member's work, once all have begun; or else the first member that has failed.
     pub fn works<'f>(&self, followers: &'f Followers) -> Result<Option<Vec<&'f Work>>, (HostId, Failure)> {
         let mut works = Vec::new();
-        for &Member { host, .. } in &self.plan.members {
+        for &Member { host, incarnation, .. } in &self.plan.members {
             match followers.get(&host).map(|follower| &follower.status.activity) {
+                // Late messages to its former life may have led it into this epoch.
+                Some(_) if followers[&host].incarnation != incarnation => {
+                    return Err((host, Failure::Transient("it restarted, or lost touch".into())));
+                }
                 Some(Activity::Listed(epoch, ..)) if *epoch == self.plan.epoch => {}
                 Some(Activity::Working(epoch, work)) if *epoch == self.plan.epoch => match &work.failure {
                     None => works.push(work),

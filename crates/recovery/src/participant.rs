@@ -138,8 +138,10 @@ impl Participant {
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
         }
+        // A host that needs a lease has yet to print the commit, which a shorter timeout might keep it from.
         if let Some(commit) = &orders.to_announce
             && self.last_commit.replace(commit.checkpoint) != self.last_commit
+            && !(config.needs_leases() && matches!(self.activity, Activity::Working(..)))
         {
             self.strain /= 2;
         }
@@ -271,6 +273,9 @@ impl Participant {
     }
 
     fn note_announced(&mut self, is_printed: bool) {
+        if is_printed && matches!(self.printing, Some(Announcement::Commit(_))) {
+            self.strain /= 2;
+        }
         match self.printing.take() {
             _ if is_printed || self.skips_lines => self.report_lines(),
             Some(Announcement::Commit(_)) => self.announced = None,
