@@ -9,6 +9,7 @@ to its shortest when a checkpoint was recorded, so the epoch ended before etcd h
 **Fix.** A host arrives once in a view change. Timeouts stretch until a commit is printed, and each commit only halves that. Going through the other waits found four more:
 a first host that keeps restarting took the lead each time, and began every wait again; each epoch began the 60 s at `--until` again; a needed
 disk that took 5 s over a sync was always quarantined; and with `--checkpoint-every`, epochs shorter than a second took no checkpoint.
+Random runs found two in the founding of etcd: one that waited for a slow disk was replaced every 40 s, and each new one had its members on the same restarting hosts.
 
 **Test.** `crates/recovery/tests/simulation/unrest.rs`, which demands commits while the faults go on.
 

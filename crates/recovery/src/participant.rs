@@ -19,6 +19,8 @@ use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
 const MOST_STRETCH: u32 = 12;
+/// How many listings may wait for a disk. All else that it is to do waits behind them.
+const MOST_LISTINGS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Participant {
@@ -118,9 +120,12 @@ impl Participant {
         self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
     }
 
+    /// Asks for a listing, unless the disk is too far behind. The current one is then asked for once there is room.
     pub fn list_disk(&mut self, now: Duration, epoch: EpochId, out: &mut Outbox) {
-        self.listings.push((epoch, now));
-        out.act(Action::ListDisk(epoch));
+        if self.listings.len() < MOST_LISTINGS {
+            self.listings.push((epoch, now));
+            out.act(Action::ListDisk(epoch));
+        }
     }
 
     pub fn stand_down(&mut self, out: &mut Outbox) {
@@ -330,6 +335,10 @@ impl Participant {
                         (Encoded::new(out.unique(), &report), Assembly::default());
                     let nothing = Receipt::default();
                     *activity = Activity::Listed(of, self.report.part_after(nothing), nothing);
+                } else if let Activity::Listing(wanted) = *activity
+                    && self.listings.iter().all(|&(epoch, _)| epoch != wanted)
+                {
+                    self.list_disk(now, wanted, out);
                 }
             }
             (input, &mut Activity::Working(epoch, ref mut work)) => match input {

@@ -43,6 +43,7 @@ fn best_offer(
     members: &[EtcdMember],
     followers: &Followers,
     evictions: &Evictions,
+    is_shunned: impl Fn(HostId) -> bool,
     config: &Config,
 ) -> Option<EtcdMember> {
     let vacant = followers.iter().filter(|(host, _)| members.iter().all(|member| member.host != **host));
@@ -52,15 +53,26 @@ fn best_offer(
     let ideal = count - 1 - members.len() * count / wanted_size(config) % count;
     offers.min_by_key(|offer| {
         let (in_rack, on_machine) = crowding(offer.host, members, config);
-        (on_machine, in_rack, evictions.contains(offer.host), offer.host.index().abs_diff(ideal))
+        (
+            on_machine,
+            is_shunned(offer.host),
+            in_rack,
+            evictions.contains(offer.host),
+            offer.host.index().abs_diff(ideal),
+        )
     })
 }
 
 /// The members of a new etcd, if half of those that it should have are offered.
 pub(super) fn first_members(followers: &Followers, config: &Config) -> Option<Vec<EtcdMember>> {
+    // Hosts that have come much later than most may be the ones that keep leaving, and that ended the last etcd.
+    let mut arrivals = Vec::from_iter(followers.values().map(|follower| follower.arrived));
+    arrivals.sort_unstable();
+    let usual = *arrivals.get(arrivals.len() / 2)?;
+    let is_latecomer = |host| followers[&host].arrived > usual + timeouts::START;
     let mut members = Vec::new();
     for _ in 0..wanted_size(config) {
-        members.extend(best_offer(&members, followers, &Evictions::default(), config));
+        members.extend(best_offer(&members, followers, &Evictions::default(), is_latecomer, config));
     }
     (members.len() * 2 >= wanted_size(config)).then_some(members)
 }
@@ -93,7 +105,7 @@ impl Membership {
             !is_running(member, followers)
         };
         let mut next = EtcdCluster { version: etcd.version + 1, ..etcd.clone() };
-        let offer = best_offer(&etcd.voters, followers, evictions, config);
+        let offer = best_offer(&etcd.voters, followers, evictions, |_| false, config);
         if let Some(failed) = etcd.members().filter(&mut has_failed).last() {
             next.voters.retain(|voter| voter != failed);
             next.learner.take_if(|learner| learner == failed);

@@ -16,6 +16,8 @@ pub(crate) struct Session {
     /// The latest etcd of the run's own that any follower remembers, and when it became that.
     pub cluster: Option<EtcdCluster>,
     adopted_at: Duration,
+    /// When it was last seen not to be founded yet.
+    proposed_until: Duration,
     /// Why that etcd can't have a quorum yet, in words for the user.
     obstacle: Option<String>,
     /// What that etcd held when it last answered.
@@ -60,7 +62,12 @@ impl Session {
                 self.cluster = Some(known.clone());
             }
         }
-        let silent_since = self.outage.as_ref().map(|outage| outage.since.max(self.adopted_at));
+        // One that is only proposed waits for its founders' disks, and would have to wait for them afresh.
+        if self.cluster.as_ref().is_some_and(|etcd| !etcd.is_founded()) {
+            self.proposed_until = cx.now;
+        }
+        let silent_since =
+            self.outage.as_ref().map(|outage| outage.since.max(self.adopted_at).max(self.proposed_until));
         let is_stuck = silent_since.is_some_and(|since| cx.now - since >= timeouts::ETCD_STUCK)
             && self.cluster.as_ref().map(|etcd| etcd.id) == before;
         let obstacle = founding::advance(&mut self.cluster, is_stuck, followers, cx).err();
