@@ -26,7 +26,12 @@ impl<S: Statistics> Ledger<S> {
     pub fn merge(&mut self, other: Self) {
         self.totals.merge(other.totals);
         self.output.merge(other.output);
-        self.failure = self.failure.take().into_iter().chain(other.failure).min_by_key(|&(lp, _)| lp);
+        self.note_failure(other.failure);
+    }
+
+    /// Keeps the failure of the lowest LP, in whatever order blocks are finished and ledgers merged.
+    fn note_failure(&mut self, failure: Option<(LpId, Box<Diagnostic>)>) {
+        self.failure = self.failure.take().into_iter().chain(failure).min_by_key(|&(lp, _)| lp);
     }
 
     /// Adds what some LPs know, once the run has ended at `end`. They come in ascending order.
@@ -38,8 +43,8 @@ impl<S: Statistics> Ledger<S> {
     ) {
         for (id, state) in lps.map(|(id, state)| (LpId(id), state)) {
             if let Err(reason) = catch("`finish`", || model.finish(id, state, end, &mut self.output)) {
-                self.failure = Some((id, Box::new(Diagnostic::of_finish(model, id, state, end, &reason))));
-                return;
+                let diagnostic = Diagnostic::of_finish(model, id, state, end, &reason);
+                return self.note_failure(Some((id, Box::new(diagnostic))));
             }
         }
     }
