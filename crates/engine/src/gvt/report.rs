@@ -43,7 +43,7 @@ impl Report {
         processed: 0,
         rolled_back: 0,
         frame_bytes: 0,
-        pace: Pace { workers: 0, elapsed: 0, waited: 0 },
+        pace: Pace { workers: 0, elapsed: 0, waited: 0, busiest: 0 },
     };
 
     /// Combines two reports.
@@ -70,7 +70,7 @@ impl Report {
     }
 }
 
-/// How some hosts have spent this epoch so far. It steers the window, and can't change a result.
+/// How some hosts have spent this epoch so far. It steers the window and the stride, and can't change a result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pace {
     /// How many workers they have.
@@ -79,6 +79,8 @@ pub struct Pace {
     pub elapsed: u64,
     /// The nanoseconds that their workers have waited, added up.
     pub waited: u64,
+    /// The events that the busiest worker of each of a host's rounds has committed, added up since the last GVT.
+    pub busiest: u64,
 }
 
 impl Pace {
@@ -88,6 +90,7 @@ impl Pace {
             workers: self.workers.saturating_add(other.workers),
             elapsed: self.elapsed.max(other.elapsed),
             waited: self.waited.saturating_add(other.waited),
+            busiest: self.busiest.max(other.busiest),
         }
     }
 }

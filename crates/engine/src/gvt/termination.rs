@@ -54,8 +54,8 @@ impl Termination {
         if run.gvt() < self.gvt { Err(Malformed::Gvt(run.gvt())) } else { Ok(run) }
     }
 
-    /// `lookahead` bounds how far past GVT any worker may have run events for good.
-    pub fn decide(&mut self, run: &Report, lookahead: Time) -> Decision {
+    /// `span` bounds how far past GVT any worker may have run events for good.
+    pub fn decide(&mut self, run: &Report, span: Time) -> Decision {
         let (gvt, previous) = (run.gvt(), self.gvt());
         assert!(gvt >= previous, "GVT went back from {previous:?} to {gvt:?}");
         self.gvt = gvt;
@@ -79,7 +79,7 @@ impl Termination {
             self.cut_taken = true;
             return Decision::Cut(barrier.time());
         }
-        let soonest = gvt.time().saturating_add(lookahead.max(Time(1)));
+        let soonest = gvt.time().saturating_add(span.max(Time(1)));
         if run.wants_cut && soonest < barrier.time() {
             self.cuts.push(soonest);
             return Decision::Prepare(soonest);

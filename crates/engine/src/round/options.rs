@@ -87,6 +87,10 @@ pub struct Tuning {
     pub review_time: u64,
     /// The least wall time for which the window measures a width, unless the outcome is clear sooner.
     pub shortest_period: Duration,
+    /// A round of GVT covers less than the lookahead if its busiest worker would otherwise commit more than this.
+    pub round_work: u64,
+    /// The most virtual time that an epoch's first round covers, while its work is not yet known.
+    pub first_stride: Time,
 }
 
 impl Default for Tuning {
@@ -103,6 +107,8 @@ impl Default for Tuning {
             move_time: 100,
             review_time: 10_000,
             shortest_period: Duration::from_millis(1),
+            round_work: 1 << 21,
+            first_stride: Time::from_ns(1000),
         }
     }
 }

@@ -5,9 +5,10 @@
 use std::time::Instant;
 
 use warpsim_model::kernel::Key;
-use warpsim_model::{Model, Time, prefetch_one};
+use warpsim_model::{Model, Segment, Time, prefetch_one};
 
 use super::balancer::{Balancer, EVENT_TIME};
+use super::stride::Stride;
 use super::window::Window;
 use crate::Malformed;
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
@@ -43,6 +44,7 @@ pub(super) struct Coordinator {
     sent_bytes: u64,
     recent_bytes: u64,
     termination: Termination,
+    stride: Stride,
     window: Window,
     /// The host's counts so far.
     counts: Report,
@@ -66,13 +68,13 @@ pub(super) struct ClosedRound {
 impl Coordinator {
     /// For an epoch that begins at `start`.
     pub fn new(
+        layout: &[Segment],
         host: &HostPlan,
         grid: &Grid,
         options: &Options,
         start: Time,
         balancer: Balancer,
-        routes: Routes,
-        tasks: usize,
+        (routes, tasks): (Routes, usize),
     ) -> Self {
         // A run that is asked to stop in its past stops where it is.
         let until = options.until.map(|until| until.max(start));
@@ -103,6 +105,7 @@ impl Coordinator {
             sent_bytes: 0,
             recent_bytes: 0,
             termination,
+            stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
             counts: Report::EMPTY,
             pace: Pace { workers: host.workers() as u32, ..Pace::default() },
@@ -116,6 +119,7 @@ impl Coordinator {
     pub fn close_round(
         &mut self,
         round: Report,
+        least_delay: Time,
         clock: Option<fn() -> Instant>,
     ) -> Result<ClosedRound, Malformed> {
         let Report { committed, processed, rolled_back, frame_bytes, .. } = self.counts.merge(round);
@@ -135,7 +139,7 @@ impl Coordinator {
         };
         let before = (self.plan.horizon, self.plan.limit, self.plan.last_real);
         self.plan.last_real = self.plan.last_real.max(host.last_real);
-        self.plan.decision = Some(run.map_or(Decision::Continue, |run| self.decide(&run)));
+        self.plan.decision = Some(run.map_or(Decision::Continue, |run| self.decide(&run, least_delay)));
         self.set_bounds(host.gvt());
 
         let has_changed = before != (self.plan.horizon, self.plan.limit, self.plan.last_real);
@@ -149,15 +153,17 @@ impl Coordinator {
         // The whole host waits for this, and most of what it reads is in other cores' caches.
         prefetch_one(self);
         outputs.prefetch();
-        let mut report = Report::EMPTY;
+        let (mut report, mut busiest) = (Report::EMPTY, 0);
         self.plan.senders.clear();
         for (worker, output) in outputs.iter() {
             report = report.merge(output.report);
+            busiest = busiest.max(output.report.committed);
             self.plan.senders.extend(output.has_mail.then_some(worker));
             if let Some(exchange) = &mut self.exchange {
                 output.received.iter().for_each(|&(peer, report)| exchange.receive(peer, report));
             }
         }
+        self.pace.busiest = self.pace.busiest.saturating_add(busiest);
         report
     }
 
@@ -175,14 +181,16 @@ impl Coordinator {
         *pace
     }
 
-    fn decide(&mut self, run: &Report) -> Decision {
+    fn decide(&mut self, run: &Report, least_delay: Time) -> Decision {
         self.plan.gvt_rounds += 1;
         self.reached = run.gvt();
         let bytes =
             self.counts.frame_bytes - std::mem::replace(&mut self.sent_bytes, self.counts.frame_bytes);
         self.recent_bytes = self.recent_bytes - self.recent_bytes / RECENT + bytes;
         self.plan.last_real = self.plan.last_real.max(run.last_real);
-        let decision = self.termination.decide(run, self.lookahead());
+        self.pace.busiest = 0;
+        self.stride.adapt(run, self.lookahead(), least_delay);
+        let decision = self.termination.decide(run, self.stride.span());
         self.plan.is_storm = self.window.is_storm(run);
         if self.window.is_adaptive() {
             self.window.adapt(run, decision == Decision::Continue);
@@ -200,9 +208,9 @@ impl Coordinator {
         if self.plan.gvt_rounds == 0 {
             return;
         }
-        let (lookahead, plan, gvt) = (self.lookahead(), &mut self.plan, self.termination.gvt());
+        let (span, plan, gvt) = (self.stride.span(), &mut self.plan, self.termination.gvt());
         plan.barrier = self.termination.barrier();
-        self.safe = horizon(gvt, lookahead).min(plan.barrier).min(self.window.ceiling(gvt));
+        self.safe = horizon(gvt, span).min(plan.barrier).min(self.window.ceiling(gvt));
         plan.horizon = plan.horizon.max(self.safe.min(horizon(host_gvt, self.balancer.lookahead)));
         plan.limit = self.window.limit(gvt, self.safe).min(plan.barrier);
         // A host also finishes its window, and repairs what stragglers undid in it, before it reports. Its own rounds

@@ -10,7 +10,7 @@
 //! | the tasks | `pool` |
 //! | who runs which, and what a round is given and gives back | the module `round` |
 //! | where blocks are cut, and whose they are | `balancer`, whose plans `review` carries out |
-//! | planning the next round | `coordinator`, and `window` for how far to run ahead |
+//! | planning the next round | `coordinator`, with `stride` for how far to commit and `window` for how far to run ahead |
 //! | other hosts | `link` |
 
 mod balancer;
@@ -18,6 +18,7 @@ mod coordinator;
 mod link;
 mod pool;
 mod review;
+mod stride;
 mod window;
 
 use std::time::{Duration, Instant};
@@ -343,7 +344,8 @@ impl<'p, M: Model> Worker<'p, M> {
                 .run(report.gvt())?;
         }
         let coordinator = self.participant.closing().expect("it finished the last task").control;
-        let closed = coordinator.close_round(report, self.workspace.saving_time.clock)?;
+        let closed =
+            coordinator.close_round(report, self.model.least_delay(), self.workspace.saving_time.clock)?;
         self.awaited.clear();
         self.awaited.extend(coordinator.awaited());
         self.phase = Phase::Opening(closed.demand);

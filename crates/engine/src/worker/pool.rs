@@ -64,7 +64,8 @@ impl<M: Model> Pool<M> {
         if tasks.is_empty() {
             tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
         }
-        let coordinator = Coordinator::new(plan, &grid, options, start, balancer, routes, tasks.len());
+        let coordinator =
+            Coordinator::new(layout, plan, &grid, options, start, balancer, (routes, tasks.len()));
         Self {
             scheduler: Scheduler::new(coordinator, plan.workers(), tasks),
             setup: Setup {

@@ -7,6 +7,7 @@ pub const DESIGN_STREAM: u64 = 1 << 32;
 pub const LANES_STREAM: u64 = DESIGN_STREAM - 1;
 pub const TRIAL_STREAM: u64 = DESIGN_STREAM + 1;
 pub const LOAD_STREAM: u64 = DESIGN_STREAM + 2;
+pub const STRIDE_STREAM: u64 = 2 * DESIGN_STREAM;
 
 pub trait Dice {
     /// Uniform in `0..len`.

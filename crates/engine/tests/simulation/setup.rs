@@ -78,6 +78,12 @@ impl Setup {
         self.options.optimism = random.pick(&[Optimism::None, a_little, a_little]);
     }
 
+    /// Has rounds cover less than the lookahead, as they do where that is long.
+    pub fn shorten_strides(&mut self, lookahead: Time, random: &mut Random) {
+        self.options.tuning.round_work = random.size(32) as u64;
+        self.options.tuning.first_stride = Time(random.below(lookahead.0 + 2));
+    }
+
     /// Makes up a measured load for this many LPs: none at all, an even one, or a few hot spots.
     pub fn measure_load(&mut self, lps: u32, random: &mut Random) {
         let (busy, most) = (random.pick(&[0.0, 0.1, 1.0]), random.pick(&[2, 1000, 1 << 32]));
@@ -113,6 +119,7 @@ fn random_options(end: Time, random: &mut Random) -> Options {
             move_time: random.pick(&[0, 0, 0, 100]),
             review_time: random.pick(&[0, 0, 100, 1000]),
             shortest_period: Duration::from_micros(random.pick(&[0, 16, 4096])),
+            ..Tuning::default()
         },
     }
 }

@@ -8,7 +8,7 @@ use warpsim_model::{LpId, Model, Random, TableId, Time};
 
 use crate::cluster::{Cluster, Deployment, Milestone};
 use crate::coverage::{Coverage, Situation};
-use crate::dice::{Dice, LOAD_STREAM, TRIAL_STREAM};
+use crate::dice::{Dice, LOAD_STREAM, STRIDE_STREAM, TRIAL_STREAM};
 use crate::setup::Setup;
 use crate::tangle::{EVENTS, Row, STATES, Tangle, Witness};
 
@@ -53,9 +53,13 @@ impl Trial {
         let mut planned: Vec<_> = planned.collect();
         let (model, reference_model) = (Tangle::new(self.seed), Tangle::new(self.seed));
         let mut reference = Sequential::new(&reference_model);
+        let lookahead = model.layout().into_iter().map(|segment| segment.lookahead).max().unwrap_or_default();
         if model.has_credits() && self.random.chance(0.6) {
-            let lookaheads = model.layout().into_iter().map(|segment| segment.lookahead);
-            setup.restrain_optimism(lookaheads.max().unwrap_or_default(), &mut self.random);
+            setup.restrain_optimism(lookahead, &mut self.random);
+        }
+        let stride_dice = &mut Random::new(self.seed, STRIDE_STREAM + self.checkpoints.len() as u64);
+        if stride_dice.chance(0.25) {
+            setup.shorten_strides(lookahead, stride_dice);
         }
         let load_dice = &mut Random::new(self.seed, LOAD_STREAM + self.checkpoints.len() as u64);
         if from.is_some() && load_dice.chance(0.5) {
