@@ -88,7 +88,8 @@ pub(crate) fn write(socket: impl Write, message: &impl Serialize) -> io::Result<
 pub(crate) fn read<T: DeserializeOwned>(mut socket: impl Read) -> io::Result<T> {
     let mut length = [0; 8];
     socket.read_exact(&mut length)?;
-    let mut bytes = Vec::new();
-    socket.take(u64::from_le_bytes(length)).read_to_end(&mut bytes)?;
+    // A list that grew as it was read would take several times the room of a checkpoint.
+    let mut bytes = vec![0; u64::from_le_bytes(length) as usize];
+    socket.read_exact(&mut bytes)?;
     postcard::from_bytes(&bytes).map_err(io::Error::other)
 }

@@ -16,7 +16,7 @@ use warpsim_model::{Model, Random};
 use crate::control::{self, ToHost, WorkerConfig, WorkerMessage};
 use crate::gateway::WorkerTransport;
 use crate::memory_gauge::MemoryGauge;
-use crate::shared::{Region, SharedHeap, Sleep};
+use crate::shared::{AddressSpace, Region, SharedHeap, Sleep};
 use crate::time_breakdown::{Stopwatch, TimeBreakdown};
 use crate::timeline::Timeline;
 use crate::waiting::Waiter;
@@ -62,7 +62,7 @@ impl Template {
         let (plan, grid, seats) = (&config.plan, config.plan.grid(), config.plan.workers());
         let region: &Region =
             Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
-        let heap = SharedHeap::create(seats + 1)?;
+        let heap = SharedHeap::create(seats + 1, AddressSpace::All)?;
         let pool: &Pool<M> =
             heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
         drop(layout);
@@ -80,6 +80,8 @@ impl Template {
         };
 
         let me = number % seats;
+        // Under a limit on address space, the shared heap is the only place that has room for a checkpoint.
+        heap.enter(me);
         // The host sends this once it has adopted the worker.
         let mut origin: Option<Checkpoint> = control::read(&host)?;
         fork::die_with(config.host_pid)?;

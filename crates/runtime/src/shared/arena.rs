@@ -147,10 +147,11 @@ unsafe impl dlmalloc::Allocator for Source {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shared::AddressSpace;
 
     #[test]
     fn zones_keep_their_small_allocations_apart_and_leave_large_ones_to_their_arena() {
-        let granules = Granules::map(1).unwrap();
+        let granules = Granules::map(1, AddressSpace::All).unwrap();
         let arena: &Arena = Box::leak(Box::new(Arena::new(granules, 0)));
         let zones = [0, 1].map(|number| arena.zone(granules, number));
         for turn in 0..20_000 {

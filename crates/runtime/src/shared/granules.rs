@@ -18,6 +18,15 @@ const SPARE_ADDRESS_SPACE: usize = 32 << 20;
 /// `MADV_COLLAPSE` asks Linux 6.1 and later for a huge page at once.
 const COLLAPSE: libc::c_int = 25;
 
+/// How much of the free address space the heap takes, where there is a limit on that.
+#[derive(Clone, Copy)]
+pub(crate) enum AddressSpace {
+    /// For workers, which allocate nowhere else.
+    All = 1,
+    /// For a process that also has threads, and sorts and publishes tables.
+    Half = 2,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Granules {
     /// The granules begin at `base`, and this many have been handed out.
@@ -37,10 +46,11 @@ unsafe impl Sync for Granules {}
 impl Granules {
     /// Maps as much as the machine has memory, or as the limit on address space allows. Pages cost nothing
     /// until they are used.
-    pub fn map(arenas: usize) -> io::Result<Self> {
+    pub fn map(arenas: usize, space: AddressSpace) -> io::Result<Self> {
         let system = rustix::system::sysinfo();
         let memory = (system.totalram + system.totalswap) as usize * system.mem_unit as usize;
-        let mut count = (memory / GRANULE + 2 * arenas).min(free_address_space() / GRANULE).max(1);
+        let allowed = free_address_space() / space as usize;
+        let mut count = (memory / GRANULE + 2 * arenas).min(allowed / GRANULE).max(1);
         let base = loop {
             match map_aligned(count * GRANULE) {
                 Ok(base) => break base,

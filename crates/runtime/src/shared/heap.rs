@@ -18,7 +18,7 @@ use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use super::arena::Arena;
-use super::granules::{Granules, shared_slice};
+use super::granules::{AddressSpace, Granules, shared_slice};
 
 /// What `dlmalloc` aligns every allocation to.
 const MALLOC_ALIGNMENT: usize = 2 * size_of::<usize>();
@@ -46,8 +46,8 @@ pub(crate) struct SharedHeap {
 
 impl SharedHeap {
     /// Makes this process's heap. It can have only one.
-    pub fn create(arenas: usize) -> io::Result<&'static Self> {
-        let granules = Granules::map(arenas)?;
+    pub fn create(arenas: usize, space: AddressSpace) -> io::Result<&'static Self> {
+        let granules = Granules::map(arenas, space)?;
         let arenas = shared_slice(arenas, |number| Arena::new(granules, number))?;
         let each = LEAST_ZONES.max(ZONES / arenas.len());
         let zones = shared_slice(arenas.len() * each, |number| arenas[number / each].zone(granules, number))?;

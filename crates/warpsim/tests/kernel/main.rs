@@ -3,6 +3,7 @@
 mod bad_input;
 mod exactness;
 mod habits;
+mod limits;
 mod memory_estimate;
 mod messages;
 mod partial_results;

@@ -61,7 +61,16 @@ impl Program {
 
     /// Runs under the limits that these flags of `ulimit` set.
     pub fn run_with_limit(&self, limit: &str, flags: &str) -> Finished {
-        let ((inner, out), mut shell) = (self.command(flags), Command::new("bash"));
+        Self::run_limited(limit, self.command(flags))
+    }
+
+    /// The same in the folder of an earlier run.
+    pub fn run_with_limit_after(&self, earlier: Finished, limit: &str, flags: &str) -> Finished {
+        Self::run_limited(limit, self.command_in(earlier.out, flags))
+    }
+
+    fn run_limited(limit: &str, (inner, out): (Command, TempDir)) -> Finished {
+        let mut shell = Command::new("bash");
         shell.args(["-c", &format!("ulimit {limit} && exec \"$@\""), "-"]);
         shell.arg(inner.get_program()).args(inner.get_args()).stdout(Stdio::piped()).stderr(Stdio::piped());
         Running::new((shell, out)).finish()
