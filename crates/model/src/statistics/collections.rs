@@ -6,16 +6,19 @@ use std::fmt::Debug;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::ties::rank;
 use super::{Sealed, Statistics};
 
 /// The distinct values that were seen.
 #[derive(Serialize, Deserialize)]
 pub struct Set<T: Ord>(BTreeSet<T>);
 
-impl<T: Ord> Set<T> {
+impl<T: Ord + Serialize> Set<T> {
     /// Adds a value. It does not say whether the value is new, since that depends on order.
     pub fn insert(&mut self, value: T) {
-        self.0.insert(value);
+        if self.0.get(&value).is_none_or(|equal| rank(&value) < rank(equal)) {
+            self.0.replace(value);
+        }
     }
 }
 
@@ -25,12 +28,15 @@ impl<T: Ord> Default for Set<T> {
     }
 }
 
-impl<T: Ord, V> Extend<V> for Set<T>
-where
-    BTreeSet<T>: Extend<V>,
-{
-    fn extend<I: IntoIterator<Item = V>>(&mut self, values: I) {
-        self.0.extend(values);
+impl<T: Ord + Serialize> Extend<T> for Set<T> {
+    fn extend<I: IntoIterator<Item = T>>(&mut self, values: I) {
+        values.into_iter().for_each(|value| self.insert(value));
+    }
+}
+
+impl<'a, T: Copy + Ord + Serialize> Extend<&'a T> for Set<T> {
+    fn extend<I: IntoIterator<Item = &'a T>>(&mut self, values: I) {
+        self.extend(values.into_iter().copied());
     }
 }
 
@@ -40,7 +46,7 @@ impl<T: Clone + Ord + Debug + Serialize + DeserializeOwned + Send> Statistics fo
     type Total = BTreeSet<T>;
 
     fn merge(&mut self, other: Self) {
-        self.0.extend(other.0);
+        self.extend(other.0);
     }
 
     fn total(self) -> BTreeSet<T> {
@@ -71,16 +77,16 @@ pub struct Keyed<K, S> {
     values: Vec<S>,
     /// Where each key's value is.
     places: BTreeMap<K, usize>,
-    /// The last key that was used, which is likely to be the next one too, and its place.
-    last: Option<(K, usize)>,
+    /// The last key that was used, which is likely to be the next one too, with its [`rank`] and its place.
+    last: Option<(K, u64, usize)>,
 }
 
-impl<K: Copy + Ord, S: Statistics> Keyed<K, S> {
+impl<K: Copy + Ord + Serialize, S: Statistics> Keyed<K, S> {
     /// The statistics of one key, to add to.
     #[inline]
     pub fn at(&mut self, key: K) -> &mut S {
         let place = match self.last {
-            Some((last, place)) if last == key => place,
+            Some((last, last_rank, place)) if last == key && last_rank == rank(&key) => place,
             _ => self.look_up(key),
         };
         &mut self.values[place]
@@ -88,16 +94,25 @@ impl<K: Copy + Ord, S: Statistics> Keyed<K, S> {
 
     #[inline]
     pub(super) fn last_key(&self) -> Option<K> {
-        self.last.map(|(key, _)| key)
+        self.last.map(|(key, ..)| key)
+    }
+
+    /// The statistics of the [last key](Self::last_key), which there must be.
+    #[inline]
+    pub(super) fn at_last_key(&mut self) -> &mut S {
+        &mut self.values[self.last.map_or(0, |(.., place)| place)]
     }
 
     #[inline(never)]
     fn look_up(&mut self, key: K) -> usize {
-        let place = *self.places.entry(key).or_insert_with(|| {
-            self.values.push(S::default());
-            self.values.len() - 1
-        });
-        self.last = Some((key, place));
+        let (own_rank, known) = (rank(&key), self.places.get_key_value(&key));
+        let place = known.map_or(self.values.len(), |(_, &place)| place);
+        if known.is_none_or(|(equal, _)| own_rank < rank(equal)) {
+            self.values.resize_with(self.values.len().max(place + 1), S::default);
+            self.places.remove(&key);
+            self.places.insert(key, place);
+        }
+        self.last = Some((key, own_rank, place));
         place
     }
 

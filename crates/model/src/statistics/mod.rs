@@ -8,6 +8,7 @@ mod collections;
 mod histogram;
 mod numbers;
 mod series;
+mod ties;
 
 use std::fmt::Debug;
 

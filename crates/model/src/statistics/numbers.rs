@@ -1,11 +1,13 @@
 //! Sums, maxima and minima.
 
+use std::cmp::Ordering;
 use std::fmt::Debug;
 use std::ops::AddAssign;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::ties::rank;
 use super::{Sealed, Statistics};
 
 /// A sum of `u64`s or `u128`s. One that would overflow stays at the type's greatest value.
@@ -115,18 +117,24 @@ pub struct Max<T>(Option<T>);
 pub struct Min<T>(Option<T>);
 
 macro_rules! extreme {
-    ($name:ident, $pick:ident, $total:ty, $finish:expr $(, $bound:path)?) => {
+    ($name:ident, $beats:ident, $total:ty, $finish:expr $(, $bound:path)?) => {
         impl<T> Default for $name<T> {
             fn default() -> Self {
                 Self(None)
             }
         }
 
-        impl<T: Copy + Ord> $name<T> {
+        impl<T: Copy + Ord + Serialize> $name<T> {
             /// Takes one value into account.
             #[inline]
             pub fn record(&mut self, value: T) {
-                self.0 = Some(self.0.map_or(value, |extreme| extreme.$pick(value)));
+                let wins = |extreme: T| match value.cmp(&extreme) {
+                    Ordering::Equal => rank(&value) < rank(&extreme),
+                    order => order == Ordering::$beats,
+                };
+                if self.0.is_none_or(wins) {
+                    self.0 = Some(value);
+                }
             }
         }
 
@@ -146,8 +154,8 @@ macro_rules! extreme {
     };
 }
 
-extreme!(Max, max, T, Option::unwrap_or_default, Default);
-extreme!(Min, min, Option<T>, std::convert::identity);
+extreme!(Max, Greater, T, Option::unwrap_or_default, Default);
+extreme!(Min, Less, Option<T>, std::convert::identity);
 
 #[cfg(test)]
 mod tests {

@@ -26,6 +26,9 @@ pub struct Series<S: Statistics> {
     /// How many extra intervals are kept unpacked, because the model has often added to intervals that were already
     /// packed.
     extra_room: usize,
+    /// The start and the length of the interval that [`Self::containing`] last found.
+    #[serde(skip)]
+    found: (Time, Time),
 }
 
 impl<S: Statistics> Series<S> {
@@ -41,15 +44,17 @@ impl<S: Statistics> Series<S> {
     /// The same for the interval that holds `time`, where one begins at each multiple of `length`.
     #[inline(always)]
     pub fn containing(&mut self, time: Time, length: Time) -> &mut S {
+        let holds = |start: Time| self.found == (start, length) && time >= start && time - start < length;
         match self.open.last_key() {
-            Some(start) if time.0.wrapping_sub(start.0) < length.0 => self.open.at(start),
+            Some(start) if holds(start) => self.open.at_last_key(),
             _ => self.begin(time, length),
         }
     }
 
     #[inline(never)]
     fn begin(&mut self, time: Time, length: Time) -> &mut S {
-        self.at(Time(time.0 - time.0 % length.0))
+        self.found = (Time(time.0 - time.0 % length.0), length);
+        self.at(self.found.0)
     }
 
     #[cold]
