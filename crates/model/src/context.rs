@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::kernel::{Counters, Effects};
-use crate::{Credit, Envelope, Key, LpId, Model, Output, Portable, Random, Time};
+use crate::{Credit, Envelope, Event, Key, LpId, Model, Output, Portable, Random, Time};
 
 /// A handler's view of the simulation: the time, its own identity, and the means to act.
 pub struct Context<'a, M: Model> {
@@ -117,6 +117,11 @@ impl<M: Model> Context<'_, M> {
     /// As [`Self::send_over`], for [a credit](crate::Event::from_credit), which the engine can then count in bulk.
     #[inline(always)]
     pub fn send_credit(&mut self, link: Link, delay: Time, credit: Credit) {
+        // Where the model's two conversions agree, as they should, the compiler drops this test.
+        let event = M::Event::from_credit(credit).expect("`send_credit` needs `Event::from_credit`");
+        if event.as_credit() != Some(credit) {
+            return self.send_over(link, delay, || event);
+        }
         let (key, list) = self.address(link.lp(), delay, link.closeness());
         if self.effects.quantum.credits.write(list, key, link.lp(), || credit) {
             std::hint::cold_path();
@@ -171,8 +176,17 @@ impl<M: Model> Context<'_, M> {
 
     /// As [`Self::plan`], with a `number` below 2²⁶ that the LP uses only once. The event's key then does not depend on
     /// what else the LP plans either. Those that are due at one time happen in the order of their numbers.
+    ///
+    /// [`Model::start`] may use numbers in any order. A handler's must be above all that its LP has used, since nothing
+    /// else could show that no two events have one key. The run halts if it is not, or if two events would have one key.
     pub fn plan_numbered(&mut self, number: u32, delay: Time, event: M::Event) {
         let key = self.key.numbered_successor(delay, self.me, number);
+        let is_new_in_start =
+            || self.key == Key::ZERO && self.effects.sends.iter().all(|sent| sent.key != key);
+        assert!(
+            self.counters.note_number(number) || is_new_in_start(),
+            "`plan_numbered` was given {number}, but the LP has used that number or, in a handler, a higher one"
+        );
         self.effects.quantum.needs_attention = true;
         self.effects.sends.push(Envelope { key, to: self.me, event });
     }

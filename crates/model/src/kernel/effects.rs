@@ -44,13 +44,15 @@ pub struct Counters {
     /// The count of the LP's sends.
     pub(crate) issued: u64,
     pub(crate) neighbours: Neighbours,
-    planned: u64,
+    planned: u32,
+    /// One more than the highest number under which it has planned an event.
+    numbered: u32,
 }
 
 impl Counters {
     /// The counters of an LP that has yet to start.
     pub fn new(seed: u64, lp: LpId, neighbours: Neighbours) -> Self {
-        Self { random: Random::new(seed, lp.0.into()), issued: 0, neighbours, planned: 0 }
+        Self { random: Random::new(seed, lp.0.into()), issued: 0, neighbours, planned: 0, numbered: 0 }
     }
 
     /// The key of the event that `sender` has just sent, `delay` after its `cause`.
@@ -63,7 +65,14 @@ impl Counters {
     pub(crate) fn issue_planned_key(&mut self, cause: Key, delay: Time, sender: LpId) -> Key {
         assert!(self.planned < 1 << 24, "an LP may plan 16 million events at most: schedule the rest");
         self.planned += 1;
-        cause.planned_successor(delay, sender, self.planned - 1)
+        cause.planned_successor(delay, sender, u64::from(self.planned - 1))
+    }
+
+    /// Takes note of the number of a planned event, and says whether it is above all earlier ones.
+    pub(crate) fn note_number(&mut self, number: u32) -> bool {
+        let is_highest = number >= self.numbered;
+        self.numbered = self.numbered.max(number + 1);
+        is_highest
     }
 
     /// Makes these the counters of an LP that started with `new` ones in place of the `old`. It returns false if that
@@ -77,6 +86,7 @@ impl Counters {
         rebase(&mut self.random, old.random, new.random)
             && rebase(&mut self.issued, old.issued, new.issued)
             && rebase(&mut self.planned, old.planned, new.planned)
+            && rebase(&mut self.numbered, old.numbered, new.numbered)
     }
 
     /// Whether the LP has drawn as many random numbers as with the `other` counters.
