@@ -60,7 +60,8 @@ impl fmt::Debug for Credit {
 }
 
 /// What one port has spent and is still owed, for each of its channels. It belongs in an LP's state, where
-/// [`Model::credits`] finds it, and must stay in its place.
+/// [`Model::credits`] finds it, and must stay in its place: a handler may not replace, move, hide or print it.
+/// `--check-handlers` names one that does.
 ///
 /// A [`Credit`] is taken off it with no call of the handler, unless it is [awaited](Self::await_credit) or is more
 /// than is owed. Then the handler gets the event, and should [`refund`](Self::refund) it.

@@ -64,9 +64,11 @@
 //! - The model does not change, and an LP takes copies of its data, never the memory itself.
 //! - All of an LP's state survives a trip through `serde`.
 //! - So does every event, and one that is [packed](Event::pack) by hand comes back the same.
+//! - `tally` and `finish` only add to the statistics, whose values survive that trip too.
+//! - [`Credits`] stay in their place, and a handler reads them only by their methods that take the context.
 //!
-//! `warpsim run --check-handlers` tests the rest by repeating every `start` and every event, and names the one at
-//! fault. It runs in one process, so it can't catch:
+//! `warpsim run --check-handlers` tests the rest by repeating every `start` and every event, also with credits counted
+//! early, and by adding the statistics up in two ways. It names the one at fault. It runs in one process, so it can't catch:
 //!
 //! - an input that is the same in two calls in a row, but not in two processes: a coarse clock, the process id, the
 //!   environment, a file, the number of threads, the platform's `ln`, or the order of a hash map that the model or a

@@ -1,10 +1,13 @@
 //! What a handler did, in a form that can be compared with what it does the next time.
 
+use std::error::Error;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use warpsim_model::kernel::Effects;
+use warpsim_model::kernel::{Call, Effects, Envelope, snapshot};
 use warpsim_model::{Impossible, Model, impossible};
 
+use super::travel::fingerprint;
+use crate::current_event::CurrentEvent;
 use crate::execution::Process;
 use crate::panics::hook;
 
@@ -17,13 +20,25 @@ pub struct Behaviour {
 }
 
 impl Behaviour {
+    /// Runs an event. The call stays marked as [current](CurrentEvent), so that it is named if the state that it has
+    /// left is too deep to be saved.
+    pub fn of_event<M: Model>(
+        lp: &mut Process<M>,
+        envelope: &Envelope<M::Event>,
+        call: &mut Call<M>,
+    ) -> Result<Self, Impossible> {
+        let verdict = lp.handle(envelope, call);
+        CurrentEvent::installed().marker()(envelope.key, envelope.to);
+        Self::new(verdict, call.effects, lp)
+    }
+
     pub fn new<M: Model>(
         verdict: Result<(), Impossible>,
         effects: &Effects<M>,
         lp: &Process<M>,
     ) -> Result<Self, Impossible> {
         let mut hasher = DefaultHasher::new();
-        effects.sends.iter().for_each(|sent| (sent.key, sent.to, sent.event).hash(&mut hasher));
+        effects.sends.iter().for_each(|sent| (sent.key, sent.to, fingerprint(&sent.event)).hash(&mut hasher));
         effects.observations.iter().for_each(|observation| format!("{observation:?}").hash(&mut hasher));
         Ok(Self { verdict, effects: hasher.finish(), state: save(lp)? })
     }
@@ -32,4 +47,16 @@ impl Behaviour {
 pub fn save<M: Model>(lp: &Process<M>) -> Result<Vec<u8>, Impossible> {
     hook("a state's `Serialize`", || postcard::to_stdvec(lp))
         .map_err(|error| impossible!("its state can't be saved: {error}"))
+}
+
+pub fn reload<M: Model>(saved: &[u8]) -> Result<Process<M>, Impossible> {
+    hook("a state's `Deserialize`", || load(saved))
+        .map_err(|error| impossible!("its state does not come back: {error}"))
+}
+
+/// Loads an LP as from a checkpoint, and then as in a rollback.
+fn load<M: Model>(saved: &[u8]) -> Result<Process<M>, Box<dyn Error>> {
+    let (lp, mut bytes): (Process<M>, _) = (postcard::from_bytes(saved)?, Vec::new());
+    snapshot::take(&lp, &mut bytes)?;
+    Ok(snapshot::restore(&bytes)?)
 }

@@ -1,23 +1,30 @@
 //! The check mode: a sequential run in which every event is run, undone and run again.
 //!
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
-//! event that does not come back, a `start` or a handler that is not deterministic, and a state that holds memory which
-//! other workers can't reach.
+//! event that does not come back, a `start` or a handler that is not deterministic, a state that holds memory which
+//! other workers can't reach, credits that can't be counted early, and statistics that depend on the order of events.
 
 mod behaviour;
+mod credits;
+mod output;
 mod start;
+mod travel;
 
-use std::error::Error;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use warpsim_model::kernel::{Call, Effects, Envelope, Key};
+use warpsim_model::{Impossible, LpId, Model, Output, Time, impossible};
 
-use warpsim_model::kernel::{Call, Effects, Envelope, snapshot};
-use warpsim_model::{Event, Impossible, LpId, Model, Output, Time, impossible};
-
-use self::behaviour::{Behaviour, save};
+use self::behaviour::{Behaviour, reload, save};
+use self::credits::CreditCheck;
+use self::output::{End, OrderCheck};
+use self::travel::travel;
+use crate::current_event::CurrentEvent;
+use crate::diagnostic::show;
 use crate::execution::{Process, count_lps};
-use crate::panics::hook;
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, HookPanic, Ledger};
+
+/// A partial result may be drawn at any time, so `finish` is checked after one event in so many.
+const FINISH_EVERY: u64 = 61;
 
 /// Why a checked run stopped short.
 #[derive(Debug)]
@@ -43,6 +50,10 @@ pub struct Checker<'m, M: Model> {
     /// Takes what is observed by the runs that do not count.
     discarded: Output<M::Statistics>,
     has_checked_starts: bool,
+    /// How many events have been checked.
+    events: u64,
+    credits: CreditCheck<M>,
+    order: OrderCheck<M>,
     /// See [`Self::watch_memory`].
     private_frees: fn() -> u64,
 }
@@ -50,7 +61,15 @@ pub struct Checker<'m, M: Model> {
 impl<'m, M: Model> Checker<'m, M> {
     /// A checker of `model`'s handlers.
     pub fn new(model: &'m M) -> Self {
-        Self { model, discarded: Output::default(), has_checked_starts: false, private_frees: || 0 }
+        Self {
+            model,
+            discarded: Output::default(),
+            has_checked_starts: false,
+            events: 0,
+            credits: CreditCheck::new(count_lps(&model.layout())),
+            order: OrderCheck::new(),
+            private_frees: || 0,
+        }
     }
 
     /// Also checks that no handler puts memory from before the run into its LP. `private_frees` counts how often
@@ -62,21 +81,46 @@ impl<'m, M: Model> Checker<'m, M> {
     /// As [`Sequential::run`], with every event checked.
     pub fn run(&mut self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
         if !std::mem::replace(&mut self.has_checked_starts, true) {
-            let effects = &mut Effects::new(count_lps(&self.model.layout()));
-            effects.keeps_observations = true;
-            let dry_run = &mut Call { model: self.model, effects, output: &mut self.discarded };
-            let (lps, lookaheads) = run.lps();
-            for (id, lp) in (0..).map(LpId).zip(lps) {
-                start::check_start(id, lp, lookaheads, dry_run).map_err(|reason| {
-                    Failure::Handler(Box::new(Diagnostic::of_start(self.model, id, &reason)))
-                })?;
-            }
+            self.check_starts(run).map_err(Failure::Handler)?;
         }
         let mut at_fault = false;
         let result = run.run_with(until, budget, |lp, envelope, call| {
-            self.run_twice(lp, envelope, call).inspect_err(|_| at_fault = true)?
+            CurrentEvent::around(envelope.key, envelope.to, || self.run_twice(lp, envelope, call))
+                .inspect_err(|_| at_fault = true)?
         });
-        result.map_err(if at_fault { Failure::Handler } else { Failure::Impossible })
+        let pause = result.map_err(if at_fault { Failure::Handler } else { Failure::Impossible })?;
+        let end = match pause {
+            Pause::Ended => End { time: run.totals().end, is_partial: false },
+            Pause::Reached => End { time: until, is_partial: true },
+            Pause::BudgetSpent(_) => return Ok(pause),
+        };
+        self.check_result(run.lps().0, end).map_err(Failure::Handler)?;
+        Ok(pause)
+    }
+
+    fn check_starts(&mut self, run: &Sequential<M>) -> Result<(), Box<Diagnostic>> {
+        let effects = &mut Effects::new(count_lps(&self.model.layout()));
+        effects.keeps_observations = true;
+        let dry_run = &mut Call { model: self.model, effects, output: &mut self.discarded };
+        let (lps, lookaheads) = run.lps();
+        for (id, lp) in (0..).map(LpId).zip(lps) {
+            CurrentEvent::around(Key::ZERO, id, || start::check_start(id, lp, lookaheads, dry_run))
+                .map_err(|reason| Diagnostic::of_start(self.model, id, &reason))?;
+            self.order.note(self.model, &dry_run.effects.observations);
+        }
+        self.credits.note(run.pending());
+        Ok(())
+    }
+
+    fn check_result(&mut self, lps: &[Process<M>], end: End) -> Result<(), Box<Diagnostic>> {
+        for (id, lp) in (0..).map(LpId).zip(lps) {
+            end.check_finish(self.model, id, lp)
+                .map_err(|reason| Diagnostic::of_finish(self.model, id, &lp.state, end.time, &reason))?;
+        }
+        let order = std::mem::replace(&mut self.order, OrderCheck::new());
+        order
+            .conclude(self.model, lps, end)
+            .map_err(|reason| Diagnostic::of_conclusion(end.time, &reason).into())
     }
 
     /// The outer error is a broken rule; the inner one is the handler's own.
@@ -96,18 +140,28 @@ impl<'m, M: Model> Checker<'m, M> {
         }
         call.effects.keeps_observations = true;
         let dry_run = &mut Call { model: self.model, effects: call.effects, output: &mut self.discarded };
-        let rerun = run_once(&mut restored, envelope, dry_run)?;
+        let travelled = Envelope { event: travel(envelope.event)?, ..*envelope };
+        let rerun = Behaviour::of_event(&mut restored, &travelled, dry_run)?;
         self.discarded.take_rows();
         call.effects.clear();
         // The run goes on from the state that was never saved, so what saving loses shows up later.
-        let original = run_once(lp, envelope, call)?;
+        let original = Behaviour::of_event(lp, envelope, call)?;
         if original != rerun {
             return Err(impossible!(
                 "the handler did something else when the event was undone and run again: it is not \
-                 deterministic, or depends on state that does not come back (the other run left {:?})",
+                 deterministic, or depends on an event or on state that does not come back (the other run left {:?})",
                 restored.state
             ));
         }
+        let shown = |event, lp: &Process<M>| show(|| format!("{event:?} at {:?}", lp.state));
+        if original.verdict.is_err() && shown(envelope.event, lp) != shown(travelled.event, &restored) {
+            return Err(impossible!(
+                "the handler fails, and part of the event or the state does not come back: after a rollback the \
+                 diagnostic would show {}",
+                shown(travelled.event, &restored)
+            ));
+        }
+        self.credits.check(self.model, (envelope, &saved), (&mut restored, &original))?;
         let frees = (self.private_frees)();
         drop(restored);
         if (self.private_frees)() != frees {
@@ -116,48 +170,17 @@ impl<'m, M: Model> Checker<'m, M> {
                  reach it. Copy what the LP needs, and take nothing out of the model or a `static`"
             ));
         }
-        call.effects.sends.iter().try_for_each(|sent| check_travel(&sent.event))?;
+        call.effects.sends.iter().try_for_each(|sent| travel(sent.event).map(drop))?;
+        self.credits.note(call.effects.sends.iter());
+        self.order.note(self.model, &call.effects.observations);
+        self.events += 1;
+        if original.verdict.is_ok() && self.events.is_multiple_of(FINISH_EVERY) {
+            End { time: envelope.key.time() + Time(1), is_partial: true }.check_finish(
+                self.model,
+                envelope.to,
+                lp,
+            )?;
+        }
         Ok(original.verdict)
     }
-}
-
-fn run_once<M: Model>(
-    lp: &mut Process<M>,
-    envelope: &Envelope<M::Event>,
-    call: &mut Call<M>,
-) -> Result<Behaviour, Impossible> {
-    let verdict = lp.handle(envelope, call);
-    Behaviour::new(verdict, call.effects, lp)
-}
-
-/// Checkpoints hold an event as serde has it, batches hold it packed, and a calendar holds it as a credit.
-fn check_travel<E: Event>(event: &E) -> Result<(), Impossible> {
-    let serialised = postcard::to_stdvec(event).and_then(|bytes| postcard::from_bytes(&bytes));
-    check_comes_back(event, "serialised", serialised.ok())?;
-    event.pack().map_or(Ok(()), |packed| check_comes_back(event, "packed", E::unpack(&packed)))?;
-    let Some(credit) = event.as_credit() else { return Ok(()) };
-    if event.is_maintenance() {
-        return Err(impossible!("{event:?} is a maintenance event, and so it can't be a credit"));
-    }
-    check_comes_back(event, "made a credit", E::from_credit(credit))
-}
-
-fn check_comes_back<E: Event>(event: &E, how: &str, back: Option<E>) -> Result<(), Impossible> {
-    let fingerprint = |event: &E| BuildHasherDefault::<DefaultHasher>::new().hash_one(event);
-    match back {
-        Some(back) if fingerprint(&back) == fingerprint(event) => Ok(()),
-        back => Err(impossible!("{event:?} does not come back: it was {how}, and read as {back:?}")),
-    }
-}
-
-fn reload<M: Model>(saved: &[u8]) -> Result<Process<M>, Impossible> {
-    hook("a state's `Deserialize`", || load(saved))
-        .map_err(|error| impossible!("its state does not come back: {error}"))
-}
-
-/// Loads an LP as from a checkpoint, and then as in a rollback.
-fn load<M: Model>(saved: &[u8]) -> Result<Process<M>, Box<dyn Error>> {
-    let (lp, mut bytes): (Process<M>, _) = (postcard::from_bytes(saved)?, Vec::new());
-    snapshot::take(&lp, &mut bytes)?;
-    Ok(snapshot::restore(&bytes)?)
 }

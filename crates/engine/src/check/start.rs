@@ -4,11 +4,13 @@ use warpsim_model::kernel::{self, Call, Counters, Key};
 use warpsim_model::{Impossible, LpId, Model, impossible};
 
 use super::behaviour::{Behaviour, save};
+use super::travel::travel;
 use crate::execution::Process;
 use crate::lookahead::Lookaheads;
 use crate::panics::catch;
 
 /// Starts an LP twice more, and compares what that does with itself and with the LP that was `started` first.
+/// What the last call did is left in the effects.
 pub(super) fn check_start<M: Model>(
     id: LpId,
     started: &Process<M>,
@@ -30,5 +32,5 @@ pub(super) fn check_start<M: Model>(
              of it: clone what the LP needs"
         ));
     }
-    Ok(())
+    call.effects.sends.iter().try_for_each(|sent| travel(sent.event).map(drop))
 }

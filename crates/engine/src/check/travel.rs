@@ -1,0 +1,30 @@
+//! Checks that an event comes back from each form in which it may travel.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use warpsim_model::{Event, Impossible, impossible};
+
+/// The event as it arrives after every kind of trip: checkpoints hold it as serde has it, batches hold it packed, and
+/// a calendar holds it as a credit.
+pub(super) fn travel<E: Event>(event: E) -> Result<E, Impossible> {
+    let serialised = postcard::to_stdvec(&event).and_then(|bytes| postcard::from_bytes(&bytes));
+    let event = comes_back(event, "serialised", serialised.ok())?;
+    let event = event.pack().map_or(Ok(event), |packed| comes_back(event, "packed", E::unpack(&packed)))?;
+    let Some(credit) = event.as_credit() else { return Ok(event) };
+    if event.is_maintenance() {
+        return Err(impossible!("{event:?} is a maintenance event, and so it can't be a credit"));
+    }
+    comes_back(event, "made a credit", E::from_credit(credit))
+}
+
+fn comes_back<E: Event>(event: E, how: &str, back: Option<E>) -> Result<E, Impossible> {
+    back.filter(|back| fingerprint(back) == fingerprint(&event))
+        .ok_or_else(|| impossible!("{event:?} does not come back: it was {how}, and read as {back:?}"))
+}
+
+/// A hash of all that an engine can see of an event. Its own `Hash` may leave parts out.
+pub(super) fn fingerprint<E: Event>(event: &E) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (event, event.is_maintenance(), event.as_credit(), postcard::to_stdvec(event).ok()).hash(&mut hasher);
+    hasher.finish()
+}
