@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::{CheckpointId, Commit, EpochId, Inventory, PieceRange, Retention};
+use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Inventory, PieceRange, Retention};
 use warpsim_engine::{Load, Totals};
 use warpsim_model::Time;
 
 use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
 use crate::failure_policy::FailureCounts;
+use crate::lapses::Interruptions;
+use crate::parts::{Part, Receipt};
 use crate::plan::History;
-use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids, Plan};
+use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids};
 
 /// A message between hosts, numbered so that one that was overtaken can be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +44,10 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub orders: Orders,
+    /// How much of the receiver's [`Report`] has come.
+    pub report: Receipt,
     /// The plan and the roster are large, so they go only to members that lack them.
-    pub plan: Option<Arc<Plan>>,
+    pub plan: Option<Part>,
     pub roster: Option<Arc<Vec<(HostId, Pids)>>>,
     /// What the epoch's last recorded checkpoint has made obsolete.
     pub retention: Option<Retention>,
@@ -52,8 +56,7 @@ pub(crate) struct Heartbeat {
 /// The part of a heartbeat that is sent at once when it changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
-    /// What etcd last granted to this leader, unless it has refused it since.
-    pub term: Option<Term>,
+    pub claim: Claim,
     pub etcd: Option<EtcdCluster>,
     /// Whether etcd does not answer the leader, so that its followers are to try.
     pub probe_etcd: bool,
@@ -63,8 +66,17 @@ pub(crate) struct Orders {
     pub stage: Stage,
     /// Whether the epoch is sure not to begin before an announced commit.
     pub is_up_to_date: bool,
-    pub to_record: Option<Commit>,
-    pub to_announce: Option<Commit>,
+    pub to_record: Option<CommitDelta>,
+    pub to_announce: Option<CommitDelta>,
+}
+
+/// Of several leaders, hosts follow the one with the greatest claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// What etcd last granted to this leader, unless it has refused it since.
+    pub term: Option<Term>,
+    /// Whether it had taken part in an epoch before it began to lead. A host that keeps restarting never has.
+    pub is_experienced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -75,7 +87,7 @@ pub(crate) enum Stage {
     Running,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Status {
     /// These two are sent at once when they change, and the rest waits for the next heartbeat.
     pub activity: Activity,
@@ -84,6 +96,12 @@ pub(crate) struct Status {
     pub floor: Option<Time>,
     /// For how long its disk has not answered.
     pub disk_silence: Duration,
+    /// Whether its disk has yet to make a listing, for any view change, and how long the last one took.
+    pub is_listing: bool,
+    pub listing_time: Duration,
+    /// For how long it has heard of no epoch, from any leader.
+    pub without_epoch: Duration,
+    pub interruptions: Interruptions,
     pub measurements: Measurements,
 }
 
@@ -92,7 +110,8 @@ pub(crate) enum Activity {
     #[default]
     Idle,
     Listing(EpochId),
-    Listed(EpochId, Arc<Report>),
+    /// With the next part of its [`Report`], and how much of the plan has come.
+    Listed(EpochId, Part, Receipt),
     Working(EpochId, Work),
 }
 
@@ -147,9 +166,7 @@ impl Body {
         let is_sound =
             |etcd: &Option<EtcdCluster>| etcd.iter().all(|etcd| etcd.is_well_formed(config.host_count()));
         match self {
-            Self::Heartbeat(beat) => {
-                is_sound(&beat.orders.etcd) && beat.plan.iter().all(|plan| plan.is_well_formed(config))
-            }
+            Self::Heartbeat(beat) => is_sound(&beat.orders.etcd),
             // A member that is offered for another host would never be seen to run, and the leader would found one etcd
             // after another.
             Self::Status(status) => {
@@ -185,11 +202,8 @@ mod tests {
         };
         let offered = Some(EtcdMember { id: 1, host: HostId(1), ports });
         let status = Body::Status(Box::new(Status {
-            activity: Activity::default(),
             etcd: EtcdStatus { offered, ..EtcdStatus::default() },
-            floor: None,
-            disk_silence: Duration::ZERO,
-            measurements: Measurements::default(),
+            ..Status::default()
         }));
         assert_eq!([1, 2].map(|from| status.is_well_formed(HostId(from), &config)), [true, false]);
     }

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use warpsim_balance::Sharing;
-use warpsim_catalog::{CheckpointFileId, Commit, EpochId, Inventory, PieceLocation, locate_rows};
+use warpsim_catalog::{
+    CheckpointFileId, Commit, CommitDelta, EpochId, Inventory, PieceLocation, locate_rows,
+};
+use warpsim_engine::Totals;
 use warpsim_engine::partition::Partition;
 use warpsim_model::{Segment, Time};
 
 use crate::config::COPIES;
-use crate::{Config, EtcdMode, HostId, Location};
+use crate::{Config, EtcdMode, HostId, Location, Spread};
 
 /// Hosts whose [stolen time](Config::stolen) differs by less than this many percent are equally good.
 const STOLEN_GRAIN: u32 = 4;
@@ -30,6 +33,8 @@ pub struct Plan {
     pub origin: Option<Origin>,
     /// The latest commit whose record can be read.
     pub latest: Option<Commit>,
+    /// The time and the totals of the latest commit that a record or etcd tells of.
+    pub latest_totals: Option<(Time, Totals)>,
     /// The time of the latest commit that is known of. Nothing earlier may be announced.
     pub floor: Time,
     /// Set when a handler has run away: work without speculation, and stop at a checkpoint of this time.
@@ -182,6 +187,11 @@ impl Plan {
         self.origin.as_ref().map_or(&[], |origin| &origin.rows)
     }
 
+    /// The whole record of one of this epoch's commits.
+    pub(crate) fn record_of(&self, commit: &CommitDelta) -> Commit {
+        commit.after(self.origin.as_ref().map(|origin| &origin.commit))
+    }
+
     /// The time at which work begins.
     pub fn start(&self) -> Time {
         self.origin.as_ref().map_or(Time::ZERO, |origin| origin.commit.time())
@@ -220,24 +230,26 @@ impl Plan {
                 self.members[index].replicas.push(next);
             }
         }
+        // Three copies may not be enough, if the hosts file puts one machine in several racks.
+        for index in 0..self.members.len() {
+            if let Member { host, workers: 1.., replicas, .. } = &self.members[index] {
+                let further = self.further_holders(&[&[*host][..], replicas].concat());
+                self.members[index].replicas.extend(further);
+            }
+        }
     }
 
-    /// The members that must get a copy of a file which only these hosts hold.
+    /// The members that must get a copy of a file which only these hosts hold, so that its copies are as far apart as
+    /// the members are. That is the test by which an epoch may commit.
     pub fn further_holders(&self, holders: &[HostId]) -> Vec<HostId> {
         let mut all = Vec::from_iter(holders.iter().copied().filter(|&host| self.member(host).is_some()));
-        let (given, racks) = (all.len(), |hosts: &[HostId]| self.spans_racks(hosts.iter().copied()));
-        let needs_two_racks = self.spans_racks(self.members.iter().map(|member| member.host));
-        while (all.len() < COPIES || needs_two_racks && !racks(&all))
+        let (given, wanted) = (all.len(), Spread::of(self.members.iter().map(|member| member.location)));
+        while Spread::of(all.iter().filter_map(|&host| Some(self.member(host)?.location))) != wanted
             && let Some(next) = self.next_holder(&all, &BTreeMap::new())
         {
             all.push(next);
         }
         all.split_off(given)
-    }
-
-    fn spans_racks(&self, hosts: impl Iterator<Item = HostId>) -> bool {
-        let mut racks = hosts.filter_map(|host| Some(self.member(host)?.location.rack));
-        racks.next().is_some_and(|first| racks.any(|rack| rack != first))
     }
 
     /// Prefers a second rack, then another machine, then a member with few copies. Of those it takes the one

@@ -11,16 +11,21 @@ pub fn heartbeat(hosts: usize) -> Duration {
     millis(100).max(millis(2) * hosts as u32)
 }
 
-/// A host that is silent for this long is suspected. It grows while epochs end without a checkpoint.
+/// A host that is silent for this long is suspected. It grows while epochs end without a commit.
 pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
+}
+
+/// The time that a leader allows for this many bytes to reach it, on a slow network.
+pub fn to_receive(bytes: usize) -> Duration {
+    Duration::from_micros(bytes as u64)
 }
 
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.
 pub const SUCCESSION: Duration = millis(40);
-/// How long a view change waits for a host's disk.
+/// How long a view change waits for a host's disk. If the host is needed, twice the time of its last listing is added.
 pub const INVENTORY: Duration = millis(3_000);
 /// A disk that is silent for this long hangs, and its host is left out until it answers.
 pub const DISK_HANG: Duration = millis(5_000);
@@ -36,6 +41,8 @@ pub const MINORITY: Duration = millis(10_000);
 pub const RESTARTED_MINORITY: Duration = millis(30_000);
 /// How long hosts that have never taken part wait for the others, and a host for its port.
 pub const GIVE_UP: Duration = millis(120_000);
+/// However often the leader changes, those four waits last only this many times as long.
+pub const NEW_LEADERS_FACTOR: u32 = 3;
 /// A new host is admitted once it has waited this long, times the number of working hosts. By then the work that it
 /// could have done is worth a new epoch.
 pub const ADMISSION: Duration = millis(400);
@@ -49,8 +56,8 @@ pub const FIRST_CHECKPOINT_ALONE: Duration = millis(5_000);
 pub const CHECKPOINT_REQUEST: Duration = millis(10_000);
 /// Lost copies of a checkpoint are made again only if no newer one is taken within this time.
 pub const REPAIR: Duration = millis(2_000);
-/// How long the commit at `--until` may wait for hosts or for etcd.
-pub const LAST_COMMIT: Duration = millis(60_000);
+/// How long the commit at `--until` may wait for hosts or for etcd: in one epoch, and in all.
+pub const LAST_COMMIT: [Duration; 2] = [millis(60_000), millis(300_000)];
 /// How long a host is first left out for being slow, and how long an offence is remembered.
 pub const EVICTION: Duration = millis(30_000);
 /// How long a host is first left out for making epochs fail.
@@ -69,6 +76,8 @@ pub const ETCD_MEMBER_BACKOFF: [Duration; 2] = [millis(1_000), millis(30_000)];
 pub const ETCD_STUCK: Duration = millis(40_000);
 /// How long a host that is done stays up for another that has yet to hear of it, or to fetch the files.
 pub const LINGER: Duration = millis(10_000);
+/// If a host's copy of the run's files gets no further for this long, another host makes one too.
+pub const KEEPER: Duration = millis(20_000);
 /// How long a host waits for a link to copy a file on, and for its last writes when it exits.
 pub const TRANSFER: Duration = millis(10_000);
 /// How long a host waits for the next part of a published table, and for its disk to take it.

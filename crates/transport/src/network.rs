@@ -4,17 +4,20 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpSocket;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 use warpsim_engine::HostId;
 
+use crate::gate::{Allowance, Gate};
 use crate::handshake::Hello;
 use crate::link::Counters;
-use crate::{Channel, Credentials, Hosts, Identity, Interface};
+use crate::{Channel, Credentials, Hosts, Identity, Interface, PassKey};
+
+/// A host needs most of its files for its workers, its checkpoints and its links. All its peers have passes.
+const STRANGERS: Allowance = Allowance { files_one_in: 4, answer_every: Duration::from_millis(50) };
 
 /// One host's access to the others.
 pub struct Network {
@@ -22,7 +25,8 @@ pub struct Network {
     pub(crate) hosts: Hosts,
     pub(crate) locations: Vec<PeerLocation>,
     pub(crate) connector: TlsConnector,
-    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) passes: PassKey,
+    pub(crate) gate: Arc<Gate>,
     pub(crate) counters: Arc<Counters>,
     /// See [`Self::round_trip`].
     pub(crate) round_trip_us: AtomicU64,
@@ -48,9 +52,6 @@ impl Network {
         credentials: &Credentials,
         identity: Identity,
     ) -> io::Result<Arc<Self>> {
-        // A host may have a link to every other, and strangers may hold some more connections.
-        let files = getrlimit(Resource::Nofile);
-        _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let (client, server) = credentials.tls();
         let interface = Interface::find(&hosts, me)?;
         let locations = Vec::from_iter(hosts.0.iter().map(|_| PeerLocation::default()));
@@ -62,7 +63,8 @@ impl Network {
             hosts,
             locations,
             connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
+            passes: credentials.passes,
+            gate: Gate::new(server, credentials.passes, STRANGERS),
             counters: Arc::default(),
             round_trip_us: AtomicU64::new(u64::MAX),
             interface,

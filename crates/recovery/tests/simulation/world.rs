@@ -67,6 +67,10 @@ pub struct World {
     /// The LPs that have nearly all the load.
     pub hot_spot: Option<Range<u32>>,
     pub checkpoint_cost: Duration,
+    /// Whether each checkpoint file comes with a piece of rows.
+    pub has_tables: bool,
+    /// The bytes in the largest message so far, in a run that has tables.
+    pub largest_message: usize,
     /// How long a host takes to fetch the published files, unless it never gets them.
     pub fetch_time: Option<Duration>,
     pub runaway: Option<Runaway>,
@@ -107,6 +111,8 @@ impl World {
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),
             hot_spot: None,
             checkpoint_cost: Duration::ZERO,
+            has_tables: false,
+            largest_message: 0,
             fetch_time: Some(Duration::ZERO),
             runaway: None,
             progress: BTreeMap::new(),
@@ -284,11 +290,14 @@ impl World {
         if self.suffers(host, Sickness::DiskHangs) {
             return;
         }
-        let Machine { process: Some(process), disk, disk_delay, .. } = &mut self.machines[host.index()]
+        let Machine { process: Some(process), disk, disk_delay, listing_delay, .. } =
+            &mut self.machines[host.index()]
         else {
             return;
         };
-        let is_due = self.now - process.disk_idle_since >= *disk_delay && self.random.chance(0.8);
+        let is_listing = matches!(process.disk_queue.front(), Some(DiskTask::List(..)));
+        let delay = *disk_delay + *listing_delay * u32::from(is_listing);
+        let is_due = self.now - process.disk_idle_since >= delay && self.random.chance(0.8);
         let Some(task) = process.disk_queue.pop_front_if(|_| is_due) else { return };
         process.disk_idle_since = self.now;
         let mut places = vec![(Some(host), disk), (None, &mut self.store)];
@@ -352,6 +361,10 @@ impl World {
             Action::Send(to, _) if !self.use_link(host, to) => {}
             Action::Send(to, _) if self.process(to).is_none() => self.tell(host, Input::Gone(to)),
             Action::Send(to, message) => {
+                if self.has_tables {
+                    self.largest_message =
+                        self.largest_message.max(postcard::to_stdvec(&message).unwrap().len());
+                }
                 self.in_flight.push((arrival, to, Event::Input(Input::Message(host, message))))
             }
             Action::ListDisk(epoch) => {
@@ -402,6 +415,7 @@ impl World {
             Action::End(Ending::Failed(why)) => self.failures.push(why),
             Action::Exit => {
                 self.machines[host.index()].disk_delay = Duration::ZERO;
+                self.machines[host.index()].listing_delay = Duration::ZERO;
                 while has_disk && !self.process(host).unwrap().disk_queue.is_empty() {
                     self.use_disk(host);
                 }

@@ -1,17 +1,17 @@
 //! What the launcher knows of one host, and when it starts that host again.
 
 use std::io;
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use signal_hook::consts::SIGTERM;
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
+use warpsim_recovery::timeouts::WAIT_NOTICE;
 use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
 
+use super::failures::Failures;
 use super::process::{Process, ProcessEvent};
 use super::protocol::{CHECKPOINT_REQUEST, HostMessage, STOP_REQUEST};
 use crate::preemption::StopSignal;
@@ -21,8 +21,16 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// A host whose command has run this long is not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
-/// How often a host may fail for reasons of its own. The loss of its machine is not counted.
-const MAX_FAILURES: u32 = 3;
+/// A host that has run this long is well again. It is longer than any wait after which a host gives up.
+const WELL_AFTER: Duration = Duration::from_secs(180);
+/// The wait before a host that has given up is started again. By then the others have, if the whole run has failed.
+const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
+/// The longest wait before a restart while the run is stopping.
+const DELAY_WHILE_STOPPING: Duration = Duration::from_secs(1);
+/// A command is killed once it has been silent for this long.
+const MAX_SILENCE: Duration = Duration::from_secs(40);
+/// Likewise before its first output. This doubles each time, since logging in may rightly take long.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The exit status of a Rust program that has panicked.
 const PANIC_STATUS: i32 = 101;
 
@@ -33,16 +41,22 @@ pub(super) struct Supervisor {
     events: mpsc::Sender<(HostId, ProcessEvent)>,
     process: Option<Process>,
     state: ProcessState,
-    /// When to start the host if it is not running. `None` means never again.
-    restart_at: Option<Instant>,
+    /// When to start the host if it is not running.
+    restart_at: Instant,
     backoff: Duration,
+    login_timeout: Duration,
     has_ever_run: bool,
-    /// Whether SIGTERM ended the host, and it has not been heard from since.
-    pub is_terminated: bool,
-    failures: u32,
-    /// How often it has run out of memory. Unlike `failures`, this is not reset when the host starts successfully.
-    memory_failures: u32,
-    last_error: Option<Error>,
+    /// Whether a shell is taken to read the host's command. There is no telling, so until the host has run, each try
+    /// assumes the opposite of the last.
+    pub has_shell: bool,
+    /// Whether the host may be running, though perhaps out of the launcher's sight.
+    pub may_be_at_work: bool,
+    /// When the host last said something, or was seen to end.
+    last_heard: Option<Instant>,
+    /// The loss of its machine is not among them.
+    failures: Option<Failures>,
+    /// Why the host gave the run up, if it has since the last commit.
+    pub gave_up: Option<String>,
 }
 
 /// What has been heard from the current process.
@@ -52,7 +66,9 @@ struct ProcessState {
     is_connected: bool,
     has_finished: bool,
     has_closed_output: bool,
-    stop_signal: Option<StopSignal>,
+    is_killed: bool,
+    /// The signal that the host has received, and when it said so.
+    stop_signal: Option<(StopSignal, Instant)>,
 }
 
 impl Supervisor {
@@ -63,19 +79,26 @@ impl Supervisor {
             events,
             process: None,
             state: ProcessState::default(),
-            restart_at: Some(Instant::now()),
+            restart_at: Instant::now(),
             backoff: MIN_BACKOFF,
+            login_timeout: LOGIN_TIMEOUT,
             has_ever_run: false,
-            is_terminated: false,
-            failures: 0,
-            memory_failures: 0,
-            last_error: None,
+            has_shell: true,
+            may_be_at_work: false,
+            last_heard: None,
+            failures: None,
+            gave_up: None,
         }
     }
 
     /// Whether it is time to start the host.
     pub fn is_due(&self) -> bool {
-        self.process.is_none() && self.restart_at.is_some_and(|at| at <= Instant::now())
+        self.process.is_none() && self.restart_at <= Instant::now()
+    }
+
+    /// Brings the next start forward, since the last checkpoint can't wait.
+    pub fn hurry(&mut self) {
+        self.restart_at = self.restart_at.min(Instant::now() + DELAY_WHILE_STOPPING);
     }
 
     /// Runs the command, and sends it the encoded [`HostConfig`](super::protocol::HostConfig).
@@ -91,69 +114,115 @@ impl Supervisor {
         match event {
             ProcessEvent::OutputClosed => self.state.has_closed_output = true,
             ProcessEvent::Message(HostMessage::Heartbeat) => {
-                if !self.has_ever_run {
-                    (self.has_ever_run, self.failures) = (true, 0);
+                if !self.has_ever_run || self.has_run_for(WELL_AFTER) {
+                    self.failures = None;
                 }
-                (self.state.is_connected, self.is_terminated) = (true, false);
+                if !self.state.is_connected && !self.has_run_for(LOGIN_TIMEOUT) {
+                    self.login_timeout = LOGIN_TIMEOUT;
+                }
+                (self.has_ever_run, self.state.is_connected) = (true, true);
             }
-            ProcessEvent::Message(HostMessage::Signalled(signal)) => self.state.stop_signal = Some(*signal),
+            ProcessEvent::Message(HostMessage::Signalled(signal)) => {
+                self.state.stop_signal = Some((*signal, Instant::now()))
+            }
             ProcessEvent::Message(HostMessage::Finished(_)) => self.state.has_finished = true,
             _ => {}
         }
+        if self.state.is_connected {
+            self.may_be_at_work = !self.state.has_finished;
+            self.last_heard = Some(Instant::now());
+        }
     }
 
-    pub fn kill_if_silent(&mut self, elapsed: Duration) {
-        self.process.iter_mut().for_each(|process| process.kill_if_silent(elapsed));
+    pub fn advance(&mut self, elapsed: Duration) {
+        self.process.iter_mut().for_each(|process| process.advance(elapsed));
+    }
+
+    /// Kills a command that will not get on, and says why. `ssh` can wait for hours on a machine that lost power.
+    /// If the host is alive after all, the next command attaches to it.
+    pub fn kill_if_stuck(&mut self) -> Option<String> {
+        let process = self.process.as_mut().filter(|_| !self.state.is_killed)?;
+        let why = if !self.state.is_connected && process.wants_terminal() {
+            "asks a question on the terminal, where it can't be answered. Log in by hand once to accept the machine's \
+             key, and use a key that needs no password"
+        } else if process.has_spoken && process.silence > MAX_SILENCE {
+            "has fallen silent"
+        } else if process.silence > self.login_timeout {
+            self.login_timeout *= 2;
+            "has not logged in"
+        } else {
+            return None;
+        };
+        process.kill();
+        self.state.is_killed = true;
+        Some(format!("the command that starts {} {why}", self.host))
+    }
+
+    /// Whether its command runs, and has missed several heartbeats.
+    pub fn is_silent(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.silence >= WAIT_NOTICE)
+    }
+
+    /// Whether the launcher's disk holds up what the host sends.
+    pub fn awaits_disk(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.disk_wait >= WAIT_NOTICE)
     }
 
     /// If the process has exited, plans the restart. Returns a warning for the user if the exit was unexpected.
     pub fn reap(&mut self) -> Option<String> {
         let status = self.process.as_mut().filter(|_| self.state.has_closed_output)?.exit_status()?;
-        let was_stable = self.process.take()?.started.elapsed() > STABLE_AFTER;
-        self.is_terminated |=
-            status.signal() == Some(SIGTERM) || self.state.stop_signal == Some(StopSignal::Termination);
-        self.backoff = if was_stable { MIN_BACKOFF } else { (self.backoff * 2).min(MAX_BACKOFF) };
-        // A host that exits normally has little left to do, so it is in no hurry.
-        let delay = if status.success() { MAX_BACKOFF / 2 } else { self.backoff };
-        self.restart_at = self.restart_at.map(|_| Instant::now() + delay);
+        let (host, was_stable) = (self.host, self.process.take()?.started.elapsed() > STABLE_AFTER);
+        self.has_shell ^= !self.has_ever_run;
+        let mut warning = format!("{host} has ended ({status}), and will be started again");
         if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
-            return Some(self.count_memory_failure());
+            warning = format!("{host} ran out of memory");
+            self.count_crash(format!("{warning}. {MEMORY_ADVICE}"));
+        } else if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
+            // A machine that has run the host before may be rebooting, so only a panic is counted there.
+            self.count_crash(format!("most hosts can't be started; {host}: {status}"));
         }
-        // A machine that has run the host before may be rebooting, so its failures are not counted.
-        if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
-            self.failures += 1;
-            self.last_error =
-                Some(Error::Other(format!("most hosts can't be started; {}: {status}", self.host)));
-        }
-        (!self.state.has_finished && self.restart_at.is_some())
-            .then(|| format!("{} has ended ({status}), and will be started again", self.host))
+        // A host that exits normally has little left to do, so it is in no hurry.
+        self.plan_restart(was_stable, if status.success() { MAX_BACKOFF / 2 } else { Duration::ZERO });
+        (!self.state.has_finished).then_some(warning)
     }
 
-    fn count_memory_failure(&mut self) -> String {
-        let what = format!("{} ran out of memory", self.host);
-        self.memory_failures += 1;
-        if self.memory_failures >= MAX_FAILURES {
-            self.retire(Error::Other(format!("{what}. {MEMORY_ADVICE}")));
-        }
-        what
+    fn plan_restart(&mut self, was_stable: bool, least_delay: Duration) {
+        self.backoff = if was_stable { MIN_BACKOFF } else { (self.backoff * 2).min(MAX_BACKOFF) };
+        // A host whose machine is away disturbs nobody, so it is tried often.
+        let failures = self.failures.as_ref().filter(|_| self.state.is_connected);
+        let delay = self.backoff.max(least_delay).max(failures.map_or(Duration::ZERO, Failures::delay));
+        self.restart_at = self.restart_at.max(Instant::now() + delay);
+    }
+
+    /// Takes note that the command could not be run at all.
+    pub fn fail_to_start(&mut self, error: Error) {
+        self.count_failure(error);
+        self.plan_restart(false, Duration::ZERO);
     }
 
     /// Counts an error that the host has reported.
     pub fn count_failure(&mut self, error: Error) {
-        self.failures += 1;
-        if self.failures >= MAX_FAILURES || matches!(error, Error::BadInput(_)) {
-            self.retire(error);
-        }
+        Failures::add(&mut self.failures, error, false, Instant::now());
     }
 
-    /// Never starts the host again.
-    pub fn retire(&mut self, why: Error) {
-        (self.restart_at, self.failures, self.last_error) = (None, MAX_FAILURES, Some(why));
+    fn count_crash(&mut self, why: String) {
+        Failures::add(&mut self.failures, Error::Other(why), true, Instant::now());
     }
 
-    /// Why the host is no longer expected to run, if it isn't.
-    pub fn permanent_error(&self) -> Option<&Error> {
-        self.last_error.as_ref().filter(|_| self.failures >= MAX_FAILURES)
+    /// Takes note that the host has given the run up. It may only have been cut off from the others.
+    pub fn give_up(&mut self, why: String) {
+        (self.gave_up, self.restart_at) = (Some(why), Instant::now() + DELAY_AFTER_GIVING_UP);
+    }
+
+    /// Takes note that the run has made a commit, which shows that no failure so far was the end of it.
+    pub fn note_commit(&mut self) {
+        self.gave_up = None;
+        self.failures.iter_mut().for_each(Failures::note_commit);
+    }
+
+    /// Why the host is no longer expected to run, if it isn't. See [`Failures::hopeless`].
+    pub fn permanent_error(&self, worked_at: Option<Instant>) -> Option<&Error> {
+        self.failures.as_ref()?.hopeless(worked_at)
     }
 
     /// Whether its command is running. That may still be logging in.
@@ -168,11 +237,20 @@ impl Supervisor {
 
     /// Whether the host is up, and not in a crash loop.
     pub fn is_stable(&self) -> bool {
-        self.is_up() && self.process.as_ref().is_some_and(|process| process.started.elapsed() > STABLE_AFTER)
+        self.is_up() && self.has_run_for(STABLE_AFTER)
     }
 
-    /// The signal that the running host has received, if any.
-    pub fn stop_signal(&self) -> Option<StopSignal> {
+    fn has_run_for(&self, time: Duration) -> bool {
+        self.process.as_ref().is_some_and(|process| process.started.elapsed() > time)
+    }
+
+    /// Whether the host has been down ever since this time.
+    pub fn is_down_since(&self, time: Instant) -> bool {
+        !self.is_up() && self.last_heard <= Some(time)
+    }
+
+    /// The signal that the running host has received, if any, and when it said so.
+    pub fn stop_signal(&self) -> Option<(StopSignal, Instant)> {
         self.state.stop_signal.filter(|_| self.is_running())
     }
 
@@ -192,15 +270,16 @@ impl Supervisor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::launch::failures::MAX_CRASHES;
 
     #[test]
     fn a_host_that_keeps_running_out_of_memory_is_not_restarted_for_ever() {
         let (sender, events) = mpsc::channel();
         let mut supervisor = Supervisor::new(HostId(1), Path::new("unused"), sender);
         supervisor.has_ever_run = true;
-        for _ in 0..MAX_FAILURES {
-            assert!(supervisor.permanent_error().is_none());
-            supervisor.failures = 0;
+        for _ in 0..MAX_CRASHES {
+            assert!(supervisor.permanent_error(None).is_none());
+            supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
             let mut command = Command::new("sh");
             command.args(["-c", &format!("exit {OUT_OF_MEMORY_STATUS}")]);
             supervisor.start(command, "".into()).unwrap();
@@ -210,6 +289,8 @@ mod tests {
                 }
             }
         }
-        assert!(supervisor.permanent_error().unwrap().to_string().starts_with("host 1 ran out of memory"));
+        assert!(
+            supervisor.permanent_error(None).unwrap().to_string().starts_with("host 1 ran out of memory")
+        );
     }
 }

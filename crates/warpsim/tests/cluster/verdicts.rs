@@ -33,6 +33,7 @@ const UNDECIDED: Ending = Ending { status: Some(1), result: None, diagnostic: No
 
 impl Race {
     fn new(bug: &'static str) -> Self {
+        crate::deadline::arm();
         Self { bug, out: TempDir::new().unwrap(), memory: "hard" }
     }
 
@@ -161,6 +162,14 @@ fn a_run_that_was_short_of_memory_ends_well_once_it_has_enough() {
         results.push(ending.result.unwrap());
     }
     assert!(results.iter().all(|result| *result == results[0]));
+}
+
+#[test]
+fn too_many_steps_at_one_instant_are_no_verdict_either() {
+    for flags in PARALLEL.into_iter().chain([SEQUENTIAL, "--check-handlers"]) {
+        let told = ["4095 events in a row", "runner 1, at 180ns", "a limit of the simulator"];
+        Race::new("endless-echo").assert_undecided(flags, &told);
+    }
 }
 
 #[test]

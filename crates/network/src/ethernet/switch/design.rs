@@ -156,8 +156,9 @@ impl SwitchDesign {
         let control_queue = control_queue.transpose()?;
         let limits = links.kinds().iter().zip(links.shares()).map(|(link, &share)| Limits {
             queue: ((size as f64 * share) as u32).max(packet as u32),
-            control_backlog: control_queue
-                .map_or(Time::MAX, |bytes| link.time_for((bytes.0 as f64 * share).ceil() as u32)),
+            control_backlog: control_queue.map_or(Time::MAX, |bytes| {
+                link.bandwidth.time_for(Bytes((bytes.0 as f64 * share).ceil() as u64))
+            }),
             marking: marking
                 .filter(|_| marks_last_hop || link.tier != Tier::Endpoint)
                 .map_or(Marking::NEVER, |marking| marking.scaled(share)),
@@ -221,9 +222,9 @@ impl SwitchDesign {
     }
 
     /// The data that a switch with so many ports can hold.
-    pub fn buffer_bytes(&self, radix: u32) -> u64 {
+    pub fn buffer_bytes(&self, radix: u32, parts: Parts) -> u64 {
         match self.buffer {
-            Buffer::Private => self.size * u64::from(radix) * u64::from(self.classes),
+            Buffer::Private => self.size * u64::from(radix) * classes_in_use(parts),
             Buffer::Shared | Buffer::Lossless(_) => self.size,
         }
     }
@@ -239,8 +240,7 @@ impl SwitchDesign {
             parts.placement.endpoints_at(router).map(|endpoint| topology.endpoint_link_at(router, endpoint));
         let links = wires(topology, router).map(|(_, wire)| wire.link).chain(to_endpoints);
         let each = links.map(|link| u64::from(pfc.headroom[link.index()].given) + pfc.reserved);
-        let in_use = parts.classes.iter().fold(0u8, |bits, class| bits | 1 << class);
-        each.sum::<u64>() * u64::from(in_use.count_ones().max(1))
+        each.sum::<u64>() * classes_in_use(parts)
     }
 
     fn check_pools(&self, parts: Parts) -> Result<(), Invalid> {
@@ -259,6 +259,10 @@ impl SwitchDesign {
     }
 }
 
+fn classes_in_use(parts: Parts) -> u64 {
+    parts.classes.iter().fold(0u8, |bits, class| bits | 1 << class).count_ones().max(1).into()
+}
+
 /// The size of a private queue, or of the shared buffer.
 fn buffer_size(given: &scenario::Router, path: &LongestPath, packet: u64) -> Result<u64, Invalid> {
     let (key, size, largest) = match (given.queue, given.shared_buffer) {
@@ -268,7 +272,13 @@ fn buffer_size(given: &scenario::Router, path: &LongestPath, packet: u64) -> Res
         }
         (None, Some(size)) => ("shared_buffer", size, LARGEST_BUFFER),
         (Some(size), None) => ("queue", size, LARGEST_QUEUE),
-        (None, None) => return Ok(path.link_bytes().max(1).next_multiple_of(packet).min(LARGEST_QUEUE.0)),
+        (None, None) => {
+            return Ok(path
+                .bytes_on(path.fastest_link())
+                .max(1)
+                .next_multiple_of(packet)
+                .min(LARGEST_QUEUE.0));
+        }
     };
     if size.0 < packet {
         let fix = format!("make it at least `mtu` + `header`, which is {}", Bytes(packet));
