@@ -268,9 +268,9 @@ impl<'a, M: Model> Run<'a, M> {
             }
             self.run_late_before(Some(next));
             let first_late = self.late.peek().map(|&Reverse((group, key, _))| (group, key));
-            let stop =
-                first_late.and_then(|late| tickets.iter().position(|ticket| self.turn_of(ticket) > late));
-            let stop = stop.unwrap_or(tickets.len());
+            // A streak may end after one event, so to look through all tickets each time would take quadratic time.
+            let stop = first_late
+                .map_or(tickets.len(), |late| tickets.partition_point(|ticket| self.turn_of(ticket) < late));
             if self.bug.is_none() {
                 tickets = &tickets[self.run_streak(&tickets[..stop])..];
             }
