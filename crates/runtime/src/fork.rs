@@ -6,7 +6,7 @@
 //! has a helper fork each seat's [crew](crate::crew), since 800 forks in a row take half a second.
 #![allow(unsafe_code)]
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -24,14 +24,15 @@ use rustix::net::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::control::{self, WorkerConfig};
-use crate::crew;
+use crate::memory::PROCESS_ADVICE;
 use crate::threads::{self, BUILD_BLOCKED, THREAD_LEFT, THREADS_STATUS};
 use crate::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, WORKER_COMMAND, Watchdog, WatchdogLimits};
+use crate::{crew, procfs};
 
 const ROOM_FOR_ONE_SOCKET: usize = rustix::cmsg_space!(ScmRights(1));
 /// A template that is stopped for this long is killed, and the epoch starts again.
 const LONGEST_STOP: Duration = Duration::from_secs(2);
-/// One that is blocked for this long is killed too, and the run ends.
+/// One that is blocked for this long in building the model is killed too, and the run ends.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A worker process, as its host sees it. It is killed when this is dropped.
@@ -76,15 +77,18 @@ impl Drop for WorkerProcess {
 /// An error of the kind `Deadlock` is the model's fault, and would recur on any host.
 pub(crate) fn start_workers(config: &WorkerConfig) -> io::Result<Vec<(WorkerProcess, UnixStream)>> {
     let (mut template, socket) = spawn_template()?;
-    let (done, is_done) = mpsc::channel::<()>();
+    let (built, news) = mpsc::channel::<()>();
     let (pid, mut workers) = (Pid::from_child(&template), Vec::new());
     let was_blocked = &AtomicBool::new(false);
     let received = thread::scope(|scope| -> io::Result<()> {
-        let _done = done;
+        let built = built;
         thread::Builder::new()
             .stack_size(256 << 10)
-            .spawn_scoped(scope, move || kill_if_stuck(pid, &is_done, was_blocked))?;
+            .spawn_scoped(scope, move || kill_if_stuck(pid, &news, LONGEST_WAIT, was_blocked))?;
         control::write(&socket, config)?;
+        // If the template has ended instead, its status will say why.
+        _ = (&socket).read_exact(&mut [0]);
+        _ = built.send(());
         while workers.len() < config.workers
             && let Some(worker) = receive_worker(&socket)?
         {
@@ -134,12 +138,22 @@ fn spawn_template() -> io::Result<(Child, UnixStream)> {
 }
 
 /// Nothing else watches the template, and the host would wait for ever for one that is stopped or blocked.
-fn kill_if_stuck(template: Pid, is_done: &mpsc::Receiver<()>, was_blocked: &AtomicBool) {
+/// `news` brings a message once the model is built, and is closed once the template has ended.
+fn kill_if_stuck(template: Pid, news: &mpsc::Receiver<()>, longest_wait: Duration, was_blocked: &AtomicBool) {
     let (mut watchdog, limits) =
         (Watchdog::default(), WatchdogLimits { handler: Duration::MAX, pause: LONGEST_STOP });
-    while is_done.recv_timeout(LONGEST_STOP / 4) == Err(mpsc::RecvTimeoutError::Timeout) {
-        let is_stopped = watchdog.check(template.as_raw_nonzero().get() as u32, None, limits).is_some();
-        was_blocked.fetch_or(watchdog.is_blocked_for(LONGEST_WAIT), Relaxed);
+    let (pid, mut is_building) = (template.as_raw_nonzero().get() as u32, true);
+    loop {
+        match news.recv_timeout(LONGEST_STOP / 4) {
+            Ok(()) => is_building = false,
+            Err(mpsc::RecvTimeoutError::Timeout) => {}
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+        }
+        let is_stopped = watchdog.check(pid, None, limits).is_some();
+        // On a busy machine it may wait for long: for threads of `build`, and then for the helpers that fork workers.
+        let is_blocked =
+            is_building && watchdog.is_blocked_for(longest_wait) && procfs::are_all_threads_asleep(pid);
+        was_blocked.fetch_or(is_blocked, Relaxed);
         if is_stopped || was_blocked.load(Relaxed) {
             _ = process::kill_process(template, Signal::KILL);
         }
@@ -177,6 +191,8 @@ pub(crate) fn fork_workers(
     if !threads::is_alone() {
         signal_hook::low_level::exit(THREADS_STATUS.into());
     }
+    // This tells the host that the model is built.
+    (&host).write_all(&[0])?;
     if workers == seats {
         return fork_each(&host, 0..workers);
     }
@@ -220,7 +236,10 @@ fn fork_each(
 fn fork() -> io::Result<Option<Pid>> {
     // SAFETY: the process has no other thread, as `fork_workers` has checked.
     match unsafe { libc::fork() } {
-        -1 => Err(io::Error::last_os_error()),
+        -1 => Err(match io::Error::last_os_error() {
+            error if error.kind() == io::ErrorKind::WouldBlock => io::Error::other(PROCESS_ADVICE),
+            error => error,
+        }),
         pid => Ok(Pid::from_raw(pid)),
     }
 }
@@ -242,5 +261,34 @@ pub(crate) fn die_with(parent: u32) -> io::Result<()> {
     match std::os::unix::process::parent_id() == parent {
         true => Ok(()),
         false => Err(io::Error::other("its host is gone")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a template that sleeps is blamed, if it is looked at several times.
+    fn is_blamed(is_built: bool) -> bool {
+        let mut child = Command::new("sleep").arg("600").spawn().unwrap();
+        let ((built, news), pid) = (mpsc::channel(), Pid::from_child(&child));
+        let was_blocked = &AtomicBool::new(false);
+        is_built.then(|| built.send(()));
+        thread::scope(|scope| {
+            scope.spawn(move || kill_if_stuck(pid, &news, LONGEST_STOP / 8, was_blocked));
+            for _ in 0..if is_built { 30 } else { 1200 } {
+                if !was_blocked.load(Relaxed) {
+                    thread::sleep(Duration::from_millis(100));
+                }
+            }
+            drop(built);
+        });
+        child.kill().and(child.wait()).unwrap();
+        was_blocked.load(Relaxed)
+    }
+
+    #[test]
+    fn a_template_that_waits_is_blamed_only_until_it_has_built_the_model() {
+        assert_eq!([false, true].map(is_blamed), [true, false]);
     }
 }

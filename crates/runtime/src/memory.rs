@@ -14,11 +14,18 @@ use crate::shared::heap::SharedOrSystem;
 pub const MEMORY_ADVICE: &str = "That is no verdict on the design, and nothing was published. Give the run more memory \
     or more machines, and run it again on the same folder: it goes on from its last checkpoint, if it has one";
 
+/// What a user is told to do when no more threads or processes can be started.
+pub(crate) const PROCESS_ADVICE: &str =
+    "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
+
 /// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
 pub const OUT_OF_MEMORY_STATUS: u8 = 12;
 
 /// This much memory is set aside, so that the handler can allocate.
 const RESERVE_BYTES: usize = 4 << 20;
+
+/// With this much left to map, it was not memory that kept a thread from starting.
+const ROOM_FOR_STACKS: usize = 64 << 20;
 
 type Handler = Box<dyn FnOnce() -> u8 + Send>;
 
@@ -37,19 +44,43 @@ fn report_out_of_memory() {
     _ = writeln!(io::stderr(), "warpsim ran out of memory. {MEMORY_ADVICE}.");
 }
 
-/// Has a panic for lack of memory treated like a failed allocation. Libraries panic when they can't start a
-/// thread, because there is no room for its stack.
+/// Ends the process with advice if a library panics because it can't start a thread. Where there is no room for the
+/// thread's stack, that is treated like a failed allocation.
 pub fn catch_failed_threads() {
     let previous = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         previous(info);
-        let message = info.payload_as_str().unwrap_or_default();
-        let mentions = |words: [&str; 2]| words.iter().any(|word| message.contains(word));
-        let is_about_a_thread = mentions(["thread", "stack"]);
-        if is_about_a_thread && mentions(["Cannot allocate memory", "Resource temporarily unavailable"]) {
-            exit_out_of_memory();
+        match Shortage::behind(info.payload_as_str().unwrap_or_default()) {
+            Some(Shortage::Memory) => exit_out_of_memory(),
+            Some(Shortage::Processes) => {
+                _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
+                signal_hook::low_level::exit(1)
+            }
+            None => {}
         }
     }));
+}
+
+/// Why a thread could not be started.
+#[derive(Debug, PartialEq)]
+enum Shortage {
+    Memory,
+    Processes,
+}
+
+impl Shortage {
+    /// The C library gives one error for both, so this tries whether there is room for a stack.
+    fn behind(panic: &str) -> Option<Self> {
+        let mentions = |words: &[&str]| words.iter().any(|word| panic.contains(word));
+        let has_room = || memmap2::MmapMut::map_anon(ROOM_FOR_STACKS).is_ok();
+        if !mentions(&["thread", "stack"]) {
+            None
+        } else if mentions(&["Resource temporarily unavailable"]) {
+            Some(if has_room() { Self::Processes } else { Self::Memory })
+        } else {
+            mentions(&["Cannot allocate memory"]).then_some(Self::Memory)
+        }
+    }
 }
 
 /// The system's allocator, or in a worker the heap that its host's workers share. Where Rust would abort the
@@ -156,6 +187,14 @@ fn headroom_in_groups(groups: &str, root: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes() {
+        let behind = |error| Shortage::behind(&format!("failed to spawn thread: {error}"));
+        assert_eq!(behind("Resource temporarily unavailable"), Some(Shortage::Processes));
+        assert_eq!(behind("Cannot allocate memory"), Some(Shortage::Memory));
+        assert_eq!(behind("butterfingers"), None);
+    }
 
     #[test]
     fn a_batch_jobs_limit_binds_the_groups_within_it() {

@@ -12,6 +12,14 @@ pub(crate) fn stat(process: impl Display) -> Option<Stat> {
     Stat::from_file(format!("/proc/{process}/stat")).ok()
 }
 
+/// Whether none of a process's threads is running, or waits for a core or a disk.
+pub(crate) fn are_all_threads_asleep(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads
+        .filter_map(|thread| Stat::from_file(thread.path().join("stat")).ok())
+        .all(|stat| stat.state == 'S')
+}
+
 pub(crate) fn resident_bytes(stat: &Stat) -> u64 {
     stat.rss * rustix::param::page_size() as u64
 }

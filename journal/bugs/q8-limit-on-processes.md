@@ -1,0 +1,12 @@
+# Q8: `ulimit -u` was reported as a lack of memory
+
+**How it showed.** A run that could start no more threads advised the user to give it more memory.
+
+**Cause.** The C library gives the same error for too many processes as for a stack that can't be mapped.
+
+**Fix.** On that error the process tries to map 64 MiB. If it can, the advice names `ulimit -u`, and so does a failed `fork`.
+
+**Test.** `runtime/src/memory.rs`: `a_thread_that_cannot_start_while_there_is_memory_is_put_down_to_the_limit_on_processes`.
+The limit does not bind root, so no test sets it.
+
+**Cost.** None.
