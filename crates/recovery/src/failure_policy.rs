@@ -11,6 +11,8 @@ const CRASH_LIMIT: u32 = 5;
 const KILL_LIMIT: u32 = 100;
 /// A failure that any host may meet by chance is blamed on its host once this many epochs in a row have failed.
 const CHANCE_LIMIT: u32 = 10;
+/// With each handler that runs away on speculation, the multiple of its time that has none grows by this factor.
+const CAUTION: u64 = 4;
 
 /// Why an epoch can't go on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,12 +53,14 @@ pub(crate) struct FailurePolicy {
     /// The time of an event whose handler ran away, and whether it did so without speculation too. Even then
     /// it may lie past the run's end or its first bug, so everything before it is committed before its last try.
     runaway: Option<(Time, bool)>,
+    /// How often a handler has run away while speculation was allowed.
+    speculative_runaways: u32,
     pub failure_counts: FailureCounts,
 }
 
 impl FailurePolicy {
     pub fn new(failure_counts: FailureCounts) -> Self {
-        Self { runaway: None, failure_counts }
+        Self { runaway: None, speculative_runaways: 0, failure_counts }
     }
 
     /// Returns what to tell the user and the hosts that may be to blame, or else why the run must end.
@@ -80,11 +84,14 @@ impl FailurePolicy {
             Failure::Killed(why) if *kills >= KILL_LIMIT => {
                 Err(format!("{host}: {why}, again and again; is memory short?"))
             }
-            Failure::Runaway { time, why } if plan.conservative_until.is_some() && time == plan.start() => {
+            Failure::Runaway { time, why }
+                if time == plan.start() && plan.conservative_until == Some(after(time)) =>
+            {
                 Err(why)
             }
             Failure::Runaway { time, .. } => {
                 self.runaway = Some((time, plan.conservative_until.is_some()));
+                self.speculative_runaways += u32::from(plan.conservative_until.is_none());
                 Ok((
                     format!("a handler ran away at {time}, which will be passed without speculation"),
                     Vec::new(),
@@ -101,8 +108,21 @@ impl FailurePolicy {
 
     /// The [`Plan::conservative_until`] of an epoch that begins at `start`.
     pub fn conservative_until(&mut self, start: Time) -> Option<Time> {
-        self.runaway = self.runaway.filter(|&(time, _)| time >= start);
-        let (time, is_repeated) = self.runaway?;
-        Some(if is_repeated && start < time { time } else { Time(time.0.saturating_add(1)) })
+        let until = match self.runaway? {
+            (time, true) if start < time => time,
+            (time, true) => after(time),
+            // A handler that runs away on speculation will do so again, and each time may cost `--handler-limit`. So
+            // the first is only passed, and each later one holds speculation off for a greater multiple of its time.
+            (time, false) => {
+                let factor = CAUTION.saturating_pow(self.speculative_runaways.saturating_sub(1));
+                Time(after(time).0.saturating_mul(factor))
+            }
+        };
+        self.runaway = self.runaway.filter(|_| until > start);
+        self.runaway.and(Some(until))
     }
+}
+
+fn after(time: Time) -> Time {
+    time.saturating_add(Time(1))
 }
