@@ -6,7 +6,8 @@
 
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Once, OnceLock};
 
 use warpsim_model::{Impossible, impossible, kernel};
 
@@ -17,6 +18,8 @@ thread_local! {
     /// The hook out of which a panic is unwinding.
     static PANICKED_HOOK: Cell<Option<&'static str>> = const { Cell::new(None) };
 }
+
+static ON_POISONED_LOCK: OnceLock<fn() -> !> = OnceLock::new();
 
 /// A panic in a hook, as the user is told of it.
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +85,20 @@ pub(crate) fn attempt<T>(call: impl FnOnce() -> Option<T>) -> Option<T> {
         .flatten()
 }
 
+/// Has `leave` called if the model panics at a poisoned lock, after an earlier panic in this process. That one may have
+/// been speculative, or have come later in virtual time, and no rollback can undo what it did to the lock.
+pub fn on_poisoned_lock(leave: fn() -> !) {
+    _ = ON_POISONED_LOCK.set(leave);
+}
+
+fn mind_poison(message: &str) {
+    static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
+    let is_poisoned = ["PoisonError", "previously been poisoned"].iter().any(|words| message.contains(words));
+    if HAS_PANICKED.swap(true, Relaxed) && is_poisoned {
+        ON_POISONED_LOCK.get().inspect(|leave| leave());
+    }
+}
+
 /// Keeps the model's panics off the terminal, since most are speculative. Other panics print as usual.
 pub(crate) fn silence_model_panics() {
     static INSTALL: Once = Once::new();
@@ -93,7 +110,9 @@ pub(crate) fn silence_model_panics() {
             }
             let place =
                 info.location().map(|at| format!(" at {}:{}", at.file(), at.line())).unwrap_or_default();
-            LAST_PANIC.set(Some((place, info.payload_as_str().unwrap_or("no message").to_owned())));
+            let message = info.payload_as_str().unwrap_or("no message");
+            mind_poison(message);
+            LAST_PANIC.set(Some((place, message.to_owned())));
         }));
     });
 }

@@ -156,8 +156,8 @@ impl<M: Model> Simulation for M {
             return Box::new(Reference { model: self, run: Sequential::new(self), checker: None });
         }
         // The run allocates from a shared heap as a worker would, so that memory from before it can be told apart.
-        let heap =
-            SharedHeap::create(1, AddressSpace::Half).expect("a process can make a heap for one checked run");
+        let heap = SharedHeap::create(1, AddressSpace::Half, true)
+            .expect("a process can make a heap for one checked run");
         let checker = Checker::new(self).watch_memory(SharedHeap::private_frees);
         let run = heap.within(0, || Sequential::new(self));
         Box::new(Reference { model: self, run, checker: Some((checker, heap)) })

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use spin::mutex::SpinMutex;
 use warpsim_engine::gvt::Report;
 use warpsim_engine::worker::{Checkpoint, Demand, Outcome, Pool, Step, Work, Worker};
-use warpsim_engine::{Ledger, catch_hook_panics};
-use warpsim_model::{Model, Random};
+use warpsim_engine::{Ledger, catch_hook_panics, on_poisoned_lock};
+use warpsim_model::{Bytes, Model, Random};
 
 use crate::control::{self, ToHost, WorkerConfig, WorkerMessage};
 use crate::gateway::WorkerTransport;
@@ -30,6 +30,9 @@ const HOLD_UP: Duration = Duration::from_millis(2);
 /// Rows go to the host once they have this many cells. Such a batch fits in the socket's buffer, so the
 /// worker need not wait.
 const CELLS_IN_A_BATCH: usize = 1 << 15;
+
+/// An arena that grew by whole huge pages would overrun a smaller limit on speculation than this.
+const LEAST_FOR_HUGE_PAGES: Bytes = Bytes(6 << 20);
 
 /// A worker's part of the ledger, if the run ended well.
 type FinalLedger<M> = Option<Ledger<<M as Model>::Statistics>>;
@@ -62,7 +65,8 @@ impl Template {
         let (plan, grid, seats) = (&config.plan, config.plan.grid(), config.plan.workers());
         let region: &Region =
             Box::leak(Box::new(Region::open(&config.region, seats, grid.channels(plan.rank))?));
-        let heap = SharedHeap::create(seats + 1, AddressSpace::All)?;
+        let heap =
+            SharedHeap::create(seats + 1, AddressSpace::All, config.options.memory >= LEAST_FOR_HUGE_PAGES)?;
         let pool: &Pool<M> =
             heap.leak(seats, || Pool::new(&layout, plan, grid, &config.options, config.start))?;
         drop(layout);
@@ -86,6 +90,8 @@ impl Template {
         let mut origin: Option<Checkpoint> = control::read(&host)?;
         fork::die_with(config.host_pid)?;
         region.current_event(me).install();
+        // To end the process in a handler has the run pass its event in new workers, without speculation.
+        on_poisoned_lock(|| signal_hook::low_level::exit(1));
         let mut counted = Duration::ZERO;
         while crew::wait_for_shift(&host) {
             heap.enter(me);

@@ -16,7 +16,7 @@
 use std::collections::VecDeque;
 
 use warpsim_model::Model;
-use warpsim_model::kernel::{Call, Effects, Envelope, Key, copy_fresh};
+use warpsim_model::kernel::{Call, Effects, Envelope, Key, LpSpan, copy_fresh};
 
 use super::lp::Lp;
 use super::page::{Before, Ends, LINES, Mark, Page, Status, Step};
@@ -142,6 +142,9 @@ impl<M: Model> History<M> {
     }
 
     /// Adds a step to an LP's history, with a copy of its sends, and takes its observations.
+    ///
+    /// All workers may send to the same one, which can't refuse. So a send that leaves the `block` is charged once more
+    /// for each of the `rivals` that may do the same, and together they stay within one worker's limit.
     #[inline(always)]
     pub fn record(
         &mut self,
@@ -150,6 +153,7 @@ impl<M: Model> History<M> {
         (status, before): (Status, Before),
         effects: &mut Effects<M>,
         last_real: Key,
+        (block, rivals): (LpSpan, usize),
     ) {
         let slot = self.current_slot();
         let page = &mut self.pages[slot as usize];
@@ -158,6 +162,7 @@ impl<M: Model> History<M> {
         }
         for sent in &effects.sends {
             page.may_prolong_run |= sent.key.time() >= last_real.time();
+            page.fan_in += if block.holds(sent.to) { 0 } else { rivals };
             page.sends.push(copy_fresh(sent));
         }
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));

@@ -23,6 +23,8 @@ pub(super) struct Page<M: Model> {
     /// all later pages, and with them the snapshots of every rollback meanwhile.
     apart: Vec<Box<[u8]>>,
     apart_bytes: usize,
+    /// How many more copies of its sends it is charged for. See [`History::record`](super::history::History::record).
+    pub fan_in: usize,
     /// How many steps are open, and a key that none of those is before.
     pub open: u32,
     pub earliest: Key,
@@ -127,6 +129,7 @@ impl<M: Model> Page<M> {
             saved: Vec::new(),
             apart: Vec::new(),
             apart_bytes: 0,
+            fan_in: 0,
             open: 0,
             earliest: Key::MAX,
             may_prolong_run: false,
@@ -238,7 +241,7 @@ impl<M: Model> Page<M> {
         }
         room(&self.steps)
             + room(&self.sends)
-            + 2 * size_of_val(&self.sends[..])
+            + (2 * self.sends.len() + self.fan_in) * size_of::<Envelope<M::Event>>()
             + room(&self.observations)
             + room(&self.saved)
             + self.apart_bytes
@@ -260,7 +263,7 @@ impl<M: Model> Page<M> {
         empty(&mut self.observations);
         empty(&mut self.saved);
         self.apart.clear();
-        self.apart_bytes = 0;
+        (self.apart_bytes, self.fan_in) = (0, 0);
         self.may_prolong_run = false;
         (self.earliest, self.needs, self.edition) = (Key::MAX, u64::MAX, self.edition + 1);
     }

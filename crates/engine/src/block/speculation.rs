@@ -144,7 +144,8 @@ impl<M: Model> Turn<'_, M> {
     pub(super) fn record(&mut self, envelope: Envelope<M::Event>, status: Status, before: Before) {
         let (index, block) = (self.block.index(envelope.to), &mut *self.block);
         let Workspace { effects, last_real, .. } = self.worker;
-        block.history.record(&mut block.lps[index], &envelope, (status, before), effects, *last_real);
+        let fan_in = (block.ids.clone().into(), self.setup.all_workers.saturating_sub(2));
+        block.history.record(&mut block.lps[index], &envelope, (status, before), effects, *last_real, fan_in);
         self.confirm_or_cancel(&envelope);
     }
 }

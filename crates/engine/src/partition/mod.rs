@@ -75,6 +75,8 @@ pub struct HostPlan {
     pub owners: Owners,
     /// How many workers the host with the fewest has.
     pub fewest_workers: usize,
+    /// How many workers all hosts have together.
+    pub all_workers: usize,
     /// For each of this host's workers, the LPs of each block that it starts with. All of them together are ascending.
     pub blocks: Vec<Vec<Range<u32>>>,
     /// The weight that suits a block.
@@ -180,6 +182,7 @@ impl Partition {
             rank,
             owners: self.owners.clone(),
             fewest_workers,
+            all_workers: self.shape.workers.iter().sum(),
             blocks: blocks.collect(),
             block_weight,
             events_in_a_round: 0.0,

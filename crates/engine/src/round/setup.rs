@@ -6,6 +6,8 @@ use crate::lookahead::Lookaheads;
 pub(crate) struct Setup {
     /// How many LPs the model has.
     pub all_lps: u32,
+    /// How many workers the run has, on all hosts.
+    pub all_workers: usize,
     pub lookaheads: Lookaheads,
     pub tuning: Tuning,
     /// Whether a block's LPs are likely to have left the cache when its turn comes.

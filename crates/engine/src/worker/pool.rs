@@ -70,6 +70,7 @@ impl<M: Model> Pool<M> {
             scheduler: Scheduler::new(coordinator, plan.workers(), tasks),
             setup: Setup {
                 all_lps: plan.owners.all_lps(),
+                all_workers: plan.all_workers,
                 lookaheads: Lookaheads::new(layout, span.clone()),
                 tuning: options.tuning,
                 outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > options.tuning.cache,

@@ -36,6 +36,8 @@ pub(super) struct Granules {
     owners: &'static [AtomicU32],
     /// For each stretch: one more than the number of the zone that it belongs to, or else zero.
     zones: &'static [AtomicU32],
+    /// Whether a granule may be a huge page, which is all in memory however little of it is used.
+    pub allows_huge_pages: bool,
 }
 
 // SAFETY: `base` points to memory that every thread and every worker may use.
@@ -64,6 +66,7 @@ impl Granules {
             used,
             owners: shared_zeros(count)?,
             zones: shared_zeros(count * (GRANULE / STRETCH))?,
+            allows_huge_pages: true,
         })
     }
 
@@ -73,7 +76,7 @@ impl Granules {
         let first = self.used.fetch_update(Relaxed, Relaxed, after).ok()?;
         self.owners[first..first + count].iter().for_each(|owner| owner.store(arena as u32, Relaxed));
         let start = self.base.wrapping_add(first * GRANULE);
-        if wants_huge_page {
+        if wants_huge_page && self.allows_huge_pages {
             // SAFETY: the granule is this arena's and holds nothing yet. The advice needs one page to be there,
             // and changes no contents. Where it fails, the pages are only small.
             unsafe {

@@ -46,8 +46,9 @@ pub(crate) struct SharedHeap {
 
 impl SharedHeap {
     /// Makes this process's heap. It can have only one.
-    pub fn create(arenas: usize, space: AddressSpace) -> io::Result<&'static Self> {
-        let granules = Granules::map(arenas, space)?;
+    pub fn create(arenas: usize, space: AddressSpace, allows_huge_pages: bool) -> io::Result<&'static Self> {
+        let mut granules = Granules::map(arenas, space)?;
+        granules.allows_huge_pages = allows_huge_pages;
         let arenas = shared_slice(arenas, |number| Arena::new(granules, number))?;
         let each = LEAST_ZONES.max(ZONES / arenas.len());
         let zones = shared_slice(arenas.len() * each, |number| arenas[number / each].zone(granules, number))?;
