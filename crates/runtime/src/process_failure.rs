@@ -71,7 +71,8 @@ impl ProcessFailure {
                 name(call)
             ),
             Self::Aborted(call) => format!(
-                "{}, did not return: it aborted its process. Look for an abort or an endless recursion in it",
+                "{}, did not return: it aborted its process. Look for an abort or an endless recursion in it, or for a \
+                 state that is nested too deeply to be saved",
                 name(call)
             ),
             Self::Growing(call) => format!("{}, is taking much memory", name(call)),

@@ -41,6 +41,14 @@ fn the_check_names_a_handler_that_keeps_memory_from_before_the_run() {
 }
 
 #[test]
+fn the_check_names_a_handler_that_leaves_a_state_too_deep_to_be_saved() {
+    assert_named(
+        &Program::habit("nests-deeply").run("--check-handlers"),
+        &["the handler of LP", "too deeply"],
+    );
+}
+
+#[test]
 fn a_model_that_uses_rayon_gets_the_sequential_result() {
     let game = Program::habit("uses-rayon");
     assert_eq!(game.run("--workers 2").result(), game.run("--sequential").result());

@@ -8,6 +8,7 @@ mod habits;
 mod limits;
 mod memory_estimate;
 mod messages;
+mod overtaking;
 mod partial_results;
 mod processes;
 mod program;

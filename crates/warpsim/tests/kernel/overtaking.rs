@@ -1,0 +1,19 @@
+//! Handlers that do harm in states that only speculation leads to, and do so again and again.
+
+use crate::program::Program;
+
+const FAR_AHEAD: &str = "--workers 4 --optimism unbounded --delay-messages 1ms";
+
+#[test]
+fn a_handler_that_keeps_running_away_on_speculation_costs_only_a_few_restarts() {
+    let race = Program::relay_race("--set bug=abort-when-overtaken --set laps=200");
+    let run = race.run(FAR_AHEAD);
+    assert_eq!(run.result(), race.run("--sequential").result());
+    assert!(run.stderr.matches("ran away").count() <= 8, "{}", run.stderr);
+}
+
+#[test]
+fn a_lock_that_a_speculative_panic_poisons_is_no_bug_of_the_design() {
+    let race = Program::relay_race("--set bug=poison-when-overtaken");
+    assert_eq!(race.run(FAR_AHEAD).result(), race.run("--sequential").result());
+}

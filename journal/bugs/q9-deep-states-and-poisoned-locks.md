@@ -1,0 +1,15 @@
+# Q9: a deep state aborted the check, and a poisoned lock gave a false verdict
+
+**How it showed.** A state that was nested too deeply for serde aborted `--check-handlers` with no advice. A handler that
+panicked on speculation while it held a `Mutex` made a sound run exit with 3, at the next event that took the lock.
+
+**Cause.** The check saved states outside any marked call, where the watchdog names nothing. And no rollback unpoisons a lock.
+
+**Fix.** The check marks all of its work on an event, so the handler is named, with exit status 1. A worker that panics at a
+poisoned lock after an earlier panic ends its process. As after any abort, new workers pass that event without speculation.
+
+**Test.** `the_check_names_a_handler_that_leaves_a_state_too_deep_to_be_saved` in `warpsim/tests/kernel/habits.rs`, and
+`a_lock_that_a_speculative_panic_poisons_is_no_bug_of_the_design` in `overtaking.rs` beside it.
+
+**Cost.** None for other models. Poison is known by the panic's words, so a handler that turns it into an `Impossible` of its
+own, or a model that speculation changes in another way, is not helped.
