@@ -8,21 +8,26 @@ use tokio::task::JoinHandle;
 use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
-use warpsim_store::Store;
 
 use crate::context::{Context, Event};
 use crate::epoch_task::EpochTask;
+use crate::etcd::Etcd;
+use crate::memory::Memory;
 use crate::peers::{Listener, Peers};
 use crate::results::Collector;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
+    saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution};
+use crate::{disk_probe, disk_queue, distribution, open_store};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
 /// How often an idle host looks whether another that shares its folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Fails if the run's folder has become another run's, as it may if it is removed while a host lives on.
+pub type ConfirmClaim = dyn Fn() -> Result<(), Error> + Send + Sync;
 
 /// One machine's part of a run.
 pub struct Host {
@@ -34,8 +39,11 @@ pub struct Host {
     pub simulation: Arc<dyn Simulation>,
     /// Called if this host leads when the run ends.
     pub publisher: Arc<Publisher>,
-    /// Gets what the user should see.
-    pub status_events: mpsc::Sender<StatusEvent>,
+    /// Called before files are published in the run's folder, or those in it are taken for this run's.
+    pub confirm_claim: Arc<ConfirmClaim>,
+    /// Gets what the user should see. An event that comes with a deadline is to be dropped after that, and answered
+    /// with [`StopHandle::note_announced`].
+    pub status_events: mpsc::Sender<(StatusEvent, Option<Instant>)>,
 }
 
 /// Stops a host, from another thread.
@@ -52,6 +60,11 @@ impl StopHandle {
     pub fn prepare_to_stop(&self) {
         _ = self.0.send(Event::Input(Input::PrepareToStop));
     }
+
+    /// Says whether a line was printed by its deadline.
+    pub fn note_announced(&self, is_printed: bool) {
+        _ = self.0.send(Event::Input(Input::Announced(is_printed)));
+    }
 }
 
 struct Supervisor {
@@ -59,6 +72,8 @@ struct Supervisor {
     context: Arc<Context>,
     node: Node,
     peers: Option<Peers>,
+    /// The site's etcd, if a host without peers is given one.
+    lone_etcd: Option<Etcd>,
     /// Actions on the disk, each with whether it is for the shared store too.
     disk_queue: UnboundedSender<(Action, bool)>,
     epoch: Option<EpochTask>,
@@ -76,9 +91,10 @@ impl Host {
         let starting =
             crate::say_if_slow(format!("the disk of {}, or a port", folder.path().display()), move |text| {
                 let status = Status::Announcement(Announcement::Notice(text));
-                _ = status_events.send(StatusEvent { source: Source::Follower, status });
+                _ = status_events.send((StatusEvent { source: Source::Follower, status }, None));
             });
         let _log = folder.start_log();
+        folder.note_store(self.settings.store.is_some());
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(Error::other)?;
@@ -110,19 +126,28 @@ impl Host {
         disk_queue: UnboundedSender<(Action, bool)>,
     ) -> Result<Supervisor, Error> {
         let Self { settings, place, simulation, .. } = &self;
-        let (me, job) = (place.me, settings.job.fingerprint());
+        let (me, job) = (place.me, saved_name(&settings.job));
         let disk = folder.store(&settings.out, &job, me, place.cluster.as_ref().map(|(hosts, _)| hosts))?;
-        let shared = settings.store.as_ref().map(|url| Store::shared(url, &job)).transpose();
-        let notify = |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)));
+        let all_runs = settings.store.as_ref().map(|url| open_store(url, &settings.job)).transpose()?;
+        let notify =
+            |text| self.show(Source::Follower, Status::Announcement(Announcement::Notice(text)), None);
         let listener = Listener::open(settings, place, folder.path(), inbox, notify)?;
-        let etcd = listener.as_ref().map_or(EtcdMode::None, |listener| listener.etcd.mode);
+        let lone_etcd =
+            (listener.is_none() && !settings.etcd.is_empty()).then(|| Etcd::of_site(settings)).transpose()?;
+        let etcd = listener.as_ref().map(|listener| &listener.etcd).or(lone_etcd.as_ref());
+        let mut config = settings.config(place, &**simulation, etcd.map_or(EtcdMode::None, |etcd| etcd.mode));
+        let memory = Memory::recall(settings, place, &job, &mut config, notify)?;
         let context = Arc::new(Context {
             me,
-            config: settings.config(place, &**simulation, etcd),
+            config,
             settings: settings.clone(),
             simulation: simulation.clone(),
+            confirm_claim: self.confirm_claim.clone(),
             disk,
-            shared: shared.map_err(|error| Error::BadInput(error.to_string()))?,
+            memory,
+            shared: settings.own_store()?,
+            all_runs,
+            store_health: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
@@ -132,15 +157,15 @@ impl Host {
         });
         let published =
             Publication::is_in(&settings.out).then(|| distribution::show_published(&context)).transpose()?;
-        let remembered = listener.as_ref().and_then(|listener| listener.etcd.recall());
         Ok(Supervisor {
             node: match published.clone() {
                 Some(completion) => Node::finished(context.config.clone(), completion.to_bytes()),
-                None => Node::new(context.config.clone(), remembered),
+                None => Node::new(context.config.clone(), context.memory.etcd()),
             },
             is_publishing: published.is_some(),
             ending: published.map(|completion| Ending::Published(completion.to_bytes())),
             peers: listener.map(|listener| listener.serve(&context)),
+            lone_etcd,
             scaling: context.network.as_ref().map(|_| simulation.scaling()),
             host: self,
             context,
@@ -150,12 +175,12 @@ impl Host {
         })
     }
 
-    fn show(&self, source: Source, status: Status) {
+    fn show(&self, source: Source, status: Status, deadline: Option<Instant>) {
         if let Status::Announcement(announcement) = &status {
             tracing::info!("{announcement:?}");
         }
         // If nobody listens, the run goes on all the same.
-        _ = self.status_events.send(StatusEvent { source, status });
+        _ = self.status_events.send((StatusEvent { source, status }, deadline));
     }
 }
 
@@ -175,7 +200,7 @@ impl Supervisor {
                     inbox.try_iter().for_each(|event| drop(self.receive(event)));
                     return Ok(self.ending.take().expect("a run ends before its hosts exit"));
                 }
-                self.perform(action)?;
+                self.perform(action, now)?;
             }
             if self.epoch.is_none()
                 && !self.is_publishing
@@ -230,7 +255,7 @@ impl Supervisor {
         Ok(Input::Tick)
     }
 
-    fn perform(&mut self, action: Action) -> Result<(), Error> {
+    fn perform(&mut self, action: Action, decided: Instant) -> Result<(), Error> {
         match action {
             Action::ListDisk(_)
             | Action::ListStore(_)
@@ -242,6 +267,7 @@ impl Supervisor {
             }
             Action::Start(plan, timeout) => {
                 self.scaling = None;
+                _ = self.disk_queue.send((Action::Start(plan.clone(), timeout), false));
                 self.collector.begin_epoch(&plan);
                 self.epoch = Some(EpochTask::start(self.context.clone(), plan, timeout));
             }
@@ -258,6 +284,9 @@ impl Supervisor {
                 self.is_publishing = true;
             }
             Action::Announce(announcement) => self.show(Status::Announcement(announcement)),
+            Action::AnnounceOrDrop(line, within) => {
+                self.host.show(self.source(), Status::Announcement(line), Some(decided + within))
+            }
             Action::End(ending) => {
                 if let Ending::Reached(commit) = &ending
                     && self.leads_epoch()
@@ -267,9 +296,10 @@ impl Supervisor {
                 }
                 self.ending = Some(ending);
             }
-            action => {
-                self.peers.as_mut().expect("a lone host has no peers or etcd").perform(action, &self.context)
-            }
+            action => match &self.lone_etcd {
+                Some(etcd) => etcd.perform(action, &self.context),
+                None => self.peers.as_mut().expect("a lone host has no peers").perform(action, &self.context),
+            },
         }
         Ok(())
     }
@@ -279,12 +309,15 @@ impl Supervisor {
     }
 
     fn show(&self, status: Status) {
+        self.host.show(self.source(), status, None);
+    }
+
+    fn source(&self) -> Source {
         let all = self.context.config.locations.len();
-        let source = match self.node.follower_count() {
+        match self.node.follower_count() {
             Some(count) if count * 2 <= all => Source::MinorityLeader,
             None if !self.leads_epoch() => Source::Follower,
             _ => Source::Leader,
-        };
-        self.host.show(source, status);
+        }
     }
 }

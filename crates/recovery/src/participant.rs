@@ -49,6 +49,13 @@ pub(crate) struct Participant {
     retention: Option<Retention>,
     resumption: Resumption,
     announced: Option<Time>,
+    /// Whether the last heartbeat is fresh enough to print a line on.
+    pub has_lease: bool,
+    /// The line that is being printed.
+    printing: Option<Announcement>,
+    /// When this host last had a lease and no line to wait for, and whether that is so long ago that it skips lines.
+    could_print_at: Duration,
+    skips_lines: bool,
     /// The round trip to other hosts, as it was measured before work began.
     pub round_trip: Duration,
     /// How far the workers of this epoch had got when they last said so.
@@ -86,11 +93,12 @@ impl Participant {
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
         let (activity, etcd) = (self.activity.clone(), self.etcd.status.clone());
+        let listing = self.listings.first().map_or(Duration::ZERO, |&(_, since)| now - since);
         Status {
             activity,
             etcd,
             floor: self.floor,
-            disk_silence: self.disk_silence,
+            disk_silence: self.disk_silence.max(listing / timeouts::LISTING_FACTOR),
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
@@ -136,7 +144,9 @@ impl Participant {
             self.strain /= 2;
         }
         match &self.activity {
-            Activity::Working(epoch, _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
+            Activity::Working(epoch, _) if *epoch == orders.epoch => {
+                self.follow_epoch(heartbeat, config, out)
+            }
             Activity::Listed(epoch, ..) if *epoch == orders.epoch => {
                 heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
                 let report = self.report.part_after(heartbeat.report);
@@ -170,7 +180,7 @@ impl Participant {
         (self.recording, self.retention, self.resumption) = Default::default();
     }
 
-    fn follow_epoch(&mut self, heartbeat: &Heartbeat, out: &mut Outbox) {
+    fn follow_epoch(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let (Activity::Working(_, work), Some(plan)) = (&mut self.activity, &self.plan) else { return };
         let orders = &heartbeat.orders;
         if let Some(commit) = &orders.to_record
@@ -193,41 +203,87 @@ impl Participant {
             work.has_roster = true;
             out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
         }
-        if work.has_roster && orders.is_up_to_date {
-            self.announce_progress(orders.to_announce.as_ref(), out);
+        if work.has_roster && orders.is_up_to_date && (self.can_print() || self.skips_lines) {
+            self.announce_progress(orders.to_announce.as_ref(), config, out);
         }
     }
 
     /// Tells the user where the epoch resumes, and only then of its commits.
-    fn announce_progress(&mut self, commit: Option<&CommitDelta>, out: &mut Outbox) {
-        let Some(plan) = &self.plan else { return };
+    fn announce_progress(&mut self, commit: Option<&CommitDelta>, config: &Config, out: &mut Outbox) {
+        let Some(plan) = self.plan.clone() else { return };
         if self.resumption == Resumption::Untold {
             self.resumption = plan.lost().map_or(Resumption::Told, Resumption::Recomputing);
             if let Some(lost) = plan.lost() {
                 out.announce(Announcement::Recomputing { from: plan.start(), to: lost });
             } else if plan.origin.is_some() || plan.recoveries > 0 || plan.moves > 0 {
-                out.announce(Announcement::Resumed(plan.start()));
+                self.print(Announcement::Resumed(plan.start()), config, out);
             }
         }
         if let Resumption::Recomputing(lost) = self.resumption
             && (commit.is_some() || self.retention.is_some_and(|retention| retention.from >= lost))
         {
             self.resumption = Resumption::Told;
-            out.announce(Announcement::Resumed(lost));
+            self.print(Announcement::Resumed(lost), config, out);
         }
-        if let Activity::Working(_, work) = &mut self.activity {
-            work.has_resumed = self.resumption == Resumption::Told;
+        match commit.filter(|commit| self.announced < Some(commit.time())) {
+            Some(commit) if Some(commit.time()) == plan.stop(config.until) => {
+                self.announce_last_commit(&plan.record_of(commit), out)
+            }
+            Some(commit) => {
+                self.announced = Some(commit.time());
+                self.print(Announcement::Commit(plan.record_of(commit)), config, out);
+            }
+            None => {}
         }
-        if let Some(commit) = commit.filter(|commit| self.announced < Some(commit.time())) {
-            self.announce_commit(&plan.record_of(commit), out);
-        }
+        self.report_lines();
     }
 
-    pub fn announce_commit(&mut self, commit: &Commit, out: &mut Outbox) {
+    /// The commit that the run stops at can't be late, since none follows it.
+    pub fn announce_last_commit(&mut self, commit: &Commit, out: &mut Outbox) {
         if self.announced < Some(commit.time()) {
             self.announced = Some(commit.time());
             out.announce(Announcement::Commit(commit.clone()));
         }
+    }
+
+    /// Prints a line that a later commit, on any host, would make untrue.
+    fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
+        if !config.needs_leases() {
+            return out.announce(line);
+        }
+        if self.can_print() {
+            self.printing = Some(line.clone());
+            out.act(Action::AnnounceOrDrop(line, timeouts::printing(config.host_count())));
+        }
+    }
+
+    fn can_print(&self) -> bool {
+        self.has_lease && self.printing.is_none()
+    }
+
+    /// Lets the leader go on to the next commit, once this host's lines are out.
+    fn report_lines(&mut self) {
+        if let Activity::Working(_, work) = &mut self.activity
+            && (self.printing.is_none() || self.skips_lines)
+        {
+            (work.has_resumed, work.announced) = (self.resumption == Resumption::Told, self.announced);
+        }
+    }
+
+    fn note_announced(&mut self, is_printed: bool) {
+        match self.printing.take() {
+            _ if is_printed || self.skips_lines => self.report_lines(),
+            Some(Announcement::Commit(_)) => self.announced = None,
+            _ => self.resumption = Resumption::Untold,
+        }
+    }
+
+    /// A host whose output nobody reads, or whose link is too slow for a lease, must not stop the run's commits.
+    pub fn consider_skipping_lines(&mut self, now: Duration) {
+        if self.can_print() || !matches!(self.activity, Activity::Working(..)) {
+            self.could_print_at = now;
+        }
+        self.skips_lines = now - self.could_print_at >= timeouts::WAIT_NOTICE;
     }
 
     pub fn has_hung_disk(&self) -> bool {
@@ -251,6 +307,7 @@ impl Participant {
             (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
             (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
+            (Input::Announced(is_printed), _) => self.note_announced(is_printed),
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {
@@ -258,6 +315,7 @@ impl Participant {
                     self.listings.drain(..=last);
                 }
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
+                inventory.recorded = inventory.recorded.max(config.floor);
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {

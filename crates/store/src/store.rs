@@ -1,99 +1,98 @@
 //! Reading, writing and listing. A host's own disk and a shared store go through the same code.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, Inventory, PieceId, PieceRange, Retention};
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use warpsim_catalog::{
+    CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention,
+};
+use warpsim_model::Time;
 
-use crate::folder::make_folder_with;
-use crate::{Damaged, DataFile, FileId, checksum, name};
+use crate::error::explain;
+use crate::folder::{entries_of, make_folder_with, unless_absent};
+use crate::{Damaged, DataFile, Error, FileId, checksum, name};
 
-/// The errors of a machine and of a process that can open no more files. They have no `io::ErrorKind`.
-const ENFILE: i32 = 23;
-const EMFILE: i32 = 24;
+/// The pauses between the tries to read from a folder. S3's client tries again by itself.
+const PAUSES: [Duration; 4] = [
+    Duration::from_millis(10),
+    Duration::from_millis(90),
+    Duration::from_millis(500),
+    Duration::from_secs(2),
+];
+/// Only so many are made on a disk that has bad files already. It may have thousands.
+const PAUSES_ON_A_BAD_DISK: usize = 2;
 
 /// A place for checkpoints. Clones are the same place.
 #[derive(Clone)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
+    /// Where it is, if it is a folder.
+    pub(crate) folder: Option<PathBuf>,
     /// How users know it.
     place: Arc<str>,
-    has_synced_mark: Arc<AtomicBool>,
+    synced_marks: Arc<Mutex<BTreeSet<Path>>>,
     /// The pieces that others count on this place to have.
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
-}
-
-/// What a store could not do.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The file is not there.
-    #[error("{0} is missing")]
-    Missing(String),
-    /// The file is not what was written.
-    #[error("{0} is damaged: it does not match its checksum")]
-    Damaged(String),
-    /// There is no room.
-    #[error(
-        "the disk is full, so {0} could not be written; what was committed is safe: make room, and run again"
-    )]
-    Full(String),
-    /// This process or its machine can open no more files.
-    #[error("can't open {0}, since too many files are open: raise `ulimit -n`")]
-    TooManyFiles(String),
-    /// Anything else.
-    #[error("can't use {0}: {1}")]
-    Other(String, Box<dyn std::error::Error + Send + Sync>),
+    /// The files that are left out of listings, until they are written again.
+    passed_over: Arc<Mutex<BTreeSet<FileId>>>,
 }
 
 impl Store {
-    fn new(objects: impl ObjectStore, place: String) -> Self {
+    pub(crate) fn new(objects: impl ObjectStore, folder: Option<PathBuf>, place: String) -> Self {
         Self {
             objects: Arc::new(objects),
+            folder,
             place: place.into(),
-            has_synced_mark: Arc::default(),
+            synced_marks: Arc::default(),
             expected_pieces: Arc::default(),
+            passed_over: Arc::default(),
         }
     }
 
     /// A folder, which is made if need be.
     pub fn folder(folder: &std::path::Path) -> Result<Self, Error> {
+        Self::folder_with(folder, &name::FOLDERS)
+    }
+
+    pub(crate) fn folder_with(folder: &std::path::Path, parts: &[&str]) -> Result<Self, Error> {
         let place = folder.display().to_string();
         // A writer syncs only the folders that it makes, and another may have died half way through that.
-        make_folder_with(folder, &name::FOLDERS).map_err(|error| explain(place.clone(), error.into()))?;
+        make_folder_with(folder, parts).map_err(|error| explain(place.clone(), error.into()))?;
         match LocalFileSystem::new_with_prefix(folder) {
-            Ok(files) => Ok(Self::new(files.with_fsync(true), place)),
+            Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),
         }
     }
 
-    /// The part called `job` of `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up
-    /// by the usual `AWS_*` variables.
-    pub fn shared(url: &str, job: &str) -> Result<Self, Error> {
-        match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => Self::folder(&std::path::Path::new(path).join(job)),
-            #[cfg(not(feature = "s3"))]
-            ("s3", _) => {
-                Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))
-            }
-            #[cfg(feature = "s3")]
-            ("s3", rest) => {
-                use object_store::{aws::AmazonS3Builder, prefix::PrefixStore};
+    /// A store inside this one.
+    pub(crate) fn part(&self, name: &str) -> Self {
+        let folder = self.folder.as_ref().map(|folder| folder.join(name));
+        Self::new(PrefixStore::new(self.objects.clone(), name), folder, format!("{}/{name}", self.place))
+    }
 
-                let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
-                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
-                let bucket = bucket.map_err(|error| Error::Other(url.into(), error.into()))?;
-                let objects = PrefixStore::new(bucket, format!("{path}/{job}"));
-                Ok(Self::new(objects, format!("{}/{job}", url.trim_end_matches('/'))))
-            }
-            _ => Err(Error::Other(url.into(), "a store is a folder, or s3://BUCKET/PATH".into())),
+    /// The names of the stores inside this one, and of anything else at its top.
+    pub(crate) async fn parts(&self) -> Result<BTreeSet<String>, Error> {
+        if self.folder.is_some() {
+            return self.patiently(|| self.names_in("", |_| true)).await.map(BTreeSet::from_iter);
         }
+        let top = self.objects.list_with_delimiter(None).await;
+        let top = top.map_err(|error| self.failure(&Path::default(), error))?;
+        let paths = top.common_prefixes.iter().chain(top.objects.iter().map(|object| &object.location));
+        Ok(paths.filter_map(|path| Some(path.parts().next()?.as_ref().to_owned())).collect())
+    }
+
+    /// Whether a folder has been made a store.
+    pub fn is_in(folder: &std::path::Path) -> bool {
+        name::FOLDERS.iter().any(|part| folder.join(part).is_dir())
     }
 
     /// Removes the half-written files that a crash left in a folder. Nobody may be writing to it.
@@ -106,12 +105,19 @@ impl Store {
         }
     }
 
+    /// The latest time that a commit record in this folder is named for, even one that is damaged.
+    pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
+        let names = entries_of(&folder.join(name::COMMITS))?.into_iter().map(|entry| entry.file_name());
+        let recorded = names.filter_map(|file| name::to_checkpoint(&Path::from(file.to_str()?)));
+        Ok(recorded.map(|checkpoint| checkpoint.time).max().unwrap_or_default())
+    }
+
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
     pub fn move_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
         for part in name::FOLDERS {
             fs::create_dir_all(into.join(part))?;
-            for entry in fs::read_dir(from.join(part)).into_iter().flatten().flatten() {
-                _ = fs::rename(entry.path(), into.join(part).join(entry.file_name()));
+            for entry in entries_of(&from.join(part))? {
+                unless_absent(fs::rename(entry.path(), into.join(part).join(entry.file_name())))?;
             }
             fs::File::open(into.join(part))?.sync_all()?;
         }
@@ -122,7 +128,8 @@ impl Store {
     pub fn link_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
         make_folder_with(into, &name::FOLDERS)?;
         for part in name::FOLDERS {
-            for entry in fs::read_dir(from.join(part))?.flatten() {
+            for entry in fs::read_dir(from.join(part))? {
+                let entry = entry?;
                 let link = into.join(part).join(entry.file_name());
                 fs::hard_link(entry.path(), &link)
                     .or_else(|error| if link.exists() { Ok(()) } else { Err(error) })?;
@@ -135,8 +142,9 @@ impl Store {
     /// Writes a file, and returns once it is synced.
     pub async fn put(&self, file: &DataFile) -> Result<(), Error> {
         self.write(&name::of_file(file.id()), file.bytes().clone()).await?;
+        lock(&self.passed_over).remove(&file.id());
         if let FileId::Piece(id) = file.id() {
-            self.expected_pieces().insert(id);
+            lock(&self.expected_pieces).insert(id);
         }
         Ok(())
     }
@@ -148,22 +156,47 @@ impl Store {
 
     /// Notes that this disk's host has worked in the run, and returns once that is synced.
     pub async fn note_joining(&self) -> Result<(), Error> {
+        self.mark(name::JOINED.into()).await
+    }
+
+    /// Notes that no later command may prune this epoch's checkpoints, and returns once that is synced.
+    pub async fn keep(&self, epoch: EpochId) -> Result<(), Error> {
+        self.mark(name::of_mark(name::KEPT, epoch)).await
+    }
+
+    /// Notes on a host's disk that this epoch is of its run, which may then [prune](Self::prune_claimed) what the epoch
+    /// puts in a shared store.
+    pub async fn claim(&self, epoch: EpochId) -> Result<(), Error> {
+        self.mark(name::of_mark(name::EPOCHS, epoch)).await
+    }
+
+    async fn mark(&self, path: Path) -> Result<(), Error> {
         // A write that was cut short may have left a mark that can be seen, and is not synced.
-        if !(self.has_synced_mark.load(Relaxed) && self.has_joined().await) {
-            self.write(&name::JOINED.into(), Bytes::new()).await?;
-            self.has_synced_mark.store(true, Relaxed);
+        let was_synced = lock(&self.synced_marks).contains(&path);
+        if !(was_synced && self.has(&path).await?) {
+            self.write(&path, Bytes::new()).await?;
+            lock(&self.synced_marks).insert(path);
         }
         Ok(())
     }
 
-    async fn has_joined(&self) -> bool {
-        self.objects.head(&name::JOINED.into()).await.is_ok()
+    async fn has(&self, path: &Path) -> Result<bool, Error> {
+        let look = || async { self.objects.head(path).await.map_err(|error| self.failure(path, error)) };
+        match self.patiently(look).await {
+            Err(Error::Missing(_)) => Ok(false),
+            found => found.map(|_| true),
+        }
     }
 
     /// Returns once the store has answered, in whatever way. Give it a new number each time, so that the answer can't
     /// come from a cache.
     pub async fn probe(&self, number: u64) {
         _ = self.objects.head(&format!("probe-{number}").into()).await;
+    }
+
+    /// Finds out whether the store can be written to again, after it has failed.
+    pub async fn probe_by_writing(&self) -> Result<(), Error> {
+        self.write(&"probe".into(), Bytes::new()).await
     }
 
     /// Reads a file.
@@ -183,19 +216,33 @@ impl Store {
         self.read(&name::of_commit(checkpoint), open).await
     }
 
+    /// Leaves a file that can't be used out of this process's listings, so that no epoch counts on it again.
+    pub fn pass_over(&self, id: FileId) {
+        lock(&self.passed_over).insert(id);
+    }
+
     /// The checkpoint files that are here.
     pub async fn checkpoint_files(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
-        self.list(name::CHECKPOINTS, name::to_checkpoint_file).await
+        let files = self.list(name::CHECKPOINTS, name::to_checkpoint_file).await?;
+        Ok(self.usable(files, FileId::Checkpoint))
+    }
+
+    /// The pieces that are here.
+    pub async fn pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
+        let pieces = self.list(name::ROWS, name::to_piece).await?;
+        Ok(self.usable(pieces, FileId::Piece))
+    }
+
+    fn usable<T: Copy + Ord>(&self, mut listed: BTreeSet<T>, id: fn(T) -> FileId) -> BTreeSet<T> {
+        let passed_over = lock(&self.passed_over);
+        listed.retain(|&file| !passed_over.contains(&id(file)));
+        listed
     }
 
     /// Whether any piece is gone that the last [inventory](Self::inventory) listed, or that was written since.
     pub async fn has_lost_pieces(&self) -> Result<bool, Error> {
-        let expected = self.expected_pieces().clone();
-        Ok(!expected.is_empty() && !expected.is_subset(&self.list(name::ROWS, name::to_piece).await?))
-    }
-
-    fn expected_pieces(&self) -> MutexGuard<'_, BTreeSet<PieceId>> {
-        self.expected_pieces.lock().unwrap_or_else(PoisonError::into_inner)
+        let expected = lock(&self.expected_pieces).clone();
+        Ok(!expected.is_empty() && !expected.is_subset(&self.pieces().await?))
     }
 
     /// The checkpoints that are recorded here, including those whose files are gone.
@@ -203,23 +250,25 @@ impl Store {
         self.list(name::COMMITS, name::to_checkpoint).await
     }
 
-    /// Lists what is here. Damaged records are reported.
+    /// Lists what is here. Records that can't be read are reported.
     pub async fn inventory(&self, mut damaged: impl FnMut(Error)) -> Result<Inventory, Error> {
-        let (files, pieces) = (self.checkpoint_files().await?, self.list(name::ROWS, name::to_piece).await?);
+        let (files, pieces) = (self.checkpoint_files().await?, self.pieces().await?);
         let loadable: BTreeSet<_> = files.iter().map(|file| file.checkpoint).collect();
         let mut inventory = Inventory {
             files: files.into_iter().collect(),
             rows: PieceRange::covering(&pieces),
-            has_joined: self.has_joined().await,
+            has_joined: self.has(&name::JOINED.into()).await?,
             ..Inventory::default()
         };
-        *self.expected_pieces() = pieces;
+        *lock(&self.expected_pieces) = pieces;
         for checkpoint in self.checkpoints().await?.into_iter().rev() {
             inventory.recorded = inventory.recorded.max(checkpoint.time);
             if inventory.commits.is_empty() || loadable.contains(&checkpoint) {
                 match self.commit(checkpoint).await {
                     Ok(commit) => inventory.commits.push(commit),
-                    Err(error @ (Error::Damaged(_) | Error::Missing(_))) => damaged(error),
+                    Err(error @ (Error::Damaged(_) | Error::Missing(_) | Error::Unreadable(..))) => {
+                        damaged(error)
+                    }
                     Err(error) => return Err(error),
                 }
             }
@@ -227,11 +276,25 @@ impl Store {
         Ok(inventory)
     }
 
-    /// Removes the checkpoint files that are no longer wanted. Pieces stay, and so do commit records, for
-    /// `warpsim verify`.
+    /// Removes the checkpoint files that are no longer wanted, unless they are [kept](Self::keep). Pieces stay, and so
+    /// do commit records, for `warpsim verify`.
     pub async fn prune(&self, retention: &Retention) -> Result<(), Error> {
-        let old = self.checkpoint_files().await?.into_iter().filter(|file| !retention.keeps(file.checkpoint));
-        self.remove(old.map(FileId::Checkpoint)).await;
+        self.prune_where(|checkpoint| !retention.keeps(checkpoint)).await
+    }
+
+    /// Likewise in a shared store, where only the epochs that a host's `disk` has [claimed](Self::claim) are sure not to
+    /// be another run's.
+    pub async fn prune_claimed(&self, retention: &Retention, disk: &Self) -> Result<(), Error> {
+        let claimed = disk.list(name::EPOCHS, name::to_epoch).await?;
+        self.prune_where(|checkpoint| !retention.keeps(checkpoint) && claimed.contains(&checkpoint.epoch))
+            .await
+    }
+
+    async fn prune_where(&self, is_unwanted: impl Fn(CheckpointId) -> bool) -> Result<(), Error> {
+        let (mut files, kept) =
+            (self.checkpoint_files().await?, self.list(name::KEPT, name::to_epoch).await?);
+        files.retain(|file| is_unwanted(file.checkpoint) && !kept.contains(&file.checkpoint.epoch));
+        self.remove(files.into_iter().map(FileId::Checkpoint)).await;
         Ok(())
     }
 
@@ -246,16 +309,68 @@ impl Store {
     }
 
     async fn read<T>(&self, path: &Path, open: impl FnOnce(Bytes) -> Result<T, Damaged>) -> Result<T, Error> {
-        let file = async { self.objects.get(path).await?.bytes().await };
-        let file = file.await.map_err(|error| self.failure(path, error))?;
-        open(file).map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
+        let read = || async {
+            let file = async { self.objects.get(path).await?.bytes().await };
+            file.await.map_err(|error| self.failure(path, error))
+        };
+        let mut file = self.patiently(read).await;
+        // The file is not to blame if its whole folder is out of reach, or was until just now.
+        if let (Err(Error::Other(..)), Some(_), Some(part)) = (&file, &self.folder, path.parts().next()) {
+            self.paths_in(part.as_ref()).await?;
+            file = read().await.map_err(|error| match error {
+                Error::Other(file, cause) => Error::Unreadable(file, cause),
+                error => error,
+            });
+        }
+        open(file?).map_err(|Damaged| Error::Damaged(format!("{}/{path}", self.place)))
     }
 
     async fn list<T: Ord>(&self, part: &str, parse: fn(&Path) -> Option<T>) -> Result<BTreeSet<T>, Error> {
-        let part = Path::from(part);
-        let listing: Result<Vec<_>, _> = self.objects.list(Some(&part)).try_collect().await;
-        let listing = listing.map_err(|error| self.failure(&part, error))?;
-        Ok(listing.iter().filter_map(|object| parse(&object.location)).collect())
+        Ok(self.patiently(|| self.paths_in(part)).await?.iter().filter_map(parse).collect())
+    }
+
+    async fn paths_in(&self, part: &str) -> Result<Vec<Path>, Error> {
+        if self.folder.is_none() {
+            let (part, path) = (Path::from(part), |object: ObjectMeta| object.location);
+            let listing = self.objects.list(Some(&part)).map_ok(path).try_collect();
+            return listing.await.map_err(|error| self.failure(&part, error));
+        }
+        let may_be_file = |entry: &fs::DirEntry| {
+            entry.file_type().map_or(true, |it| it.is_file() || entry.path().is_file())
+        };
+        Ok(self.names_in(part, may_be_file).await?.iter().map(|name| Path::from_iter([part, name])).collect())
+    }
+
+    /// Lists a part of a folder. `object_store` would leave out any file whose metadata it fails to read.
+    async fn names_in(&self, part: &str, is_wanted: fn(&fs::DirEntry) -> bool) -> Result<Vec<String>, Error> {
+        let folder = self.folder.as_ref().expect("it is a folder").join(part);
+        let list = move || {
+            let entries = entries_of(&folder)?.into_iter().filter(is_wanted);
+            Ok(entries.filter_map(|entry| entry.file_name().into_string().ok()).collect())
+        };
+        let names =
+            tokio::task::spawn_blocking(list).await.unwrap_or_else(|error| Err(io::Error::other(error)));
+        names.map_err(|error| explain(format!("{}/{part}", self.place), error.into()))
+    }
+
+    /// Reads from a folder again while that fails in a way that may pass, as on NFS.
+    async fn patiently<T, F>(&self, read: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let pauses = match self.folder {
+            Some(_) if lock(&self.passed_over).is_empty() => &PAUSES[..],
+            Some(_) => &PAUSES[..PAUSES_ON_A_BAD_DISK],
+            None => &[],
+        };
+        for &pause in pauses {
+            match read().await {
+                Err(Error::Other(..)) => {}
+                answer => return answer,
+            }
+            tokio::time::sleep(pause).await;
+        }
+        read().await
     }
 
     fn failure(&self, path: &Path, error: object_store::Error) -> Error {
@@ -267,16 +382,6 @@ impl Store {
     }
 }
 
-fn explain(file: String, error: Box<dyn std::error::Error + Send + Sync>) -> Error {
-    let first: &dyn std::error::Error = &*error;
-    let causes = std::iter::successors(Some(first), |error| error.source());
-    let cause = causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).next();
-    match cause.map(io::Error::kind) {
-        _ if matches!(cause.and_then(io::Error::raw_os_error), Some(ENFILE | EMFILE)) => {
-            Error::TooManyFiles(file)
-        }
-        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Error::Full(file),
-        Some(io::ErrorKind::NotFound) => Error::Missing(file),
-        _ => Error::Other(file, error),
-    }
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -8,7 +8,7 @@ use warpsim_catalog::{
     CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention,
 };
 use warpsim_model::Time;
-use warpsim_recovery::{EtcdCluster, HostId, Input, Node, Plan};
+use warpsim_recovery::{EtcdCluster, FormerHosts, HostId, Input, Node, Plan};
 
 use crate::etcd::MemberData;
 
@@ -94,6 +94,9 @@ pub struct Disk {
     pub pieces: BTreeSet<PieceId>,
     pub has_joined: bool,
     pub etcd: Option<EtcdCluster>,
+    /// What it remembers from other hosts files.
+    pub former_hosts: Vec<FormerHosts>,
+    pub floor: Time,
     pub etcd_member: Option<MemberData>,
     pub published: Option<Vec<u8>>,
 }

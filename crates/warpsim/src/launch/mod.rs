@@ -6,7 +6,7 @@
 //!
 //! | side | modules |
 //! | --- | --- |
-//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits` |
+//! | the launcher | this one, `fleet`, `supervisor`, `failures`, `process`, `shutdown`, `download`, `outage`, `waits`, `recorder` |
 //! | the host | `host_side`, `subscribers`, `control_socket`, `grace_period` |
 //! | both | `protocol` |
 
@@ -19,6 +19,7 @@ mod host_side;
 mod outage;
 mod process;
 mod protocol;
+mod recorder;
 mod shutdown;
 mod subscribers;
 mod supervisor;
@@ -34,21 +35,22 @@ pub(crate) use host_side::run_host;
 use outage::OutageTimer;
 use process::ProcessEvent;
 use protocol::{HostConfig, HostMessage};
+use recorder::Recorder;
 use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
 use warpsim_model::Time;
-use warpsim_recovery::{Announcement, Ending, HostId};
+use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
+use crate::claim::Claim;
 use crate::directory;
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
-use crate::records::Recorder;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
@@ -58,6 +60,7 @@ const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Launcher<'a> {
     fleet: Fleet,
+    claim: &'a Claim,
     out: &'a Path,
     display: &'a mut Display,
     /// One for each host.
@@ -67,6 +70,10 @@ struct Launcher<'a> {
     recorder: Option<Recorder>,
     quorum_last_heard: Option<Instant>,
     last_commit: Option<Time>,
+    /// The last commit that earlier launchers have recorded. It may not have been shown, but no earlier one may be.
+    floor: Time,
+    /// A commit that is to be shown once it is recorded.
+    held_back: Option<Commit>,
     partial_result: Parts,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
@@ -84,16 +91,19 @@ pub(crate) fn run(
     fleet: Fleet,
     settings: Settings,
     simulation: &dyn Simulation,
-    out: &Path,
+    claim: &Claim,
     display: &mut Display,
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
+    let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
     let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     drop(starting);
-    let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
+    let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
+    config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
+    let mut launcher = Launcher { recorder, floor, ..Launcher::new(fleet, claim, display, signals) };
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
@@ -107,6 +117,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let (mut secret, is_local) = (Secret::generate(), fleet.is_local());
     if !is_local {
         let folder = directory::of_launcher(out);
+        directory::make(&folder)?;
         secret = Secret::kept_in(&folder.join("secret"), secret)
             .while_(format_args!("keeping the secret in {}", folder.display()))?;
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
@@ -116,30 +127,36 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
     let secret = secret.derive(flags.finalize().as_bytes());
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
+    let build = warpsim_cluster::build_hash().while_("reading this program")?.to_owned();
     Ok(HostConfig {
         settings,
         hosts: fleet.hosts.clone(),
         secret,
         is_local,
         compiled,
+        build,
         age: Duration::ZERO,
         only_stop: false,
+        floor: Time::ZERO,
     })
 }
 
 impl<'a> Launcher<'a> {
-    fn new(fleet: Fleet, out: &'a Path, display: &'a mut Display, signals: StopSignals) -> Self {
+    fn new(fleet: Fleet, claim: &'a Claim, display: &'a mut Display, signals: StopSignals) -> Self {
         let (sender, events) = mpsc::channel();
         let hosts = (0..fleet.hosts.0.len() as u32).map(HostId);
         Self {
-            supervisors: hosts.map(|host| Supervisor::new(host, out, sender.clone())).collect(),
+            supervisors: hosts.map(|host| Supervisor::new(host, claim, sender.clone())).collect(),
             fleet,
-            out,
+            claim,
+            out: &claim.out,
             display,
             events,
             recorder: None,
             quorum_last_heard: None,
             last_commit: None,
+            floor: Time::ZERO,
+            held_back: None,
             partial_result: Parts::default(),
             preemption: Preemption::new(signals),
             starts: Vec::new(),
@@ -157,13 +174,15 @@ impl<'a> Launcher<'a> {
         launch: Instant,
     ) -> Result<(), Failure> {
         loop {
-            config.age = launch.elapsed();
+            (config.age, config.floor) = (launch.elapsed(), config.floor.max(self.floor()));
+            self.release_commit(Duration::ZERO);
             self.restart_hosts(config);
             self.check_for_failure(POLL_INTERVAL)?;
             if let Some(notice) = self.waits.advance(POLL_INTERVAL, &self.supervisors, self.out) {
                 self.display.warn(&notice);
             }
             if let Some(ending) = self.handle_events()? {
+                self.claim.confirm()?;
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
                     // Hosts that keep their checkpoints in a shared store have no parts to send.
                     let has_store = config.settings.store.is_some();
@@ -171,11 +190,11 @@ impl<'a> Launcher<'a> {
                         if has_store { Parts::default() } else { self.await_partial_result(checkpoint) };
                     partial::publish_checkpoint(
                         checkpoint,
-                        parts,
+                        (parts, false),
                         &config.settings,
                         simulation,
                         self.display,
-                    );
+                    )?;
                 }
                 partial::withdraw_if_over(self.out);
                 return self.display.ending(self.out, ending);
@@ -335,6 +354,10 @@ impl<'a> Launcher<'a> {
             Ok(ending) => {
                 if let Ending::Reached(commit) = &ending {
                     self.show_commit(commit.clone());
+                    if !self.release_commit(timeouts::LAST_COMMIT[0]) {
+                        let why = "the run reached --until, but can't commit it, because the launcher can't record it";
+                        return Err(Error::Other(why.into()));
+                    }
                 }
                 return Ok(Some(ending));
             }
@@ -358,7 +381,10 @@ impl<'a> Launcher<'a> {
         if self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
-        self.preemption.observe(&status);
+        // A commit counts only once it is shown.
+        if !matches!(status, Status::Announcement(Announcement::Commit(_))) {
+            self.preemption.observe(&status);
+        }
         match status {
             Status::Announcement(Announcement::Commit(commit)) => {
                 self.worked_at = Some(Instant::now());
@@ -379,8 +405,8 @@ impl<'a> Launcher<'a> {
     /// Whether a status is behind what has been shown, or comes from a minority while a quorum is at work.
     fn is_outdated(&self, source: Source, status: &Status) -> bool {
         match status {
-            Status::Announcement(Announcement::Commit(commit)) => Some(commit.time()) <= self.last_commit,
-            Status::Announcement(Announcement::Resumed(time)) if Some(*time) < self.last_commit => true,
+            Status::Announcement(Announcement::Commit(commit)) => !self.is_news(commit),
+            Status::Announcement(Announcement::Resumed(time)) if *time < self.floor() => true,
             _ => {
                 source == Source::MinorityLeader
                     && self.quorum_last_heard.is_some_and(|heard| heard.elapsed() < QUORUM_TIMEOUT)
@@ -389,23 +415,45 @@ impl<'a> Launcher<'a> {
     }
 
     fn show_start(&mut self, leader: HostId, started: Announcement) {
+        // It would seem to be the new epoch's, and that may resume from a later time.
+        self.held_back = None;
         self.worked_at.get_or_insert_with(Instant::now);
         self.starts.retain(|(other, _)| *other != leader);
         self.starts.push((leader, started.clone()));
         self.display.show(Status::Announcement(started));
     }
 
-    /// Shows a commit, unless a later one has been shown already.
+    /// No line may be earlier than this.
+    fn floor(&self) -> Time {
+        self.floor.max(self.last_commit.unwrap_or_default())
+    }
+
+    fn is_news(&self, commit: &Commit) -> bool {
+        commit.time() >= self.floor && Some(commit.time()) > self.last_commit
+    }
+
+    /// Records a commit and then shows it, unless a later one has been shown already.
     fn show_commit(&mut self, commit: Commit) {
-        if self.last_commit < Some(commit.time()) {
-            self.last_commit = Some(commit.time());
-            self.outage.reset();
-            self.display.commit(commit.time(), commit.totals);
-            // Only `verify` and `report` read these records, so the run can go on without them.
-            if let Some(Err(error)) = self.recorder.as_ref().map(|recorder| recorder.record(&commit)) {
-                self.display.warn(&error.to_string());
-            }
+        if self.is_news(&commit) {
+            // Lines keep their order while the disk is well. One that is not must not hold up all else.
+            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(commit.clone()));
+            self.held_back = Some(commit);
+            self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
         }
+    }
+
+    /// Shows the commit that is held back, if it is recorded within this time. Returns whether none is left.
+    fn release_commit(&mut self, wait: Duration) -> bool {
+        let Some(time) = self.held_back.as_ref().map(Commit::time) else { return true };
+        let warn = |text: &str| self.display.warn(text);
+        let is_recorded = self.recorder.as_mut().is_none_or(|recorder| recorder.await_sync(time, wait, warn));
+        if let Some(commit) = self.held_back.take_if(|_| is_recorded) {
+            self.last_commit = Some(time);
+            self.outage.reset();
+            self.display.commit(time, commit.totals);
+            self.preemption.observe(&Status::Announcement(Announcement::Commit(commit)));
+        }
+        is_recorded
     }
 }
 
@@ -428,7 +476,8 @@ mod tests {
 
     fn with_hosts(count: usize, test: impl FnOnce(&mut Launcher)) {
         let (fleet, mut display) = (Fleet::local(count).unwrap(), Display::new(true, Default::default()));
-        let mut launcher = Launcher::new(fleet, Path::new("unused"), &mut display, StopSignals::default());
+        let claim = Claim::unused();
+        let mut launcher = Launcher::new(fleet, &claim, &mut display, StopSignals::default());
         for supervisor in &mut launcher.supervisors {
             supervisor.start(Command::new("cat"), "".into()).unwrap();
             supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
