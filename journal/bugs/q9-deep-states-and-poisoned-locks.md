@@ -5,7 +5,8 @@ panicked on speculation while it held a `Mutex` made a sound run exit with 3, at
 
 **Cause.** The check saved states outside any marked call, where the watchdog names nothing. And no rollback unpoisons a lock.
 
-**Fix.** The check marks all of its work on an event, so the handler is named, with exit status 1. A worker that panics at a
+**Fix.** The check marks all of its work on an event, so the handler is named, with exit status 1. The watchdog's own
+exit could still end in a segmentation fault, by unmapping the signal stack, so it now exits at once. A worker that panics at a
 poisoned lock after an earlier panic ends its process. As after any abort, new workers pass that event without speculation.
 
 **Test.** `the_check_names_a_handler_that_leaves_a_state_too_deep_to_be_saved` in `warpsim/tests/kernel/habits.rs`, and

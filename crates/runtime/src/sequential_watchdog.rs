@@ -49,7 +49,8 @@ pub fn watch_this_thread(
         loop {
             thread::sleep(CHECK_EVERY);
             if let Some(failure) = look() {
-                process::exit(report(failure).into());
+                // An ordinary exit would unmap the stack on which a thread that has overflowed its own is held.
+                signal_hook::low_level::exit(report(failure).into());
             }
         }
     };
