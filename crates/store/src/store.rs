@@ -17,7 +17,7 @@ use warpsim_catalog::{
 };
 
 use crate::error::explain;
-use crate::folder::{entries_of, make_folder_with, unless_absent};
+use crate::folder::{entries_of, make_folder_with};
 use crate::{Damaged, DataFile, Error, FileId, checksum, name};
 
 /// The pauses between the tries to read from a folder. S3's client tries again by itself.
@@ -105,15 +105,26 @@ impl Store {
     }
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
+    ///
+    /// A file that can never be moved stays where it is. One whose move fails otherwise does not hold up the rest.
     pub fn move_files(from: &std::path::Path, into: &std::path::Path) -> io::Result<()> {
+        use io::ErrorKind::{CrossesDevices, NotFound, PermissionDenied, ReadOnlyFilesystem};
+        let mut outcome = Ok(());
         for part in name::FOLDERS {
             fs::create_dir_all(into.join(part))?;
             for entry in entries_of(&from.join(part))? {
-                unless_absent(fs::rename(entry.path(), into.join(part).join(entry.file_name())))?;
+                match fs::rename(entry.path(), into.join(part).join(entry.file_name())) {
+                    Err(it)
+                        if matches!(
+                            it.kind(),
+                            NotFound | CrossesDevices | PermissionDenied | ReadOnlyFilesystem
+                        ) => {}
+                    moved => outcome = outcome.and(moved),
+                }
             }
             fs::File::open(into.join(part))?.sync_all()?;
         }
-        Ok(())
+        outcome
     }
 
     /// Gives another folder all the files of one, the commit records last. It fails unless they are on one file system.

@@ -22,7 +22,7 @@ use crate::failure::{Failure, While};
 use crate::publish;
 use crate::records::Stores;
 
-const READING: &str = "reading the checkpoint for partial.json; the same command tries again";
+const READING: &str = "making partial.json from the last checkpoint";
 
 /// The ledger of one of a checkpoint's files, with what its LPs know.
 #[derive(Serialize, Deserialize)]
@@ -106,7 +106,7 @@ pub(crate) fn publish_checkpoint(
         parts.extend(Result::<Vec<_>, _>::from_iter(Part::all_in(&stores, checkpoint, simulation)?)?);
     }
     if parts.ledgers(checkpoint).is_none() && !may_be_elsewhere {
-        return Err("some files could not be had").while_(READING);
+        return Err("not all of its files have reached this machine").while_(READING);
     }
     publish(&settings.out, checkpoint.time, parts.conclude(checkpoint, simulation), display)
 }
