@@ -52,6 +52,9 @@ impl Host {
             shared_store: false,
             checkpoint_every: Some(STEP),
             until: None,
+            launcher_floor: None,
+            floor: Time::ZERO,
+            former_hosts: Default::default(),
         };
         Self {
             me: config.me,
@@ -82,6 +85,7 @@ impl Host {
                         self.epoch = Some(plan.epoch);
                         Input::Started(plan.epoch, Pids { host: 1, workers: vec![2] })
                     }
+                    Action::AnnounceOrDrop(..) => Input::Announced(true),
                     Action::Record(commit) => Input::Recorded(commit.checkpoint),
                     Action::RememberEtcd(etcd) => Input::EtcdRemembered(etcd),
                     Action::Propose(request, _, proposal, _) => {
