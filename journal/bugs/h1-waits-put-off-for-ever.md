@@ -10,6 +10,8 @@ to its shortest when a checkpoint was recorded, so the epoch ended before etcd h
 a first host that keeps restarting took the lead each time, and began every wait again; each epoch began the 60 s at `--until` again; a needed
 disk that took 5 s over a sync was always quarantined; and with `--checkpoint-every`, epochs shorter than a second took no checkpoint.
 Random runs found two in the founding of etcd: one that waited for a slow disk was replaced every 40 s, and each new one had its members on the same restarting hosts.
+They also found that hosts which restart every second can end every epoch, so those are left out once timeouts can stretch no further, and that
+a leader's lease must count followers that are no members.
 
 **Test.** `crates/recovery/tests/simulation/unrest.rs`, which demands commits while the faults go on.
 

@@ -223,7 +223,7 @@ impl Leader {
         // If commits need the hosts that were too slow, they are admitted as soon as they have listed their disks.
         let can_commit = cx.config.can_commit(plan.members.iter().map(|member| member.host));
         for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
-            if can_commit && !self.evictions.contains(host) {
+            if can_commit && follower.report.value().is_none() && !self.evictions.contains(host) {
                 let offender = (host, follower.incarnation);
                 cx.out.announce(self.evictions.evict(offender, "its disk does not answer", cx.out.age));
             }

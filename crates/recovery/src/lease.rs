@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::followers::Followers;
 use crate::{Config, HostId, Member, timeouts};
 
 /// An incarnation of a host, and a reading of its clock.
@@ -43,9 +44,10 @@ impl Lease {
         !config.needs_leases() || host == config.me || self.stamps.get(&host).is_some_and(is_fresh)
     }
 
-    /// Whether most hosts grant it, or else all of these, if they are too few for that.
-    pub fn is_granted_by_most(&self, members: &[Member], config: &Config) -> bool {
-        let granting = members.iter().filter(|member| self.is_granted_by(member.host, config)).count();
-        granting == members.len() || config.is_majority(granting)
+    /// Whether most hosts grant it as its `followers`, or else all its `members`, if they are too few for that.
+    pub fn is_granted_by_most(&self, members: &[Member], followers: &Followers, config: &Config) -> bool {
+        let granting = followers.keys().filter(|&&host| self.is_granted_by(host, config));
+        config.is_majority(granting.count())
+            || members.iter().all(|member| self.is_granted_by(member.host, config))
     }
 }

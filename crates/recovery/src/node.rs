@@ -277,7 +277,7 @@ impl Node {
             leader.note_status(*now, config.me, config.incarnation, status, config);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
             let members = participant.plan.as_ref().map_or(&[][..], |plan| &plan.members);
-            participant.has_lease = out.lease.is_granted_by_most(members, config);
+            participant.has_lease = out.lease.is_granted_by_most(members, &leader.followers, config);
             let mut orders = leader.orders(config);
             orders.is_up_to_date &= participant.has_lease;
             let is_news = std::mem::replace(sent, orders) != *sent;

@@ -120,6 +120,10 @@ impl Participant {
         self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
     }
 
+    pub fn is_most_stretched(&self) -> bool {
+        self.stretch() >= MOST_STRETCH
+    }
+
     /// Asks for a listing, unless the disk is too far behind. The current one is then asked for once there is room.
     pub fn list_disk(&mut self, now: Duration, epoch: EpochId, out: &mut Outbox) {
         if self.listings.len() < MOST_LISTINGS {

@@ -100,7 +100,7 @@ impl ViewChange {
         if !is_due || !self.has_waited_enough(followers, &reports, cx)? {
             return Ok(None);
         }
-        let plan = self.plan(followers, &reports, evictions, etcd, config);
+        let plan = self.plan(followers, &reports, evictions, etcd, cx);
         // Evicted and slow hosts are waited for only if they are needed, and an absent one may be about to return.
         let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
         let may_return = followers.len() < config.host_count()
@@ -185,7 +185,7 @@ impl ViewChange {
         reports: &Reports,
         evictions: &Evictions,
         etcd: &Session,
-        config: &Config,
+        &Context { now, me, config, .. }: &Context,
     ) -> Plan {
         let disks = reports.iter().map(|(&host, report)| (Some(host), &report.inventory));
         let inventories = Vec::from_iter(disks.chain(self.store.iter().map(|store| (None, store))));
@@ -203,15 +203,20 @@ impl ViewChange {
 
         let is_fit = |host: &HostId| !evictions.contains(*host);
         let needs_all = !config.can_commit(reports.keys().copied().filter(is_fit));
-        let members =
-            reports.iter().filter(|(host, _)| needs_all || is_fit(host)).map(|(&host, report)| Member {
-                host,
-                incarnation: followers[&host].incarnation,
-                location: config.locations[host.index()],
-                workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
-                stolen: report.stolen,
-                replicas: Vec::new(),
-            });
+        // Hosts that keep restarting might end every epoch before its commit. So once many have ended, any that has
+        // only just come waits to be admitted.
+        let is_steady = |host: &HostId| is_fit(host) && now - followers[host].arrived >= me.suspicion(config);
+        let is_choosy =
+            me.is_most_stretched() && config.can_commit(reports.keys().copied().filter(is_steady));
+        let takes_part = |host: &HostId| if is_choosy { is_steady(host) } else { needs_all || is_fit(host) };
+        let members = reports.iter().filter(|(host, _)| takes_part(host)).map(|(&host, report)| Member {
+            host,
+            incarnation: followers[&host].incarnation,
+            location: config.locations[host.index()],
+            workers: if is_fit(&host) { report.workers.max(1) } else { 0 },
+            stolen: report.stolen,
+            replicas: Vec::new(),
+        });
         let last = history(reports);
         let is_move = self.is_move || last.is_some_and(|last| !is_fit(&last.leader));
         let mut plan = Plan {
