@@ -35,7 +35,8 @@ pub(crate) struct Epoch {
     have_all_resumed: bool,
     /// Whether no host can still print an earlier line than the next commit's.
     are_lines_out: bool,
-    /// The time by which the hosts that it lacks have lost their leases, if they need any.
+    host_count: usize,
+    /// The time by which its members' former followers have lost their leases, if they need any.
     pub leases_end: Option<Duration>,
     /// The time of the last commit that another epoch has made. Only later commits are announced.
     pub floor: Time,
@@ -84,6 +85,7 @@ impl Epoch {
             is_up_to_date: plan.has_every_record(config),
             have_all_resumed: false,
             are_lines_out: false,
+            host_count: config.host_count(),
             leases_end: config.needs_leases().then_some(now),
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
@@ -131,9 +133,12 @@ impl Epoch {
     pub fn advance(&mut self, now: Duration, works: &[&Work], followers: &Followers) -> Result<bool, String> {
         self.have_all_resumed = works.iter().all(|work| work.has_resumed);
         let committed = self.committed.as_ref().map(CommitDelta::time);
-        self.are_lines_out = self
-            .leases_end
-            .is_none_or(|end| now >= end && works.iter().all(|work| work.announced >= committed));
+        // Another leader's lease is over once half of the hosts no longer grant it.
+        let free = works.iter().filter(|work| !work.is_bound).count();
+        let is_sole_leader = free == works.len() || free * 2 >= self.host_count;
+        self.are_lines_out = self.leases_end.is_none_or(|end| {
+            now >= end && is_sole_leader && works.iter().all(|work| work.announced >= committed)
+        });
         if self.roster.is_none() {
             let pids = self
                 .plan

@@ -29,8 +29,6 @@ pub(crate) struct Leader {
     policy: FailurePolicy,
     /// How the next epoch is to share the work, unless it is the first.
     sharing: Option<Arc<Sharing>>,
-    /// When this host began to lead.
-    since: Duration,
     next_review: Duration,
     wait_notice: WaitNotice,
 }
@@ -53,7 +51,6 @@ impl Leader {
             etcd: Session::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
             sharing: cx.me.plan.as_ref().map(|plan| plan.sharing.clone()),
-            since: cx.now,
             next_review: cx.now,
             wait_notice: WaitNotice::default(),
         }
@@ -270,9 +267,7 @@ impl Leader {
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
         epoch.is_up_to_date &= !self.etcd.lacks_former_hosts(&self.followers);
         if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
-            // The last leader's own lease may have lasted for as long again, and it grants others meanwhile.
-            let lease = cx.out.lease.length(cx.config);
-            *end = cx.now.max(self.since + lease) + lease + timeouts::printing(all);
+            *end += cx.out.lease.until_last_line(cx.config);
         }
         if !epoch.is_durable {
             let need = match cx.config.etcd {

@@ -25,9 +25,7 @@ pub struct Message {
     pub(crate) number: u64,
     /// The sender's [`Node::age`](crate::Node::age).
     pub(crate) age: Duration,
-    /// The sender's clock, and the receiver's when the sender last heard from it.
-    pub(crate) clock: Duration,
-    pub(crate) echo: Stamp,
+    pub(crate) stamp: Stamp,
     pub(crate) body: Body,
 }
 
@@ -137,6 +135,8 @@ pub(crate) struct Work {
     /// Whether it has told the user where the epoch resumes, and the last commit that it has told of.
     pub has_resumed: bool,
     pub announced: Option<Time>,
+    /// Whether a host outside the epoch may still hold its lease.
+    pub is_bound: bool,
     /// Its parts of the checkpoints that are not yet recorded.
     pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,

@@ -113,7 +113,10 @@ impl Node {
         self.now += (clock - self.clock).min(heartbeat);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
         (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
-        self.out.lease.clock = clock;
+        (self.out.lease.clock, self.out.lease.suspicion) = (clock, self.participant.suspicion(&self.config));
+        if let Input::Gone(host) = input {
+            self.out.lease.note_gone(host);
+        }
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
         self.participant.consider_skipping_lines(self.now);
         match (input, &mut self.role) {
@@ -172,13 +175,13 @@ impl Node {
         }
     }
 
-    fn receive(&mut self, from: HostId, Message { incarnation, number, age, clock, echo, body }: Message) {
+    fn receive(&mut self, from: HostId, Message { incarnation, number, age, stamp, body }: Message) {
         self.out.age = self.out.age.max(age);
         let last = self.last_messages.entry((from, incarnation)).or_default();
         if std::mem::replace(last, number.max(*last)) >= number || !body.is_well_formed(from, &self.config) {
             return;
         }
-        self.out.lease.note_message(from, (incarnation, clock), echo);
+        self.out.lease.note_message(from, incarnation, stamp);
         match (body, &mut self.role) {
             (_, Role::Exited | Role::Fetching(..)) => {}
             (body, Role::Finished(shutdown)) => shutdown.receive(self.now, from, body, &mut self.out),
@@ -217,7 +220,7 @@ impl Node {
             leading.0.followers.remove(&from);
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
-            self.participant.has_lease = self.out.lease.is_granted_by(from, &self.config);
+            self.participant.has_lease = self.out.lease.is_granted_by_leader(from, &self.config);
             self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.etcd.probe(self.now, orders, &mut self.out);
         }

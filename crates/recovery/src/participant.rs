@@ -18,7 +18,7 @@ use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
-const MOST_STRETCH: u32 = 12;
+pub(crate) const MOST_STRETCH: u32 = 12;
 
 #[derive(Default)]
 pub(crate) struct Participant {
@@ -151,7 +151,13 @@ impl Participant {
                 heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
                 let report = self.report.part_after(heartbeat.report);
                 self.activity = Activity::Listed(orders.epoch, report, self.next_plan.receipt());
-                let is_usable = |plan: &&Arc<Plan>| plan.epoch == orders.epoch && plan.is_well_formed(config);
+                // A message to this host's last incarnation may have been long on its way.
+                let is_for_me = |plan: &Plan| {
+                    plan.member(config.me).is_some_and(|me| me.incarnation == config.incarnation)
+                };
+                let is_usable = |plan: &&Arc<Plan>| {
+                    plan.epoch == orders.epoch && is_for_me(plan) && plan.is_well_formed(config)
+                };
                 if let Some(plan) = self.next_plan.value().filter(is_usable).cloned() {
                     self.start(&plan, config, out);
                 }
@@ -199,6 +205,7 @@ impl Participant {
             self.recent_view_changes = 0;
             out.act(Action::Prune(retention));
         }
+        work.is_bound = out.lease.is_held_outside(plan, config);
         if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
             work.has_roster = true;
             out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });

@@ -77,7 +77,7 @@ impl Epoch {
         } else if let Some(commit) = self.recording.as_ref().filter(|_| self.recording != self.recorded) {
             Some(lacking("record a checkpoint", &|work, _| work.recorded == Some(commit.checkpoint)))
         } else if !cx.me.has_lease {
-            let has_answered = |member: &&Member| cx.out.lease.is_granted_by(member.host, cx.config);
+            let has_answered = |member: &&Member| cx.out.lease.is_granted_by_follower(member.host, cx.config);
             let hosts =
                 self.plan.members.iter().filter(|member| !has_answered(member)).map(|member| member.host);
             let step = Step { epoch: self.plan.epoch, after: None, task: "answer soon enough for a lease" };
