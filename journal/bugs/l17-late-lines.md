@@ -14,6 +14,7 @@ other.
 **Test.** `late_lines::no_host_that_was_paused_prints_a_line_below_another_hosts_commit` in the recovery simulation. Every random
 run there with its own etcd now holds each line against all hosts' lines, and so does the fault harness.
 
-**Cost.** By hand only: the first commit of an epoch that lacks a host waits 0.7 s, or 1.2 s under a new leader. A host whose
-output is not read, or whose round trip has grown by more than about 0.3 s, holds commits up for 5 s and then skips lines; if that
-is the leader's to most hosts, none prints, and the run says so. Messages carry two readings of clocks.
+**Cost.** By hand only: the first commit of an epoch that lacks a host waits 0.7 s, and until half of all hosts, or all of
+its own, are 7 s old. A host whose
+output is not read, or whose round trip has grown by more than about 0.3 s, holds commits up for 5 s and then skips lines; a leader that lacks its lease says so. Messages carry two readings of clocks. A first
+leader's lease of a fixed length starved commits where all hosts kept pausing, so it stretches with the timeouts.

@@ -118,7 +118,6 @@ impl Node {
             self.out.lease.note_gone(host);
         }
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
-        self.participant.consider_skipping_lines(self.now);
         match (input, &mut self.role) {
             (Input::PrepareToStop, _) => self.config.checkpoint_every = Some(heartbeat),
             (Input::NetworkMeasured(round_trip, hosts), _) => {

@@ -53,8 +53,8 @@ pub(crate) struct Participant {
     pub has_lease: bool,
     /// The line that is being printed.
     printing: Option<Announcement>,
-    /// When this host last had a lease and no line to wait for, and whether that is so long ago that it skips lines.
-    could_print_at: Duration,
+    /// Since when it has been unable to print, by the real clock, and whether that is so long that it skips lines.
+    blocked_since: Option<Duration>,
     skips_lines: bool,
     /// The round trip to other hosts, as it was measured before work began.
     pub round_trip: Duration,
@@ -138,7 +138,8 @@ impl Participant {
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
         }
-        if let Some(commit) = &orders.to_announce
+        // Shorter timeouts might end the epoch while its leader still waits for a lease to announce the commit.
+        if let Some(commit) = orders.to_announce.as_ref().filter(|_| orders.is_up_to_date)
             && self.last_commit.replace(commit.checkpoint) != self.last_commit
         {
             self.strain /= 2;
@@ -183,7 +184,7 @@ impl Participant {
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
         self.activity = Activity::Working(plan.epoch, Work::default());
         (self.plan, self.floor) = (Some(plan.clone()), self.floor.max(Some(plan.floor)));
-        (self.recording, self.retention, self.resumption) = Default::default();
+        (self.recording, self.retention, self.resumption, self.blocked_since) = Default::default();
     }
 
     fn follow_epoch(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
@@ -210,8 +211,14 @@ impl Participant {
             work.has_roster = true;
             out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
         }
-        if work.has_roster && orders.is_up_to_date && (self.can_print() || self.skips_lines) {
-            self.announce_progress(orders.to_announce.as_ref(), config, out);
+        if work.has_roster && orders.is_up_to_date {
+            // A host whose output nobody reads, or that is too slow for a lease, must not stop the run's commits.
+            let clock = out.lease.clock;
+            self.blocked_since = (!self.can_print()).then(|| self.blocked_since.unwrap_or(clock));
+            self.skips_lines = self.blocked_since.is_some_and(|since| clock - since >= timeouts::WAIT_NOTICE);
+            if self.can_print() || self.skips_lines {
+                self.announce_progress(orders.to_announce.as_ref(), config, out);
+            }
         }
     }
 
@@ -283,14 +290,6 @@ impl Participant {
             Some(Announcement::Commit(_)) => self.announced = None,
             _ => self.resumption = Resumption::Untold,
         }
-    }
-
-    /// A host whose output nobody reads, or whose link is too slow for a lease, must not stop the run's commits.
-    pub fn consider_skipping_lines(&mut self, now: Duration) {
-        if self.can_print() || !matches!(self.activity, Activity::Working(..)) {
-            self.could_print_at = now;
-        }
-        self.skips_lines = now - self.could_print_at >= timeouts::WAIT_NOTICE;
     }
 
     pub fn has_hung_disk(&self) -> bool {
