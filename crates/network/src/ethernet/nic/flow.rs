@@ -40,7 +40,7 @@ pub struct Flow {
     last_active: Time,
     /// Its requests for grants since its last data packet.
     requests: u8,
-    /// When its last data packet left, if that filled its largest window; and the latest round trip that it has seen.
+    /// When its last data packet left, if that was new and filled its largest window; and the latest round trip that it has seen.
     filled_window_at: Option<Time>,
     round_trip: Time,
     /// The total of its receiver's grants, as far as it has heard.
@@ -207,7 +207,8 @@ impl Flow {
         frame.set(Flag::AsksForAck, asks || packet < unsent || is_at_limit);
         frame.set_running_total(self.target(&view, nic));
         (self.last_active, self.requests) = (nic.now, 0);
-        self.filled_window_at = control.is_at_largest_window(&self.control, &view).then_some(start);
+        let is_filled = packet == unsent && control.is_at_largest_window(&self.control, &view);
+        self.filled_window_at = is_filled.then_some(start);
         frame
     }
 
@@ -258,6 +259,8 @@ impl Flow {
                 control.on_ack(&mut self.control, ack, &view);
             }
             Kind::Nack => {
+                // Trimmed headers come back quickly, but a larger window would only make more of them.
+                self.filled_window_at = None;
                 let feedback = match &mut self.recovery {
                     Recovery::Selective(board) => board.on_nack(answer, packet, segments, now),
                     Recovery::GoBackN(state) => state.on_nack(packet, segments),
