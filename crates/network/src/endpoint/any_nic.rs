@@ -3,7 +3,8 @@
 use warpsim_model::{Bandwidth, Impossible};
 
 use super::host_view::HostInterface;
-use super::nic::{Nic, send_out_of_band};
+use super::nic::Nic;
+use super::out_of_band::send_out_of_band;
 use super::outgoing::Outgoing;
 use super::submission::Submission;
 use crate::event::Event;

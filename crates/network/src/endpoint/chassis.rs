@@ -10,7 +10,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, ensure, impossible};
 
-use super::host_view::HostInterface;
 use super::submission::Submission;
 use crate::capacity::ReleaseSpare;
 use crate::event::{Announcement, Event, Manifest};
@@ -75,13 +74,12 @@ impl Chassis {
     /// Gives the NIC all the messages that are ready, and that wait behind none that is not.
     pub fn on_handover(
         &mut self,
-        nic: &mut impl HostInterface,
-        network: &Network,
         cx: &mut Context,
+        mut submit: impl FnMut(Submission, &mut Context) -> Result<(), Impossible>,
     ) -> Result<(), Impossible> {
         ensure!(!self.held.is_empty(), "its host holds no message");
         while let Some((_, message)) = self.held.pop_front_if(|(ready, _)| *ready <= cx.now()) {
-            nic.submit(message, network, cx)?;
+            submit(message, cx)?;
         }
         self.held.release_spare();
         if let Some(&(ready, _)) = self.held.front() {

@@ -72,7 +72,9 @@ impl HostState {
         cx: &mut Context,
     ) -> Result<(), Impossible> {
         match (*event, &mut self.chassis) {
-            (Event::Handover, Some(chassis)) => chassis.on_handover(nic, network, cx),
+            (Event::Handover, Some(chassis)) => {
+                chassis.on_handover(cx, |message, cx| nic.submit(message, network, cx))
+            }
             (Event::ScaleUpHead(head), Some(chassis)) => chassis.on_scale_up_head(head, network, cx),
             (Event::ScaleUpTail(Announcement { source, manifest }), _) => {
                 self.bytes_received += manifest.size.0;

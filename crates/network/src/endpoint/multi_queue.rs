@@ -11,7 +11,7 @@ use warpsim_model::{Bandwidth, Credits, Impossible, Portable, Time, mix};
 use super::any_nic::{AnyNic, NicCounts};
 use super::host_view::HostInterface;
 use super::in_flight::InFlight;
-use super::nic::send_out_of_band;
+use super::out_of_band::send_out_of_band;
 use super::outbox::Outbox;
 use super::outgoing::{Outgoing, Piece};
 use super::submission::Submission;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time};
 
 use super::in_flight::InFlight;
+use super::out_of_band::send_out_of_band;
 use super::outbox::Outbox;
 use super::outgoing::{Outgoing, Piece};
 use super::submission::Submission;
@@ -46,15 +47,6 @@ pub struct Nic {
     pub retransmitted: u32,
     /// Few endpoints have any.
     pub window_stalls: Option<Box<SenderStalls>>,
-}
-
-/// Sends an event straight to another endpoint. It takes less time than any packet could, and no less than the layout
-/// promises.
-#[inline(always)]
-pub fn send_out_of_band(from: EndpointId, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
-    let placement = &network.placement;
-    let delay = network.router.delay + placement.separation(placement.home(from).0, placement.home(to).0);
-    cx.send(placement.endpoint_lp(to), delay, event);
 }
 
 /// Why no data is being booked.

@@ -9,7 +9,7 @@ use warpsim_model::{Portable, Time};
 
 use super::backlog::{Backlog, Flow};
 use super::in_flight::InFlight;
-use super::nic::send_out_of_band;
+use super::out_of_band::send_out_of_band;
 use super::outgoing::{Outgoing, Piece};
 use super::transport::Transport;
 use super::windows::Windows;

@@ -1,0 +1,14 @@
+//! What one endpoint tells another without a packet.
+
+use crate::event::Event;
+use crate::ids::EndpointId;
+use crate::{Context, Network};
+
+/// Sends an event straight to another endpoint. It takes less time than any packet could, and no less than the layout
+/// promises.
+#[inline(always)]
+pub fn send_out_of_band(from: EndpointId, to: EndpointId, event: Event, network: &Network, cx: &mut Context) {
+    let placement = &network.placement;
+    let delay = network.router.delay + placement.separation(placement.home(from).0, placement.home(to).0);
+    cx.send(placement.endpoint_lp(to), delay, event);
+}

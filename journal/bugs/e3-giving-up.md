@@ -1,0 +1,14 @@
+# E3: a failed message was still tried, packet by packet
+
+**How it showed.** One dead router under an allreduce: the last packet arrived at 19 ms, and the run lasted 98 s. It now lasts 0.3 s.
+
+**Cause.** A sender gave up single packets, so each window of a message, and of all behind it, took another 51 ms.
+
+**Fix.** A message is given up with its first packet. Once what was given up with no answer in between would fill the window 32 times,
+the whole backlog for that destination fails. The destination is told of a message that it has open, so that it can forget it.
+
+**Test.** The last four of `crates/network/tests/network/endings.rs`.
+
+**Cost.** An outage of over 0.2 s (by default) now fails messages that waited it out before. Runs that give nothing up, such as the kept
+ones, do not move. Giving a message up with its first packet at any `max_retries` was tried. With no retries and a short timeout, a
+network that dropped nothing then lost messages. So with fewer than 8 retries only the second rule applies.
