@@ -47,6 +47,7 @@ pub(crate) async fn publish(
 /// Shows the files that are published in this host's folder.
 pub(crate) fn show_published(context: &Context) -> Result<Completion, Error> {
     let files = Publication::read(&context.settings.out).map_err(Error::other)?;
+    (context.confirm_claim)()?;
     let (summary, table_bytes) = (files.without_tables(), files.table_bytes());
     context.raise(Event::Show(Status::Files(files)));
     context.keepers.note_synced([context.me]);
@@ -92,6 +93,7 @@ impl Completion {
         let others = self.keepers.iter().chain(&self.fetchers).filter(|&&host| host != source && host != me);
         let mut sources = Vec::from_iter([&source].into_iter().chain(others).take(KEEPERS + 1).copied());
         let has_files = offload(move || Publication::is_in(&out)).await;
+        transfer::confirm_claim(context).await.map_err(Failure::Disk)?;
         let mut is_keeper = me.index() < self.quota() || self.fetchers.contains(&me);
         while !is_keeper {
             if has_files || context.config.is_spread_out(self.keepers.iter().copied()) {
@@ -124,15 +126,16 @@ impl Completion {
 
     /// Publishes here what the first of the `sources` that can sends.
     async fn fetch(&self, context: &Context, sources: &[HostId]) -> Result<(), Failure> {
-        let (out, summary) = (context.settings.out.clone(), self.summary.clone());
+        transfer::confirm_claim(context).await.map_err(Failure::Disk)?;
         if self.table_bytes == 0 {
+            let (out, summary) = (context.settings.out.clone(), self.summary.clone());
             let write = move || PublicationWriter::begin(summary, &out)?.finish();
             return offload(write).await.map_err(Failure::Disk);
         }
         for &keeper in sources {
             let fetch = async {
                 let link = bulk::open(context, keeper, Request::Publication).await;
-                transfer::receive(link.map_err(|_| Failure::Sender)?, &out).await
+                transfer::receive(link.map_err(|_| Failure::Sender)?, context).await
             };
             match context.say_if_slow(format!("the run's files to be copied from {keeper}"), fetch).await {
                 Err(Failure::Sender) => {}

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
-use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, PieceRange};
-use warpsim_cluster::Folder;
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
+use warpsim_cluster::{Folder, open_store, saved_name};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -14,6 +14,8 @@ use warpsim_store::{DataFile, Error, FileId, Store};
 
 use crate::directory;
 use crate::failure::{Failure, While};
+
+const OPENING: &str = "opening the checkpoints";
 
 /// The totals recorded for each time. Each host has a record of its own.
 pub(crate) type Commits = BTreeMap<Time, Vec<Totals>>;
@@ -26,7 +28,7 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     pub fn open(out: &Path, job: &Job) -> Result<Self, Failure> {
-        let folder = directory::of_launcher(out).join(job.fingerprint());
+        let folder = directory::of_launcher(out).join(saved_name(job));
         Ok(Self { store: Store::folder(&folder).while_("preparing to record commits")?, runtime: runtime()? })
     }
 
@@ -38,10 +40,19 @@ impl Recorder {
 /// Reads every commit record, and checks every checkpoint file and piece against its checksum.
 pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
     let (runtime, mut commits) = (runtime()?, Commits::new());
-    for folder in stores(out, job) {
+    for folder in stores(out, job)? {
         runtime.block_on(audit_store(&folder, &mut commits)).while_("checking the checkpoints")?;
     }
     Ok(commits)
+}
+
+/// Whether hosts have recorded commits here, and every checkpoint file is gone. That can't be said of a run that may keep
+/// them on machines that a launcher reached, or in a shared store.
+pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failure> {
+    let are_elsewhere = directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out);
+    let stores = Stores::of_run(out, job, None)?;
+    let (last, files) = (stores.last_commit().while_(OPENING)?, stores.listing().while_(OPENING)?);
+    Ok(!are_elsewhere && last.is_some() && files.is_empty())
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
@@ -72,27 +83,36 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
-    /// Those in the run's folder on this machine, or the `shared` store if the run has one.
-    pub fn of_run(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+    /// Those in the run's folder on this machine, or the run's part of a `shared` store if it has one.
+    pub fn of_run(out: &Path, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
         let stores = match shared {
-            Some(url) => vec![Store::shared(url, &job.fingerprint()).while_("opening the store")?],
-            None => stores(out, job).filter_map(|folder| Store::folder(&folder).ok()).collect(),
+            Some(store) => vec![store],
+            None => {
+                let folders = stores(out, job)?;
+                Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::folder(folder)))
+                    .while_(OPENING)?
+            }
         };
         Ok(Self { stores, runtime: runtime()? })
     }
 
+    /// Those of all runs of the job in the shared store at `url`.
+    pub fn of_all_runs(url: &str, job: &Job) -> Result<Self, Failure> {
+        let (shared, runtime) = (open_store(url, job)?, runtime()?);
+        Ok(Self { stores: runtime.block_on(shared.runs()).while_("opening the store")?, runtime })
+    }
+
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
-        let store =
-            Store::folder(&folder.path().join(job.fingerprint())).while_("opening the checkpoints")?;
+        let store = Store::folder(&folder.path().join(saved_name(job))).while_(OPENING)?;
         Ok(Self { stores: vec![store], runtime: runtime()? })
     }
 
     /// The one that a host will look in. It is made if need be.
-    pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+    pub fn for_writing(out: &Path, host: HostId, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
         let store = match shared {
-            Some(url) => Store::shared(url, &job.fingerprint()),
-            None => Store::folder(&Folder::of(out, host).join(job.fingerprint())),
+            Some(store) => Ok(store),
+            None => Store::folder(&Folder::make(out, host)?.join(saved_name(job))),
         };
         Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
     }
@@ -111,35 +131,54 @@ impl Stores {
         self.stores.iter().try_for_each(|store| self.runtime.block_on(store.record(commit)))
     }
 
+    pub fn keep(&self, epoch: EpochId) -> Result<(), Error> {
+        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.keep(epoch)))
+    }
+
     /// The checkpoints of which they have the record and list every file, the earliest first.
-    pub fn whole_checkpoints(&self) -> Vec<(Commit, Vec<CheckpointFileId>)> {
-        let files = Vec::from_iter(self.listing());
+    pub fn whole_checkpoints(&self) -> Result<Vec<(Commit, Vec<CheckpointFileId>)>, Error> {
+        let (files, mut found) = (Vec::from_iter(self.listing()?), Vec::new());
         let checkpoints = files.chunk_by(|one, other| one.checkpoint == other.checkpoint);
-        let whole = checkpoints.filter(|files| files.len() == files[0].of as usize);
-        whole.filter_map(|files| Some((self.commit(files[0].checkpoint).ok()?, files.to_vec()))).collect()
+        for files in checkpoints.filter(|files| files.len() == files[0].of as usize) {
+            match self.commit(files[0].checkpoint) {
+                Ok(commit) => found.push((commit, files.to_vec())),
+                Err(Error::Missing(_) | Error::Damaged(_) | Error::Unreadable(..)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(found)
     }
 
     /// The latest checkpoint that any of them has a record of. Of several at one time, it is the one with most files.
-    pub fn last_commit(&self) -> Option<CheckpointId> {
-        let recorded = self.stores.iter().filter_map(|store| self.runtime.block_on(store.checkpoints()).ok());
-        let (recorded, files) = (Vec::from_iter(recorded.flatten()), self.listing());
+    pub fn last_commit(&self) -> Result<Option<CheckpointId>, Error> {
+        let (recorded, files) = (self.in_any(Store::checkpoints)?, self.listing()?);
         let count = |checkpoint| files.iter().filter(|file| file.checkpoint == checkpoint).count();
-        recorded.into_iter().max_by_key(|&checkpoint| (checkpoint.time, count(checkpoint)))
+        Ok(recorded.into_iter().max_by_key(|&checkpoint| (checkpoint.time, count(checkpoint))))
     }
 
     /// The checkpoint files that they list.
-    pub fn listing(&self) -> BTreeSet<CheckpointFileId> {
-        self.stores
-            .iter()
-            .filter_map(|store| self.runtime.block_on(store.checkpoint_files()).ok())
-            .flatten()
-            .collect()
+    pub fn listing(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
+        self.in_any(Store::checkpoint_files)
     }
 
-    /// The files of a checkpoint that have an intact copy here. Each is read when its turn comes.
-    pub fn files_of(&self, checkpoint: CheckpointId) -> impl Iterator<Item = DataFile> {
-        let ids = self.listing().into_iter().filter(move |file| file.checkpoint == checkpoint);
-        ids.filter_map(|id| self.get(FileId::Checkpoint(id)).ok())
+    fn in_any<T: Ord>(
+        &self,
+        list: impl AsyncFn(&Store) -> Result<BTreeSet<T>, Error>,
+    ) -> Result<BTreeSet<T>, Error> {
+        let mut all = BTreeSet::new();
+        for store in &self.stores {
+            all.extend(self.runtime.block_on(list(store))?);
+        }
+        Ok(all)
+    }
+
+    /// The files of a checkpoint that are listed here. Each is read when its turn comes.
+    pub fn files_of(
+        &self,
+        checkpoint: CheckpointId,
+    ) -> Result<impl Iterator<Item = Result<DataFile, Error>>, Error> {
+        let ids = self.listing()?.into_iter().filter(move |file| file.checkpoint == checkpoint);
+        Ok(ids.map(|id| self.get(FileId::Checkpoint(id))))
     }
 
     pub fn get(&self, id: FileId) -> Result<DataFile, Error> {
@@ -151,16 +190,31 @@ impl Stores {
     }
 
     fn first_copy<T>(&self, read: impl AsyncFn(&Store) -> Result<T, Error>) -> Result<T, Error> {
-        let none = Err(Error::Missing("the checkpoints' folder".into()));
-        self.stores.iter().fold(none, |found, store| found.or_else(|_| self.runtime.block_on(read(store))))
+        let mut why_not = Error::Missing("the checkpoints' folder".into());
+        for store in &self.stores {
+            match self.runtime.block_on(read(store)) {
+                Ok(copy) => return Ok(copy),
+                // That one store lacks it must not hide what went wrong in another.
+                Err(error) if matches!(why_not, Error::Missing(_)) => why_not = error,
+                Err(_) => {}
+            }
+        }
+        Err(why_not)
     }
 }
 
 /// The folders that hold checkpoints or commit records of the job.
-fn stores(out: &Path, job: &Job) -> impl Iterator<Item = PathBuf> + use<> {
-    let owners = Folder::all(out).into_iter().map(|(_, host)| host).chain([directory::of_launcher(out)]);
-    let fingerprint = job.fingerprint();
-    owners.map(move |owner| owner.join(&fingerprint)).filter(|store| store.exists())
+fn stores(out: &Path, job: &Job) -> Result<Vec<PathBuf>, Failure> {
+    let doing = format!("looking for checkpoints in {}", out.display());
+    let owners = Folder::all(out).while_(&doing)?.into_iter().map(|(_, host)| host);
+    let (hosts, name, mut stores) = (out.join(directory::HOSTS), saved_name(job), Vec::new());
+    let is_linked = |store: &Path| store.ancestors().take(2).any(Path::is_symlink) || hosts.is_symlink();
+    for store in owners.chain([directory::of_launcher(out)]).map(|owner| owner.join(&name)) {
+        if !is_linked(&store) && store.try_exists().while_(&doing)? {
+            stores.push(store);
+        }
+    }
+    Ok(stores)
 }
 
 fn runtime() -> Result<Runtime, Failure> {

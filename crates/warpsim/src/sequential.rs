@@ -1,12 +1,11 @@
 //! `warpsim run --sequential`.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::{Publication, Status};
+use warpsim_cluster::Status;
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -15,10 +14,12 @@ use warpsim_recovery::{Announcement, HostId};
 use warpsim_rows::Sorter;
 use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
+use crate::claim::Claim;
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
 use crate::publish::{self, RunMetrics};
+use crate::records::Stores;
 use crate::scenario::Scenario;
 use crate::what_if::Branch;
 use crate::{arguments, partial};
@@ -29,6 +30,7 @@ pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
 pub(crate) fn run(
     arguments: &arguments::Run,
     scenario: &Scenario,
+    claim: &Claim,
     branch: Option<Branch>,
     display: &mut Display,
     launch: Instant,
@@ -36,13 +38,25 @@ pub(crate) fn run(
     watch_handlers(scenario.simulation.clone(), arguments.common.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
-    let (out, until) = (arguments.common.out(), arguments.common.until.unwrap_or(Time::MAX));
+    let out = arguments.common.out();
+    // It starts afresh, but like any run it announces nothing below the folder's last commit.
+    let last =
+        Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
+    let floor = last.map_or(Time::ZERO, |last| last.time);
+    let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
-    let checkpoints = arguments
-        .common
-        .keep_checkpoints
-        .then(|| CheckpointWriter::new(&out, &scenario.job, &*scenario.simulation));
+    let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
+    // A commit is announced only once it is saved.
+    let checkpoints =
+        (arguments.common.keep_checkpoints || !cuts.is_empty() || until < Time::MAX).then(|| {
+            CheckpointWriter::new(
+                &out,
+                &scenario.job,
+                &*scenario.simulation,
+                arguments.common.keep_checkpoints,
+            )
+        });
     let mut checkpoints = checkpoints.transpose()?;
     let (mut replay, start) = match branch {
         Some(branch) => {
@@ -63,7 +77,6 @@ pub(crate) fn run(
         None => (scenario.simulation.replay(arguments.check_handlers), Time::ZERO),
     };
     let inherited_events = replay.totals().events();
-    let mut cuts = BTreeSet::from_iter(arguments.common.checkpoint_times(scenario));
     cuts.retain(|&cut| start < cut && cut < until);
     loop {
         let stop = cuts.first().copied().unwrap_or(until);
@@ -81,31 +94,29 @@ pub(crate) fn run(
             Ok(Pause::BudgetSpent(time)) => {
                 display.progress(Progress { time, committed, processed, rolled_back: 0 })
             }
-            Ok(Pause::Reached) if cuts.remove(&stop) => display.commit(stop, replay.totals()),
+            Ok(Pause::Reached) if cuts.remove(&stop) => {
+                if stop >= floor {
+                    display.commit(stop, replay.totals())
+                }
+            }
             Ok(Pause::Reached) => {
                 let totals = replay.totals();
                 display.commit(until, totals);
-                // A finished run's folder keeps its own `run.json`, and needs no partial result.
-                if !Publication::is_in(&out) {
-                    partial::publish(
-                        &out,
-                        until,
-                        partial::unless_panicked(replay.conclude_partial(until)),
-                        display,
-                    );
-                    publish::metrics(&out, metrics(processed), launch)?;
-                }
+                claim.confirm()?;
+                let conclusion = partial::unless_panicked(replay.conclude_partial(until));
+                partial::publish(&out, until, conclusion, display)?;
+                publish::metrics(claim, metrics(processed), launch)?;
                 display.stopped_at(until, totals);
                 return Ok(());
             }
             Ok(Pause::Ended) => {
                 let conclusion =
-                    replay.conclude().map_err(|bug| halt(&out, *bug, metrics(processed), launch))?;
-                publish::result(&out, &conclusion, rows, metrics(processed), launch)?;
+                    replay.conclude().map_err(|bug| halt(claim, *bug, metrics(processed), launch))?;
+                publish::result(claim, &conclusion, rows, metrics(processed), launch)?;
                 return display.verdict(&out);
             }
             Err(check::Failure::Impossible(diagnostic)) => {
-                return Err(halt(&out, *diagnostic, metrics(processed), launch));
+                return Err(halt(claim, *diagnostic, metrics(processed), launch));
             }
             Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
             Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
@@ -125,7 +136,7 @@ fn metrics(processed: u64) -> RunMetrics {
     RunMetrics::new(1, Activity { processed, ..Activity::default() }, Usage::own())
 }
 
-fn halt(out: &Path, diagnostic: Diagnostic, metrics: RunMetrics, launch: Instant) -> Failure {
-    let published = publish::diagnostic(out, &diagnostic, metrics, launch);
+fn halt(claim: &Claim, diagnostic: Diagnostic, metrics: RunMetrics, launch: Instant) -> Failure {
+    let published = publish::diagnostic(claim, &diagnostic, metrics, launch);
     published.err().unwrap_or(Failure::Impossible(Box::new(diagnostic)))
 }

@@ -412,7 +412,7 @@ impl World {
                 );
                 self.promises.has_stopped = true;
             }
-            Action::End(Ending::Failed(why)) => self.failures.push(why),
+            Action::End(Ending::Failed(why) | Ending::Refused(why)) => self.failures.push(why),
             Action::Exit => {
                 self.machines[host.index()].disk_delay = Duration::ZERO;
                 self.machines[host.index()].listing_delay = Duration::ZERO;
