@@ -8,9 +8,11 @@
 //! log              what the host has done, and why
 //! uses-store       there if checkpoints go to a shared store
 //! probe            synced every second, to see that the disk answers
-//! etcd*            which etcd the run has, and the data and log of this host's member
+//! etcd.json        which etcd the run has, and which hosts files it has had
+//! etcd*            the data and log of this host's member
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -65,6 +67,11 @@ impl Folder {
     /// Where a host's folder is.
     pub fn of(out: &Path, host: HostId) -> PathBuf {
         out.join("hosts").join(host.0.to_string())
+    }
+
+    /// Where a launcher keeps the run's secret, and its record of the commits that it has announced.
+    pub fn of_launcher(out: &Path) -> PathBuf {
+        out.join("launcher")
     }
 
     /// The hosts' folders that can be seen from here.
@@ -152,7 +159,7 @@ impl Folder {
         fs::DirBuilder::new().mode(0o700).create(path)
     }
 
-    /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order,
+    /// Opens the checkpoints. An earlier run may have had more hosts, or others in another order or at other addresses,
     /// so it first takes over those in folders that no host will now look into.
     pub(crate) fn store(
         &self,
@@ -165,18 +172,32 @@ impl Folder {
         let name_of = |host: HostId| Some(hosts?.0.get(host.index())?.name.as_str());
         let unusable =
             |error| Error::Other(format!("can't take over the checkpoints in {}: {error}", out.display()));
-        for (host, folder) in Folder::all(out).map_err(unusable)?.into_iter().filter(|(host, _)| *host != me)
-        {
-            let was_here = || own::read_to_string(&folder.join(MACHINE)).ok().as_deref() == name_of(me);
+        let last_user = |folder: &Path| own::read_to_string(&folder.join(MACHINE)).ok();
+        let folders = Folder::all(out).map_err(unusable)?.into_iter();
+        let folders = Vec::from_iter(folders.map(|(host, folder)| (host, last_user(&folder), folder)));
+        // If only one machine has used this disk, that is this one, whatever it was called then.
+        let is_private =
+            BTreeSet::from_iter(folders.iter().filter_map(|(_, user, _)| user.as_ref())).len() == 1;
+        for (host, user, folder) in folders.iter().filter(|(host, ..)| *host != me) {
+            let was_here = user.is_some() && (is_private || user.as_deref() == name_of(me));
             // Its index is no longer listed, or it was on this machine and its index now belongs to another.
-            let is_orphan = name_of(host).is_none_or(|name| Some(name) != name_of(me) && was_here());
+            let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here);
             if is_orphan
-                && own::require(&folder, STORE_LEVELS).is_ok()
+                && own::require(folder, STORE_LEVELS).is_ok()
                 && let Ok(idle) = own::lock_file(&folder.join(LOCK))
-                && idle.try_lock().is_ok()
             {
-                Store::move_files(&folder.join(job), &mine).map_err(unusable)?;
-                _ = fs::remove_dir_all(folder.join(ETCD_DATA));
+                let theirs = folder.join(job);
+                match (idle.try_lock(), name_of(*host)) {
+                    (Err(TryLockError::WouldBlock), _) => continue,
+                    // If the disk is shared after all, the host that is listed must still find its files.
+                    (_, Some(_)) if Store::link_files(&theirs, &mine).is_ok() => {}
+                    (Err(_), Some(_)) => continue,
+                    _ => {
+                        Store::move_files(&theirs, &mine).map_err(unusable)?;
+                        _ = fs::remove_dir_all(folder.join(ETCD_DATA));
+                    }
+                }
+                _ = fs::remove_file(folder.join(MACHINE));
             }
         }
         _ = write_atomically(&self.path, MACHINE, name_of(me).unwrap_or("").as_bytes());

@@ -13,6 +13,7 @@ use crate::etcd::{EtcdStatus, Term};
 use crate::eviction::Evictions;
 use crate::failure_policy::FailureCounts;
 use crate::lapses::Interruptions;
+use crate::lease::Stamp;
 use crate::parts::{Part, Receipt};
 use crate::plan::History;
 use crate::{Config, Ending, EtcdCluster, Failure, HostId, Pids};
@@ -24,6 +25,9 @@ pub struct Message {
     pub(crate) number: u64,
     /// The sender's [`Node::age`](crate::Node::age).
     pub(crate) age: Duration,
+    /// The sender's clock, and the receiver's when the sender last heard from it.
+    pub(crate) clock: Duration,
+    pub(crate) echo: Stamp,
     pub(crate) body: Body,
 }
 
@@ -130,8 +134,9 @@ pub(crate) struct Report {
 pub(crate) struct Work {
     pub pids: Option<Pids>,
     pub has_roster: bool,
-    /// Whether it has told the user where the epoch resumes.
+    /// Whether it has told the user where the epoch resumes, and the last commit that it has told of.
     pub has_resumed: bool,
+    pub announced: Option<Time>,
     /// Its parts of the checkpoints that are not yet recorded.
     pub stored: BTreeMap<Time, Stored>,
     pub recorded: Option<CheckpointId>,
@@ -171,6 +176,7 @@ impl Body {
             // after another.
             Self::Status(status) => {
                 is_sound(&status.etcd.remembered)
+                    && status.etcd.former_hosts.iter().all(|former| former.generation < u32::MAX / 2)
                     && status.etcd.offered.is_none_or(|member| member.host == from)
             }
             _ => true,
@@ -199,6 +205,9 @@ mod tests {
             shared_store: false,
             checkpoint_every: None,
             until: None,
+            launcher_floor: None,
+            floor: Time::ZERO,
+            former_hosts: Arc::default(),
         };
         let offered = Some(EtcdMember { id: 1, host: HostId(1), ports });
         let status = Body::Status(Box::new(Status {

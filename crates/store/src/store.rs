@@ -15,6 +15,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use warpsim_catalog::{
     CheckpointFileId, CheckpointId, Commit, EpochId, Inventory, PieceId, PieceRange, Retention,
 };
+use warpsim_model::Time;
 
 use crate::error::explain;
 use crate::folder::{entries_of, make_folder_with, unless_absent};
@@ -102,6 +103,13 @@ impl Store {
                 _ = fs::remove_file(entry.path());
             }
         }
+    }
+
+    /// The latest time that a commit record in this folder is named for, even one that is damaged.
+    pub fn last_recorded(folder: &std::path::Path) -> io::Result<Time> {
+        let names = entries_of(&folder.join(name::COMMITS))?.into_iter().map(|entry| entry.file_name());
+        let recorded = names.filter_map(|file| name::to_checkpoint(&Path::from(file.to_str()?)));
+        Ok(recorded.map(|checkpoint| checkpoint.time).max().unwrap_or_default())
     }
 
     /// Moves the files of one folder into another on the same disk. Two hosts may race to do so.
