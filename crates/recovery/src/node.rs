@@ -7,22 +7,21 @@ use std::time::Duration;
 use warpsim_catalog::EpochId;
 
 use crate::context::Context;
-use crate::etcd::{EtcdStatus, Term};
-use crate::followers::Follower;
+use crate::etcd::EtcdStatus;
 use crate::leader::Leader;
-use crate::message::{Activity, Body, Heartbeat, Orders, Stage, Status};
+use crate::message::{Activity, Body, Claim, Heartbeat, Orders, Stage};
 use crate::outbox::Outbox;
 use crate::participant::Participant;
 use crate::shutdown::Shutdown;
-use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, timeouts};
+use crate::{Action, Config, Ending, EtcdCluster, HostId, Input, Message, Plan, timeouts};
 
 /// One host's part in the protocol.
 pub struct Node {
     config: Config,
     participant: Participant,
     role: Role,
-    /// The other hosts that claim to lead, each with its term and the time of its last heartbeat.
-    leaders: BTreeMap<HostId, (Option<Term>, Duration)>,
+    /// The other hosts that claim to lead, each with its claim and the time of its last heartbeat.
+    leaders: BTreeMap<HostId, (Claim, Duration)>,
     /// The time for which this host has been running. It leaves out the host's own pauses, so that they are not taken
     /// for timeouts of its peers.
     now: Duration,
@@ -54,10 +53,11 @@ impl Node {
     pub fn new(config: Config, remembered: Option<EtcdCluster>) -> Self {
         let mut out = Outbox { incarnation: config.incarnation, ..Outbox::default() };
         let (mut participant, now) = (Participant::default(), Duration::ZERO);
-        out.act(Action::ListDisk(EpochId::default()));
+        participant.list_disk(now, EpochId::default(), &mut out);
         remembered.into_iter().for_each(|etcd| participant.etcd.note_remembered(etcd));
         // Host 0 is expected to lead, so that a run starts without waiting for a heartbeat.
-        let leaders = (config.me != HostId(0)).then_some((HostId(0), (None, now))).into_iter().collect();
+        let leaders =
+            (config.me != HostId(0)).then_some((HostId(0), (Claim::default(), now))).into_iter().collect();
         let (role, last_messages, sources_tried) = (Role::Waiting(now), BTreeMap::new(), BTreeSet::new());
         Self {
             config,
@@ -93,6 +93,14 @@ impl Node {
         if let Role::Leading(leading) = &self.role { Some(leading.0.followers.len()) } else { None }
     }
 
+    /// The hosts that follow this one and have no part in the plan, each with whether it is left out as slow or sick.
+    /// Those that are not have come after the epoch began, and would stand in for any that fails.
+    pub fn bystanders(&self, plan: &Plan) -> Vec<(HostId, bool)> {
+        let Role::Leading(leading) = &self.role else { return Vec::new() };
+        let outside = leading.0.followers.keys().filter(|&&host| plan.member(host).is_none());
+        outside.map(|&host| (host, leading.0.evictions.contains(host))).collect()
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.out.actions.pop_front()
@@ -103,7 +111,7 @@ impl Node {
         let heartbeat = timeouts::heartbeat(self.config.host_count());
         self.now += (clock - self.clock).min(heartbeat);
         self.out.age = self.out.age.saturating_add(clock - self.clock);
-        self.clock = clock;
+        (self.clock, self.participant.interruptions.paused) = (clock, clock - self.now);
         self.participant.etcd.renew_offer(self.now, &self.config, &mut self.out);
         match (input, &mut self.role) {
             (Input::PrepareToStop, _) => self.config.checkpoint_every = Some(heartbeat),
@@ -188,7 +196,7 @@ impl Node {
             (Body::Heartbeat(heartbeat), _) => self.receive_heartbeat(from, &heartbeat),
             (Body::Status(status), Role::Leading(leading)) => {
                 let (leader, orders) = &mut **leading;
-                if note_status(leader, self.now, from, incarnation, *status) {
+                if leader.note_status(self.now, from, incarnation, *status, &self.config) {
                     self.out.send(from, Body::Heartbeat(Box::new(leader.heartbeat(orders.clone(), from))));
                 }
             }
@@ -198,13 +206,13 @@ impl Node {
 
     fn receive_heartbeat(&mut self, from: HostId, heartbeat: &Heartbeat) {
         let orders = &heartbeat.orders;
-        self.leaders.insert(from, (orders.term, self.now.max(Duration::from_nanos(1))));
+        self.leaders.insert(from, (orders.claim, self.now.max(Duration::from_nanos(1))));
         self.choose_leader();
         if let Role::Leading(leading) = &mut self.role {
             leading.0.followers.remove(&from);
         }
         if matches!(self.role, Role::Following(leader, _) if leader == from) {
-            self.participant.obey(heartbeat, &self.config, &mut self.out);
+            self.participant.obey(self.now, heartbeat, &self.config, &mut self.out);
             self.participant.etcd.probe(self.now, orders, &mut self.out);
         }
         if orders.evictions.contains(from) && orders.stage == Stage::ViewChange {
@@ -212,14 +220,14 @@ impl Node {
         }
     }
 
-    /// Follows the leader with the latest term, and of several with none, the first.
+    /// Follows the leader with the greatest claim, and of several with the same, the first.
     fn choose_leader(&mut self) {
         let (now, me, suspicion) = (self.now, self.config.me, self.participant.suspicion(&self.config));
         self.leaders.retain(|_, (_, heard)| now.saturating_sub(*heard) < suspicion);
-        let best = self.leaders.iter().map(|(&host, &(term, _))| (term, Reverse(host))).max();
+        let best = self.leaders.iter().map(|(&host, &(claim, _))| (claim, Reverse(host))).max();
         self.role = match (&self.role, best) {
             (Role::Fetching(..) | Role::Finished(_) | Role::Exited, _) => return,
-            (Role::Leading(leading), _) if Some((leading.0.etcd.term(&self.config), Reverse(me))) > best => {
+            (Role::Leading(leading), _) if Some((leading.0.claim(&self.config), Reverse(me))) > best => {
                 return;
             }
             (Role::Following(leader, _), Some((_, Reverse(best)))) if *leader == best => return,
@@ -234,6 +242,7 @@ impl Node {
         tracing::info!(leader = ?best.map(|(_, Reverse(host))| host), leads = matches!(self.role, Role::Leading(_)), "new leader");
         self.participant.stand_down(&mut self.out);
         self.participant.etcd.status.has_answered = false;
+        self.participant.interruptions.changes_of_leader += 1;
         self.next_heartbeat = now;
     }
 
@@ -246,7 +255,10 @@ impl Node {
             (self.participant.evictions.leadership_penalty(host), *before, host)
         }));
         order.sort();
+        // The others may not have heard that this host has resigned, and must have time to miss it.
+        let has_penalty = self.participant.evictions.contains(*me);
         timeouts::SUCCESSION * order.iter().position(|(.., host)| host == me).unwrap_or(0) as u32
+            + self.participant.suspicion(&self.config) * 2 * u32::from(has_penalty)
     }
 
     /// Lets the leader and this host's own participant answer each other, until neither has anything new.
@@ -256,7 +268,7 @@ impl Node {
         loop {
             let status = participant.status(*now, config);
             let activity = status.activity.clone();
-            note_status(leader, *now, config.me, config.incarnation, status);
+            leader.note_status(*now, config.me, config.incarnation, status, config);
             let step = leader.advance(&mut Context { now: *now, me: participant, config, out });
             let is_news = std::mem::replace(sent, leader.orders(config)) != *sent;
             // Hosts that don't follow yet hear only the regular heartbeats.
@@ -264,7 +276,7 @@ impl Node {
             for host in config.hosts().filter(|host| *host != config.me).filter(is_due) {
                 out.send(host, Body::Heartbeat(Box::new(leader.heartbeat(sent.clone(), host))));
             }
-            participant.obey(&leader.heartbeat(sent.clone(), config.me), config, out);
+            participant.obey(*now, &leader.heartbeat(sent.clone(), config.me), config, out);
             if let Err(ending) = step {
                 return self.finish(ending);
             } else if leader.has_resigned(config) {
@@ -302,14 +314,4 @@ impl Node {
         self.participant.stand_down(&mut self.out);
         self.role = Role::Finished(shutdown);
     }
-}
-
-/// Returns whether the host is a new follower.
-fn note_status(leader: &mut Leader, now: Duration, host: HostId, incarnation: u64, status: Status) -> bool {
-    let known = leader.followers.get(&host).filter(|follower| follower.incarnation == incarnation);
-    let arrived = known.map(|follower| follower.arrived);
-    leader
-        .followers
-        .insert(host, Follower { incarnation, status, arrived: arrived.unwrap_or(now), heard: now });
-    arrived.is_none()
 }
