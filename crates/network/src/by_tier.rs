@@ -3,7 +3,6 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer};
 
-use crate::link::Tier;
 use crate::text_or_table::text_or_table;
 
 #[derive(Clone, Copy, Debug, JsonSchema)]
@@ -25,9 +24,9 @@ pub struct Tiers<T> {
 }
 
 impl<T: Copy> ByTier<T> {
-    /// Whether it has a key of its own for a tier.
-    pub fn names(self, tier: Tier) -> bool {
-        matches!(self, Self::Each(_)) && self.entries("")[tier as usize].1.is_some()
+    /// Whether it has a key of its own for the tier with this number.
+    pub fn names(self, tier: usize) -> bool {
+        matches!(self, Self::Each(_)) && self.entries("")[tier].1.is_some()
     }
 
     /// For each tier: the key that gives its value, where the whole is called `name`, and that value.

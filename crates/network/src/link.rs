@@ -187,11 +187,15 @@ impl Links {
         for (tier, name) in Tier::ALL.into_iter().zip(Tier::NAMES) {
             let has_latency = self.given_latencies()[tier as usize].is_some();
             // Traffic is reckoned at an endpoint's bandwidth, even if no link has it.
-            let has_bandwidth = self.given.bandwidth.names(tier) && tier != Tier::Endpoint;
+            let has_bandwidth = self.given.bandwidth.names(tier as usize) && tier != Tier::Endpoint;
             for (table, key, is_unused) in [
                 ("links", "latency", has_latency && !self.uses_latency[tier as usize]),
                 ("links", "bandwidth", has_bandwidth && !self.uses_bandwidth[tier as usize]),
-                ("router", "buffer", buffers.is_some_and(|buffers| buffers.names(tier)) && !self.has(tier)),
+                (
+                    "router",
+                    "buffer",
+                    buffers.is_some_and(|buffers| buffers.names(tier as usize)) && !self.has(tier),
+                ),
             ] {
                 if is_unused {
                     let reason = match self.has(tier) {

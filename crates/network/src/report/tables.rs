@@ -26,6 +26,8 @@ const MEASURED: &[&str] = &["packet", "message"];
 
 /// Intervals in which nothing happened get a row too, unless there would be more rows than this.
 const MOST_SAMPLES: u64 = 100_000;
+/// Even then, so many get one that lie wholly within a packet's arrival.
+const MOST_SAMPLES_WITHIN_PACKETS: u64 = 1_000_000;
 
 pub fn tables(network: &Network) -> Vec<Table> {
     let integers =
@@ -201,9 +203,10 @@ pub(super) fn record_series(network: &Network, output: &mut Output<Totals>) {
     let (series, every) = (output.statistics.series.clone(), network.recording.sample_every);
     let fills_gaps = series.last_start().0 / every.0 <= MOST_SAMPLES;
     // The rate is that of the packets that arrive throughout an interval.
-    let (mut next, mut rate) = (Time::ZERO, 0);
+    let (mut next, mut rate, mut filled) = (Time::ZERO, 0, 0);
     for (start, sample) in series.iter() {
-        while fills_gaps && next < start {
+        while next < start && (fills_gaps || (rate > 0 && filled < MOST_SAMPLES_WITHIN_PACKETS)) {
+            filled += 1;
             record_sample(next, Sample::default(), rate, network, output);
             next += every;
         }

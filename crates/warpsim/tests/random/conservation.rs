@@ -169,7 +169,7 @@ fn utilisations(run: &Run, network: &Value) {
     assert!((0.0..=1.0).contains(&accepted), "the accepted load is {accepted}");
 }
 
-/// The figure is capped at 1, which could hide a wrong one. So it must agree with the time series, which is not.
+/// The figure must agree with the time series, in which no load is above 1.
 fn accepted_load(scenario: &Scenario, run: &Run, network: &Value) {
     let every = scenario.keys["output"]["sample_every"].as_str().unwrap_or("10us").parse::<Time>().unwrap().0;
     let [from, to] = ["from", "to"].map(|edge| count(&network["measuring_window_ps"], edge));
@@ -177,10 +177,11 @@ fn accepted_load(scenario: &Scenario, run: &Run, network: &Value) {
         return;
     }
     let series = run.table("time_series").unwrap();
+    series.values("accepted_load").for_each(|load| law!(load, <=, 1.0));
     let load_of = |counts: &dyn Fn(u64) -> bool| {
         let rows = series.values("time_ps").zip(series.values("accepted_load"));
         let sum: f64 = rows.filter(|(start, _)| counts(*start as u64)).map(|(_, load)| load).sum();
-        (sum * every as f64 / (to - from) as f64).min(1.0)
+        sum * every as f64 / (to - from) as f64
     };
     let measure = &scenario.keys["output"]["measure"];
     let has_no_end = if measure == "steady" { from == 0 } else { measure["to"].is_null() };

@@ -36,7 +36,8 @@ pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
     if dice.chance(0.4) {
         let count = dice.number(2..=scenario.endpoints.min(16));
         let has_servers = keys["servers"]["endpoints"].as_u64().is_some_and(|size| size > 1);
-        let is_crowded = keys["traffic"].as_array().unwrap().iter().any(|it| !it["endpoints"].is_null());
+        let selects = |entry: &Value| !entry["endpoints"].is_null() || !entry["servers"].is_null();
+        let is_crowded = keys["traffic"].as_array().unwrap().iter().any(selects);
         let common = json!({
             "name": dice.maybe(0.5, |_| "job"),
             "endpoints": place(dice, count, is_crowded, scenario),
