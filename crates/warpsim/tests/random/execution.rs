@@ -1,6 +1,7 @@
 //! Random ways to run a scenario. Each must leave the very files that the sequential run does.
 
 use crate::dice::Dice;
+use crate::generator::CROWDED_SEEDS;
 use crate::trial::{Run, Trial};
 
 pub fn compare(trial: &Trial, reference: &Run) {
@@ -18,7 +19,8 @@ pub fn compare(trial: &Trial, reference: &Run) {
         let verified = trial.verify("parallel");
         assert_eq!(verified.status, Some(0), "verify objects: {}", verified.stderr);
     }
-    if dice.chance(0.05) {
+    // The check compares whole states at every event, which takes many minutes with thousands of open flows.
+    if dice.chance(0.05) && trial.seed < CROWDED_SEEDS.start {
         assert_same_files(&trial.run("checked", "--check-handlers"), reference);
     }
 }
