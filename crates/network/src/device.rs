@@ -16,6 +16,10 @@ use crate::state::AnyState;
 /// The state of one LP.
 #[derive(Serialize, Deserialize, Portable)]
 #[repr(u8)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most LPs are endpoints, and a box would cost each event a cache miss"
+)]
 pub enum Device {
     Router(Router),
     Endpoint(Endpoint),

@@ -88,10 +88,8 @@ fn a_response_time_includes_the_wait_for_the_server() {
         "{}",
         crowded.text
     );
-    assert_eq!(
-        rpcs(1).with("output.measure = { from = '1s' }").run().count("traffic/0/response_time_ps/max"),
-        0
-    );
+    let unmeasured = rpcs(1).with("output.measure = { from = '1s' }").run().json;
+    assert_eq!(unmeasured.pointer("/traffic/0/response_time_ps/max"), Some(&serde_json::Value::Null));
     assert!(switch(2).uniform(1, 0.1).run().json["traffic"][0].get("response_time_ps").is_none());
 }
 
