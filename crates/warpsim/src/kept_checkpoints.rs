@@ -1,4 +1,4 @@
-//! `--keep-checkpoints`: when they are taken, and how a sequential run stores them.
+//! When `--keep-checkpoints` takes them, and how a sequential run stores checkpoints.
 
 use std::iter::successors;
 use std::path::Path;
@@ -39,6 +39,8 @@ pub(crate) fn round_step(Time(time): Time, parts: u64) -> Option<u64> {
 /// Stores a sequential run's checkpoints, and the rows before each, as the only host of a parallel run would.
 pub(crate) struct CheckpointWriter {
     stores: Stores,
+    /// Whether later commands must not prune them.
+    keeps: bool,
     tables: Vec<Table>,
     lps: u32,
     /// The pieces so far: those that the run began with, and then its own.
@@ -48,9 +50,10 @@ pub(crate) struct CheckpointWriter {
 }
 
 impl CheckpointWriter {
-    pub fn new(out: &Path, job: &Job, simulation: &dyn Simulation) -> Result<Self, Failure> {
+    pub fn new(out: &Path, job: &Job, simulation: &dyn Simulation, keeps: bool) -> Result<Self, Failure> {
         Ok(Self {
             stores: Stores::for_writing(out, warpsim_engine::HostId(0), job, None)?,
+            keeps,
             tables: simulation.tables(),
             lps: count_lps(&simulation.layout()),
             inherited: Vec::new(),
@@ -77,6 +80,9 @@ impl CheckpointWriter {
         let shards = Vec::from_iter(shards.into_iter().map(|shard| (shard.lps.clone(), shard)));
         self.stores.put(&DataFile::of_shards(id, &Owners::new(1, [(self.lps, 0)]), &shards))?;
         let rows = self.inherited.iter().copied().chain([self.own]).filter(|rows| !rows.is_empty());
+        if self.keeps {
+            self.stores.keep(checkpoint.epoch)?;
+        }
         self.stores.record(&Commit { checkpoint, totals, rows: rows.collect() })
     }
 

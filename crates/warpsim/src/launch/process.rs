@@ -1,7 +1,6 @@
 //! The command that runs one host, such as `ssh`, with a thread for each of its three pipes.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -12,6 +11,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, wa
 
 use super::download::Download;
 use super::protocol::{HEARTBEAT_INTERVAL, HostMessage, WAIT_REQUEST};
+use crate::claim::Claim;
 
 /// What comes of a process's output.
 pub(super) enum ProcessEvent {
@@ -45,10 +45,10 @@ struct ReaderState {
 }
 
 impl Process {
-    /// Starts the command. Files that the host sends are written in `out`, and all else goes to `report`.
+    /// Starts the command. Files that the host sends are written in the claimed folder, and all else goes to `report`.
     pub fn spawn(
         mut command: Command,
-        out: &Path,
+        claim: &Claim,
         report: impl Fn(ProcessEvent) + Clone + Send + 'static,
     ) -> io::Result<Self> {
         // Standard error is piped too, so that a host that outlives the launcher does not hold its terminal.
@@ -61,9 +61,9 @@ impl Process {
         };
         let ((input, lines), reader) = (mpsc::channel::<Arc<str>>(), Arc::<ReaderState>::default());
         spawn_thread(move || drop(lines.iter().try_for_each(|line| stdin.write_all(line.as_bytes()))))?;
-        let output = events(stdout, Download::new(out.into()), reader.clone());
+        let output = events(stdout, Download::new(claim.clone()), reader.clone());
         let (errors, report_error) =
-            (events(stderr, Download::new(out.into()), Arc::default()), report.clone());
+            (events(stderr, Download::new(claim.clone()), Arc::default()), report.clone());
         spawn_thread(move || output.chain([ProcessEvent::OutputClosed]).for_each(report))?;
         spawn_thread(move || errors.for_each(report_error))?;
         let (silence, disk_wait) = Default::default();
@@ -159,7 +159,7 @@ mod tests {
         let ((sender, events), mut command) = (mpsc::channel(), Command::new("head"));
         command.arg("-n1");
         let mut process =
-            Process::spawn(command, Path::new("unused"), move |event| drop(sender.send(event))).unwrap();
+            Process::spawn(command, &Claim::unused(), move |event| drop(sender.send(event))).unwrap();
         process.reader.is_writing.store(true, Relaxed);
         process.advance(Duration::from_secs(300));
         assert_eq!(process.silence, Duration::ZERO);

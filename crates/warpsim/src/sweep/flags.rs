@@ -10,9 +10,9 @@ use warpsim_model::Bytes;
 
 use super::axis::Axis;
 use crate::arguments::Run;
-use crate::directory;
 use crate::failure::Failure;
 use crate::scenario::Source;
+use crate::{claim, directory};
 
 #[derive(Args)]
 pub(crate) struct Flags {
@@ -91,7 +91,7 @@ impl Flags {
                 if let Some(parent) =
                     run.from.as_deref().filter(|_| !self.out().join(directory::SWEEP).exists())
                 {
-                    directory::require_job(parent)?;
+                    claim::require_job(parent)?;
                 }
                 // In a store or an etcd, a beginning would be taken for the run that it is the first part of.
                 let is_apart = run.common.store.is_none() && run.common.etcd.is_empty();

@@ -72,6 +72,26 @@ fn a_run_commits_without_a_host_that_never_starts_and_finds_its_last_commit_with
 }
 
 #[test]
+fn a_lone_host_finds_the_last_commit_there_and_leaves_its_own() {
+    let mut site = Site::new(Wiring::loopback(3));
+    let etcd = Etcd::start(&mut site, "http", "");
+    site.flags += " --run-name job";
+    start_three_hosts(&mut site, &[]);
+    for _ in 0..2 {
+        (0..3).for_each(|_| site.await_commit());
+        site.cut_power();
+        site.skip_lines();
+        let committed = site.committed();
+        std::fs::remove_dir_all(site.disk(0)).unwrap();
+        site.run(&["--workers", "2"]);
+        let line = site.await_line("commit", |_| true);
+        assert!(line["time_ps"].as_u64() > Some(committed), "{line} after a commit at {committed}");
+    }
+    etcd.stop();
+    site.finish();
+}
+
+#[test]
 fn a_user_logs_in_by_password_and_is_told_if_it_is_wrong() {
     let mut site = Site::new(Wiring::loopback(3));
     let etcd = Etcd::start(&mut site, "http", "");
@@ -114,4 +134,20 @@ fn a_user_logs_in_by_certificate() {
     site.await_commit();
     etcd.stop();
     site.finish();
+}
+
+#[test]
+fn a_new_folder_is_refused_if_its_key_is_past_its_until() {
+    let mut site = Site::new(Wiring::loopback(2));
+    let etcd = Etcd::start(&mut site, "http", "");
+    let run = |site: &mut Site, until: &str| {
+        site.run(&["--hosts", "2", "--workers", "2", "--until", until]);
+        site.await_exit(0)
+    };
+    assert_eq!([run(&mut site, "30us"), run(&mut site, "10us")], [Some(0); 2]);
+    fs::remove_dir_all(site.disk(0)).unwrap();
+    assert_eq!([run(&mut site, "10us"), run(&mut site, "10us")], [Some(2); 2]);
+    assert!(!site.disk(0).join("partial.json").exists());
+    assert_eq!(run(&mut site, "40us"), Some(0));
+    etcd.stop();
 }
