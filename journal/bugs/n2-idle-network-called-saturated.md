@@ -15,3 +15,5 @@ was rejected, since flows that share a link can all finish late together.
 `a_short_overload_over_long_links_is_still_saturation`, in the network suite.
 
 **Cost.** Only warnings change. A saturated run whose window begins within the first crossing now gets `not_steady` too.
+A first version took a host's rendezvous for a queue. An overload that ends before its first messages have crossed the
+network is now `not_steady` only.

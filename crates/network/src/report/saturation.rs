@@ -8,6 +8,8 @@
 //! since they were empty. Only growth well beyond that counts. Less is left to [`not_steady`](super::steadiness). So is
 //! growth while a stream's first messages are still on the wires.
 
+use warpsim_model::{Bytes, Time};
+
 use super::bottleneck::LinkName;
 use super::quarters::{FEWEST_MESSAGES, Quarter};
 use super::totals::{Messages, Totals};
@@ -24,7 +26,7 @@ const WALKS_OF_A_SOURCE: f64 = 2.0;
 /// The unluckiest of a network's queues may gain so many standard deviations of a random walk.
 const DEVIATIONS_OF_A_LINK: f64 = 3.0;
 
-/// Messages have queued if they take so many times as long as their own transmission and the slowest packet.
+/// Messages have queued if they take so many times as long as they would [`alone`].
 const QUEUED: f64 = 2.0;
 
 /// A stream whose queues grew throughout the measuring window.
@@ -119,8 +121,16 @@ pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, ne
     // A queue adds at least the share that is not carried, of the time that passes. Half of that is asked for.
     let rises = last.exceeds(first, (1.0 - carried) * (edges[3] - edges[0]).0 as f64 / 2.0, u32::MAX);
     // Messages that share a link can all finish late, whenever they were created.
-    let is_slow = messages.latency.mean() > QUEUED * (totals.packet_latency.max() as f64 + load.wire_time);
+    let is_slow = messages.latency.mean() > QUEUED * alone(load, messages, totals, network);
     is_young && !rises && !is_slow
+}
+
+/// About the most picoseconds that a message of the mean size takes, if it waits for no other at its source.
+fn alone(load: &OfferedLoad, messages: &Messages, totals: &Totals, network: &Network) -> f64 {
+    let (work, _) = network.host.sending(Bytes(messages.measured_bytes / messages.latency.count().max(1)));
+    let handshake = network.host.rendezvous.map_or(Time::ZERO, |rendezvous| rendezvous.delay);
+    let in_server = network.servers.scale_up.map_or(Time::ZERO, |switch| switch.latency);
+    (work + handshake + in_server).0 as f64 + totals.packet_latency.max() as f64 + load.wire_time
 }
 
 /// Whether queues grew over these quarters, taken together.

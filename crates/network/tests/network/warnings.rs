@@ -282,7 +282,8 @@ fn a_light_load_is_never_saturation_however_short_its_stream() {
             ));
             let study =
                 study.traffic(&format!("kind = 'uniform', size = '100B', messages = {messages}, load = 0.1"));
-            for study in [study.with(STEADY), study] {
+            let handshakes = study.with("host.rendezvous = { from = '1B', delay = '20us' }");
+            for study in [study.with(STEADY), handshakes, study] {
                 let outcome = study.run();
                 assert!(!outcome.warns_of("saturated"), "{study}");
                 assert!(outcome.real("accepted_load") > 0.08 || outcome.warns_of("not_steady"), "{study}");
