@@ -1,7 +1,10 @@
 //! `--until` leaves `partial.json`, and `warpsim report` draws a run that is not over.
 
+use std::fs::File;
 use std::process::Command;
 
+use parquet::file::reader::SerializedFileReader;
+use parquet::record::RowAccessor;
 use serde_json::Value;
 
 use crate::program::{Finished, Program};
@@ -49,10 +52,21 @@ fn what_is_under_way_in_a_partial_result_has_not_failed() {
 fn a_partial_result_has_the_rates_of_a_window_that_ends_with_it() {
     let torus = example("torus");
     let partial = reported(&torus.run("--workers 2 --until 30us"));
-    let whole = reported(&torus.run("--workers 2 --set output.measure.to=30us"));
-    for key in ["measuring_window_ps", "accepted_load"] {
-        assert_eq!(partial["result"]["network"][key], whole["result"]["network"][key]);
-    }
+    let run = torus.run("--workers 2 --set output.measure.to=30us --set output.records=['messages']");
+    let whole = reported(&run);
+    let figures = [&partial, &whole].map(|page| &page["result"]["network"]);
+    assert_eq!(figures[0]["measuring_window_ps"], figures[1]["measuring_window_ps"]);
+    // It lacks just the beginnings of the packets that are still arriving. Each is a message, and takes 43.52 ns.
+    let messages = File::open(run.folder().join("tables/messages.parquet")).unwrap();
+    let delivered =
+        SerializedFileReader::new(messages).unwrap().into_iter().map(|row| row.unwrap().get_long(5).unwrap());
+    let begun: i64 =
+        delivered.filter(|&time| time >= 30_000_000).map(|time| (30_043_520 - time).max(0)).sum();
+    let [so_far, all] = figures.map(|network| network["accepted_load"].as_f64().unwrap());
+    assert!(
+        (so_far + begun as f64 / (64.0 * 20e6) - all).abs() < 1e-12,
+        "{so_far} and {begun} ps are not {all}"
+    );
     assert_eq!(partial["network"]["links"]["spreads"], whole["network"]["links"]["spreads"]);
     assert!(!whole["network"]["links"]["spreads"].is_null());
 }
