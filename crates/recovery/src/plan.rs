@@ -278,7 +278,6 @@ impl Plan {
             && self.working().any(|member| member.host == self.leader)
             && self
                 .member(config.me)
-                .filter(|me| me.incarnation == config.incarnation)
                 .is_some_and(|me| me.workers as usize <= (config.workers as usize + 1) * config.host_count())
     }
 }
