@@ -24,6 +24,9 @@ use super::saving_time::SavingTime;
 use crate::Ledger;
 use crate::execution::Process;
 
+/// An event that waits in a calendar's B-tree takes about so many times its size.
+const ROOM_IN_A_QUEUE: usize = 3;
+
 /// Saving or loading this many bytes of state takes about as long as running one quick event.
 const BYTES_PER_EVENT: usize = 256;
 /// A snapshot is shared by one more step for each so many of its bytes.
@@ -143,8 +146,8 @@ impl<M: Model> History<M> {
 
     /// Adds a step to an LP's history, with a copy of its sends, and takes its observations.
     ///
-    /// All workers may send to the same one, which can't refuse. So a send that leaves the `block` is charged once more
-    /// for each of the `rivals` that may do the same, and together they stay within one worker's limit.
+    /// All workers may send to the same one, which can't refuse. So a send that leaves the `block` is also charged for
+    /// each of the `rivals` that may do the same, and together they stay within one worker's limit.
     #[inline(always)]
     pub fn record(
         &mut self,
@@ -162,7 +165,7 @@ impl<M: Model> History<M> {
         }
         for sent in &effects.sends {
             page.may_prolong_run |= sent.key.time() >= last_real.time();
-            page.fan_in += if block.holds(sent.to) { 0 } else { rivals };
+            page.fan_in += if block.holds(sent.to) { 0 } else { rivals * ROOM_IN_A_QUEUE };
             page.sends.push(copy_fresh(sent));
         }
         let previous = std::mem::replace(&mut lp.mark, page.next_mark(slot));

@@ -5,7 +5,7 @@
 
 use warpsim_model::{LpId, Random, Segment, Time};
 
-use crate::dice::{DESIGN_STREAM, Dice, LANES_STREAM};
+use crate::dice::{BALLAST_STREAM, DESIGN_STREAM, Dice, LANES_STREAM};
 
 #[derive(Debug)]
 pub struct Design {
@@ -108,6 +108,10 @@ impl Design {
             spending: random.pick(&[0.0, 0.2, 1.0]),
             auditing: random.pick(&[0.0, 0.1, 0.5]),
         };
+        // A few designs have states of up to 64 KiB and more, which are slow to save.
+        let heavy = &mut Random::new(seed, BALLAST_STREAM);
+        let ballast = if heavy.chance(0.005) { heavy.pick(&[2048, 4096, 10_000]) } else { design.ballast };
+        let design = Self { ballast, ..design };
         // Few events have credits counted early at their LP, so for some of those to fail, many must.
         Self { is_brittle: design.earning == 1.0 && random.chance(0.4), ..design }
     }

@@ -1,0 +1,41 @@
+//! Bugs that are still open. Each test says what should hold.
+
+use crate::program::Program;
+
+const MIB: u64 = 1 << 20;
+
+/// One job after another, each in another group. What a block frees stays in its zone, where no other can use it.
+#[test]
+#[should_panic(expected = "each block keeps its peak")]
+fn workers_add_little_memory_to_a_run_whose_load_moves_on() {
+    let mut scenario = r#"
+        topology = { kind = "dragonfly", groups = 33, routers_per_group = 16, endpoints_per_router = 16, global_links_per_router = 2 }
+        links = { bandwidth = "200Gbps", latency = { endpoint = "25ns", local = "50ns", global = "500ns" } }
+        router = { delay = "100ns", buffer = "64KiB" }
+        transport = { mtu = "256B", header = "32B", window = "16KiB", retransmit_after = "1s" }
+    "#
+    .to_owned();
+    for job in 0..10 {
+        let endpoints = format!("endpoints = {{ first = {}, count = 256 }}", 256 * job);
+        scenario += "[[traffic]]\nkind = 'alltoall'\nsize = '512B'\ngroup_size = 256\n";
+        scenario += &format!("{endpoints}\nstart = '{}ms'\n", 2 * job);
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("jobs.toml");
+    std::fs::write(&path, scenario).unwrap();
+    let [sequential, parallel] = ["--sequential", "--workers 2 --optimism none --checkpoint-every 1h"]
+        .map(|flags| Program::warpsim(&path).run(flags).count("total_worker_rss_bytes"));
+    assert!(parallel <= sequential + 2 * 10 * MIB, "each block keeps its peak: {parallel} for {sequential}");
+}
+
+/// Once a block has run ahead, its pending events may be behind its calendar, where each takes three times the room.
+#[test]
+#[ignore = "it is expected to fail, but whether it does depends on how far the workers drift apart"]
+fn a_storm_keeps_to_a_small_limit() {
+    let phold = Program::phold("lps=20000 end=100us");
+    let [calm, storm] = ["none", "unbounded"].map(|optimism| {
+        let flags = format!("--workers 2 --optimism {optimism} --memory 512KiB --checkpoint-every 1h");
+        phold.run(&flags).count("peak_worker_rss_bytes")
+    });
+    assert!(storm <= calm + MIB, "{storm} bytes, and {calm} with no optimism");
+}
