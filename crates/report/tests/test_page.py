@@ -1,6 +1,7 @@
 """The report, in a real browser. Every test fails on any script error and any request for the network."""
 
 import json
+import re
 import shutil
 
 import pandas
@@ -96,6 +97,13 @@ def test_what_explain_has_found_is_shown(run, warpsim, report):
     assert report(folder).locator("#causes").count() == 0
     worst = json.loads(warpsim("explain", folder, "--json").stdout)["causes"][0]
     assert worst["link"] in report(folder).locator("#causes tbody tr").first.inner_text()
+
+
+def test_the_causes_of_a_part_of_a_run_are_not_shown_as_the_wholes(warpsim, report, tmp_path):
+    scenario, folder = ROOT / "examples/failing-link.toml", tmp_path / "out"
+    warpsim("run", scenario, "--out", folder, "--workers=2", "--keep-checkpoints", "--checkpoint-at=5us")
+    warpsim("explain", folder, "--since=5us")
+    assert re.search(r"from 5\S*\sµs on", report(folder).locator("#causes").inner_text())
 
 
 def test_recorded_messages_have_their_completion_time_and_slowdown_by_size(run, report):

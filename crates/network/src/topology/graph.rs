@@ -96,7 +96,9 @@ impl Graph {
             whole.iter().map(|found| found.depth + 1).max().unwrap_or(1).min(u8::MAX.into());
         graph.cluster(&whole, blueprint);
         let is_to_be_run = blueprint.inputs.was_validated();
-        if is_to_be_run && u64::from(graph.shape.routers) * graph.shape.links <= MOST_SEARCHED_AHEAD {
+        // A table has a row for every router, even for one that no link reaches.
+        let routers = u64::from(graph.shape.routers);
+        if is_to_be_run && routers * graph.shape.links.max(routers) <= MOST_SEARCHED_AHEAD {
             graph.fill_tables();
         }
         Ok(graph)

@@ -21,7 +21,7 @@ function causesSection({ explanation }) {
   ];
   const headings = ["link", "reason", "when", "traffic", "messages delayed", "delay in all"];
   const heading = {
-    title: "Links at the root of the delay",
+    title: `Links at the root of the delay${explanation.since_ps ? ` from ${time(explanation.since_ps)} on` : ""}`,
     caption: "Found by warpsim explain. A wait under back-pressure counts against the link that it spread from.",
     wide: true,
   };

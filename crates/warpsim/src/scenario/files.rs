@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,13 +12,23 @@ use warpsim_runtime::CompiledFiles;
 
 use super::IgnoredKey;
 
+/// A file may hold so much more than its size says, as the kernel's own do. Some of those have no end.
+const MOST_BEYOND_SIZE: u64 = 16 << 20;
+
 /// Reads a file or a pipe that the user named. A device, such as `/dev/zero`, might never end.
 fn read_file(path: &Path) -> io::Result<Vec<u8>> {
-    let kind = std::fs::metadata(path)?.file_type();
+    let found = std::fs::metadata(path)?;
+    let kind = found.file_type();
     if kind.is_char_device() || kind.is_block_device() {
         return Err(io::Error::other("it is a device"));
     }
-    std::fs::read(path)
+    let most = if kind.is_file() { found.len() + MOST_BEYOND_SIZE } else { u64::MAX };
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(found.len() as usize)?;
+    if std::fs::File::open(path)?.take(most).read_to_end(&mut bytes)? as u64 == most {
+        return Err(io::Error::other("it goes on far beyond its size"));
+    }
+    Ok(bytes)
 }
 
 /// The same, for one that must be text.

@@ -151,3 +151,28 @@ fn a_run_that_is_not_over_or_not_what_it_seems_is_refused() {
     fs::write(run.folder().join("result.json"), result.to_string()).unwrap();
     assert_eq!((status(&run), run.file("explanation.json")), (Some(1), None));
 }
+
+#[test]
+fn a_graph_with_gaps_in_its_numbers_is_explained_in_little_memory() {
+    let wires = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&wires, "0,65535,5ns\n0,e0\n65535,e1\n").unwrap();
+    let run = run(&format!(
+        "topology = {{ kind = 'graph', file = {:?} }}
+        links = {{ bandwidth = '100Gbps', latency = {{ endpoint = '25ns' }} }}
+        router = {{ delay = '100ns', buffer = '32KiB' }}
+        traffic = [{{ kind = 'uniform', messages = 3, size = '4KiB', load = 0.4 }}]",
+        wires.path()
+    ));
+    let mut shell = Command::new("bash");
+    shell.args(["-c", "ulimit -d 2000000 && exec \"$@\"", "-", env!("CARGO_BIN_EXE_warpsim"), "explain"]);
+    let output = shell.arg(run.folder()).env("RAYON_NUM_THREADS", "2").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_replay_can_start_from_a_checkpoint_in_a_shared_store() {
+    let store = tempfile::tempdir().unwrap();
+    let store = format!("--store {}", store.path().display());
+    let run = example("failing-link", &format!("--workers 2 --keep-checkpoints --checkpoint-at 5us {store}"));
+    assert_eq!(explain(&run, &format!("--since 5us {store}"))["since_ps"], 5_000_000);
+}

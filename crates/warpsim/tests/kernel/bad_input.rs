@@ -94,6 +94,8 @@ fn input_without_end_is_refused_before_it_fills_the_memory() {
     // `/dev/null` stands for `/dev/zero`, so that a failure harms nothing.
     assert_refused(&Program::warpsim("/dev/null".as_ref()).run(""), &["a device"]);
     assert_refused(&Program::phold("").run("--hosts /dev/null"), &["a device"]);
+    let endless = Program::warpsim("/proc/self/pagemap".as_ref());
+    assert_refused(&endless.run_with_limit("-d 1000000", ""), &["can't read"]);
     let graph = Program::warpsim("../../scenarios/booksim/fattree64.toml".as_ref());
     assert_refused(&graph.run("--set topology.file=/dev/null"), &["a device"]);
 }
