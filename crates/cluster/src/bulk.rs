@@ -18,10 +18,16 @@ pub(crate) enum Request {
     Put(FileId),
     /// Send me this file, or only its shards of these LPs.
     Get(FileId, Option<Vec<Range<u32>>>),
+    /// Read this file from the shared store, since I can't.
+    Check(FileId),
     /// Here is the result of my workers.
     HostResult(EpochId),
     /// Send me the files that you have published, by a [`transfer`](crate::transfer).
     Publication,
+    /// I have synced those files.
+    Kept,
+    /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::keepers).
+    Verdict,
 }
 
 /// Opens a link, and sends the request alone.

@@ -10,6 +10,7 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use warpsim_store::own;
 
 use crate::Unreadable;
 
@@ -85,7 +86,7 @@ fn damaged() -> ParquetError {
 
 /// Room is made for as many rows as the file claims to have, so its two counts of them must agree.
 fn open_file(path: &Path) -> Result<SerializedFileReader<File>> {
-    let file = SerializedFileReader::try_from(path)?;
+    let file = SerializedFileReader::new(own::open(path)?)?;
     let in_groups: i128 = file.metadata().row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
     if in_groups == file.metadata().file_metadata().num_rows().into() { Ok(file) } else { Err(damaged()) }
 }
@@ -99,7 +100,7 @@ fn read_column(file: &SerializedFileReader<File>, place: usize, words: &[&str]) 
         let group = file.get_row_group(group)?;
         let rows = group.metadata().num_rows() as usize;
         cells.extend(match group.get_column_reader(place)? {
-            ColumnReader::Int64ColumnReader(reader) => read_chunk(reader, rows, |value| value as f64),
+            ColumnReader::Int64ColumnReader(reader) => read_chunk(reader, rows, |value| value as u64 as f64),
             ColumnReader::DoubleColumnReader(reader) => read_chunk(reader, rows, |value| value),
             ColumnReader::ByteArrayColumnReader(reader) => read_chunk(reader, rows, label),
             _ => Err(ParquetError::General("a column is of a type that warpsim does not write".into())),

@@ -6,7 +6,8 @@ use warpsim_cluster::{Folder, Place, Publication, Settings};
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
-use crate::display::Display;
+use crate::claim::{self, Claim};
+use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::preemption::{StopSignals, explain_interrupt};
@@ -17,16 +18,15 @@ use crate::what_if::Parent;
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    let signals = match arguments.hosts {
-        // A sequential run has no checkpoints, so it catches no signal.
-        _ if arguments.is_sequential() => StopSignals::default(),
-        // These hosts outlive their launcher.
-        Some(HostsFlag::File(_)) => StopSignals::for_part_of_run()?,
-        _ => StopSignals::for_whole_run()?,
-    };
+    // A sequential run is not resumed, so it catches no signal.
+    let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = run_in_folder(arguments, models, signals.clone());
-    if arguments.requeue && matches!(outcome, Err(Failure::Other(_))) {
-        signals.requeue_if_warned();
+    if let Err(Failure::Other(_)) = outcome {
+        // A run that fails as it stops has been pre-empted all the same.
+        signals.answer(&Display::new(arguments.common.json, Default::default()), None);
+        if arguments.requeue {
+            signals.requeue_if_warned();
+        }
     }
     outcome
 }
@@ -61,33 +61,38 @@ fn run_in_folder(
 
     // Hosts that outlive their launcher may be at work in the folder, waiting to be attached to.
     let (out, exclusive) = (common.out(), fleet.as_ref().is_none_or(Fleet::is_local));
+    let starting = warn_if_disk_is_slow(&out);
     let parent =
         arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
     // A what-if that has begun can do without its parent.
     let parent = parent
-        .or_else(|failure| if directory::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    let _lock = directory::lock(&out, exclusive)?;
-    directory::claim(&out, &scenario.job)?;
+        .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
+    let claim = Claim::new(&out, &scenario.job)?;
+    let _lock = claim.lock(exclusive)?;
     if exclusive {
         directory::remove_drafts(&out);
     }
 
+    drop(starting);
     let mut display = common.display(&scenario);
     let branch = |display: &Display| {
         parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
     };
-    if arguments.is_sequential() {
+    // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
+    let is_over = Publication::is_in(&out);
+    if arguments.is_sequential() && !(is_over && common.until.is_some()) {
         explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
-        return sequential::run(arguments, &scenario, branch(&display), &mut display, launch);
+        return sequential::run(arguments, &scenario, &claim, branch(&display), &mut display, launch);
     }
-    if Publication::is_in(&out) {
+    if is_over {
         display.found_finished();
         return display.verdict(&out);
     }
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
     let has_no_commit = || {
-        Stores::of_run(&out, &scenario.job, settings.store.as_deref()).map(|own| own.last_commit().is_none())
+        let own = Stores::of_run(&out, &scenario.job, settings.own_store()?)?;
+        own.last_commit().map(|last| last.is_none()).while_("looking for checkpoints")
     };
     if arguments.from.is_some()
         && has_no_commit()?
@@ -99,12 +104,20 @@ fn run_in_folder(
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {
-            return launch::run(fleet, settings, &*scenario.simulation, &out, &mut display, launch, signals);
+            return launch::run(
+                fleet,
+                settings,
+                &*scenario.simulation,
+                &claim,
+                &mut display,
+                launch,
+                signals,
+            );
         }
         None => host::supervise(
             settings,
             Place { me: HostId(0), cluster: None, completion: None },
-            &Folder::open(&out, HostId(0))?,
+            (&claim, &Folder::open(&out, HostId(0))?),
             &scenario,
             &mut display,
             launch,

@@ -39,7 +39,7 @@ impl World {
             );
         }
         let is_loaded = plan.origin.iter().flat_map(|origin| &origin.files).all(|(file, holders)| {
-            holders.iter().any(|&at| self.reaches(host, at) && self.machines[at.index()].disk.read(file))
+            holders.iter().any(|&at| self.gets_answers(host, at) && self.machines[at.index()].disk.read(file))
                 || self.store.read(file)
         });
         let holders = plan.origin.iter().flat_map(|origin| &origin.files).flat_map(|(_, holders)| holders);
@@ -49,7 +49,7 @@ impl World {
         machine.disk.has_joined = true;
         let (starved, to_store, awaited) = Default::default();
         machine.process.as_mut().unwrap().epoch =
-            Some(EpochTask { plan, patience, starved, to_store, awaited });
+            Some(EpochTask { plan, patience, starved, to_store, awaited, pieces: 0 });
         let input = match machine.sickness.filter(|_| has_workers) {
             Some(Sickness::DiskHangs) => return,
             Some(Sickness::WorkersCrash) => Input::Failed(epoch, Failure::Crashed("no workers".into())),
@@ -58,6 +58,11 @@ impl World {
             _ => Input::Failed(epoch, unreachable.unwrap_or(Failure::Transient("a file is missing".into()))),
         };
         self.tell(host, input);
+    }
+
+    /// Whether a peer answers a host, at once or after a short pause.
+    fn gets_answers(&self, host: HostId, peer: HostId) -> bool {
+        self.reaches(host, peer) || self.now < self.machines[peer.index()].excused_until
     }
 
     pub fn work(&mut self, host: HostId) {
@@ -71,7 +76,7 @@ impl World {
         self.store_file(host, &plan);
         let mut members = plan.members.iter().map(|member| member.host);
         let away = members.find(|&peer| {
-            !self.reaches(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
+            !self.gets_answers(host, peer) || self.machines[peer.index()].task_in(plan.epoch).is_none()
         });
         let task = self.machines[host.index()].task_in(plan.epoch).unwrap();
         if let Some(peer) = away {
@@ -110,8 +115,15 @@ impl World {
             return task.awaited = Some(awaited);
         }
         task.to_store.pop_front();
-        let (totals, rows) =
-            (totals(file.checkpoint.time, file.rank, file.of), PieceRange::empty(plan.epoch, file.rank));
+        let mut rows = PieceRange { end: task.pieces, ..PieceRange::empty(plan.epoch, file.rank) };
+        if self.has_tables {
+            task.pieces += 1;
+            for at in replicas.iter().chain([&host]) {
+                self.machines[at.index()].disk.pieces.insert(rows.next());
+            }
+            rows.end += 1;
+        }
+        let totals = totals(file.checkpoint.time, file.rank, file.of);
         self.tell(host, Input::Stored(file.checkpoint, Stored { totals, rows, cost: self.checkpoint_cost }));
     }
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use warpsim_cluster::{Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle};
+use warpsim_cluster::{Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash};
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
@@ -17,15 +17,18 @@ use super::control_socket::{Caller, ControlSocket, forward_stdio};
 use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
+use crate::claim::{self, Claim};
+use crate::display::warn_if_disk_is_slow;
 use crate::failure::{Failure, While};
+use crate::host;
 use crate::partial::Part;
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
-use crate::{directory, host};
 
 pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
     on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
-    let (launchers, grace_period) = (Arc::new(Subscribers::default()), Arc::new(GracePeriod::new()?));
+    let launchers = Arc::new(Subscribers::default());
+    let grace_period = GracePeriod::watch(launchers.clone())?;
     launchers.add(io::stdout());
     let config = read_config()?;
     // A local host dies with its launcher, and a remote one outlives the end of its `ssh` session.
@@ -39,14 +42,17 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
     // A host that works on another scenario in this folder is left alone, and this launch is refused.
     let Settings { out, job, .. } = &config.settings;
     if !config.is_local
-        && directory::has_job(out, job)
+        && claim::has_job(out, job)
         && let Ok(host) = ControlSocket::of(out, me).connect(&config.secret)
     {
         launchers.close();
         return forward_stdio(host).while_("attached to a host");
     }
     send_heartbeats(launchers.clone());
-    let ending = serve(me, config, &launchers, &grace_period, models);
+    let ending = match config.only_stop {
+        true => Err(Error::Stopped),
+        false => serve(me, config, &launchers, &grace_period, models),
+    };
     launchers.broadcast(&HostMessage::Finished(ending));
     launchers.close();
     Ok(())
@@ -77,39 +83,50 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, age } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, .. } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
-    let _lock = (!is_local).then(|| directory::lock(&out, false)).transpose()?;
-    directory::claim(&out, &settings.job)?;
+    // The launcher's folder would say that its build made what this one computes.
+    if build_hash().while_("reading this program")? != build {
+        return Err(Error::BadInput("it has another build of warpsim than its launcher".into()));
+    }
+    let starting = warn_if_disk_is_slow(&out);
+    let claim = Claim::new(&out, &settings.job)?;
+    let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
+    drop(starting);
     let simulation = scenario::rebuild(&settings.job, models)?;
+    let starting = warn_if_disk_is_slow(&out);
     let folder = Folder::open(&out, me)?;
     let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
+    drop(starting);
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
     let place = Place { me, cluster: Some((hosts, secret.clone())), completion: None };
     let on_start = |stop_handle: StopHandle| {
-        let handler = RequestHandler { stop_handle, grace_period: grace_period.clone() };
+        grace_period.stop_handle.get_or_init(|| stop_handle.clone());
+        let handler =
+            RequestHandler { stop_handle, grace_period: grace_period.clone(), launchers: launchers.clone() };
         if let Some(Ok(callers)) = callers {
-            let (launchers, handler) = (launchers.clone(), handler.clone());
-            thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret, &launchers)));
+            let handler = handler.clone();
+            thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret)));
         }
         thread::spawn(move || handler.follow(io::stdin().lock(), is_local));
     };
-    let on_status = |status: Option<StatusEvent>, stop_handle: &StopHandle| {
-        grace_period.poll(launchers, stop_handle);
+    let on_status = |status: Option<StatusEvent>, _: &StopHandle| {
         if let Some(status) = status.filter(|status| launcher_needs(status, is_local)) {
             launchers.broadcast_status(status, &out);
         }
     };
     let job = settings.job.clone();
-    let ending = host::serve(settings, place, simulation.clone(), launch, &folder, on_start, on_status)?;
+    let ending =
+        host::serve(settings, place, simulation.clone(), launch, (&claim, &folder), on_start, on_status)?;
     if let Ending::Reached(commit) = &ending
         && let Ok(own) = Stores::of_host(&folder, &job)
+        && let Ok(parts) = Part::all_in(&own, commit.checkpoint, &*simulation)
     {
-        let parts = Part::all_in(&own, commit.checkpoint, &*simulation);
-        parts.into_iter().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
+        // Other hosts have copies of what can't be read here, and the launcher fails if none sends them.
+        parts.into_iter().flatten().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
     }
     Ok(ending)
 }
@@ -128,27 +145,33 @@ fn launcher_needs(status: &StatusEvent, is_local: bool) -> bool {
 struct RequestHandler {
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
+    launchers: Arc<Subscribers>,
 }
 
 impl RequestHandler {
     /// Reads one launcher's requests. A remote host goes on when its launcher's input ends, and a local one stops.
     fn follow(&self, launcher: impl BufRead, is_local: bool) {
-        let mut lines = launcher.lines().map_while(Result::ok).peekable();
-        while lines.next_if(|line| line == protocol::CHECKPOINT_REQUEST.trim_end()).is_some() {
-            self.grace_period.extend();
-            self.stop_handle.prepare_to_stop();
+        for line in launcher.lines().map_while(Result::ok) {
+            match &*(line + "\n") {
+                protocol::WAIT_REQUEST => self.launchers.note_sign_of_life(),
+                protocol::CHECKPOINT_REQUEST => {
+                    self.grace_period.extend();
+                    self.stop_handle.prepare_to_stop();
+                }
+                _ => return self.stop_handle.stop(),
+            }
         }
-        if lines.next().is_some() || is_local {
+        if is_local {
             self.stop_handle.stop();
         }
     }
 
     /// Serves a new launcher with the same flags. For one with others, this host stops to make room.
-    fn attach(&self, caller: Caller, secret: &Secret, launchers: &Subscribers) {
+    fn attach(&self, caller: Caller, secret: &Secret) {
         if caller.secret != *secret {
             return self.stop_handle.stop();
         }
-        launchers.add(caller.output);
+        self.launchers.add(caller.output);
         let handler = self.clone();
         thread::spawn(move || handler.follow(caller.input, false));
     }
