@@ -42,6 +42,10 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "TIME")]
     since: Option<Time>,
 
+    /// The run's shared store, if its checkpoints are in one
+    #[arg(long, value_name = "URL", requires = "since")]
+    store: Option<String>,
+
     /// Print explanation.json, in place of the text
     #[arg(long)]
     json: bool,
@@ -88,8 +92,9 @@ fn explain_delay(
     progress: OnProgress,
 ) -> Result<(Value, String), Failure> {
     let network: &Network = (simulation as &dyn Any).downcast_ref().ok_or_else(not_a_network)?;
-    let checkpoint =
-        arguments.since.map(|since| traced_replay::latest_checkpoint(&arguments.folder, job, since));
+    let checkpoint = arguments.since.map(|since| {
+        traced_replay::latest_checkpoint(&arguments.folder, arguments.store.as_deref(), job, since)
+    });
     let findings =
         traced_replay::find_causes(network, result, checkpoint.transpose()?, arguments.slowest, progress);
     let findings = findings.ok_or_else(diverged)?;

@@ -96,10 +96,14 @@ impl Stores {
         Ok(Self { stores, runtime: runtime()? })
     }
 
-    /// Those of all runs of the job in the shared store at `url`.
-    pub fn of_all_runs(url: &str, job: &Job) -> Result<Self, Failure> {
-        let (shared, runtime) = (open_store(url, job)?, runtime()?);
-        Ok(Self { stores: runtime.block_on(shared.runs()).while_("opening the store")?, runtime })
+    /// Those in the run's folder, and those of all runs of the job in the `shared` store if there is one.
+    pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
+        let mut all = Self::of_run(out, job, None)?;
+        if let Some(url) = shared {
+            all.stores
+                .extend(all.runtime.block_on(open_store(url, job)?.runs()).while_("opening the store")?);
+        }
+        Ok(all)
     }
 
     /// Just one host's own.
@@ -115,12 +119,6 @@ impl Stores {
             None => Store::folder(&Folder::make(out, host)?.join(saved_name(job))),
         };
         Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
-    }
-
-    /// These and some more.
-    pub fn and(mut self, more: Self) -> Self {
-        self.stores.extend(more.stores);
-        self
     }
 
     pub fn put(&self, file: &DataFile) -> Result<(), Error> {

@@ -37,13 +37,18 @@ pub(crate) fn find_causes(
     Some(tracer.finish(checkpoint.map_or(Time::ZERO, |checkpoint| checkpoint.time), totals.end))
 }
 
-/// The last one up to a `time` in a run's folder.
-pub(crate) fn latest_checkpoint(out: &Path, job: &Job, time: Time) -> Result<Checkpoint, Failure> {
+/// The last one up to a `time` in a run's folder, or in its `shared` store.
+pub(crate) fn latest_checkpoint(
+    out: &Path,
+    shared: Option<&str>,
+    job: &Job,
+    time: Time,
+) -> Result<Checkpoint, Failure> {
     const READING: &str = "reading the checkpoints";
-    let stores = Stores::of_run(out, job, None)?;
+    let stores = Stores::for_reading(out, job, shared)?;
     let checkpoints = stores.whole_checkpoints().while_(READING)?;
     let Some((commit, _)) = checkpoints.into_iter().rfind(|(commit, _)| commit.time() <= time) else {
-        let help = "leave out --since, or run it again with --keep-checkpoints";
+        let help = "leave out --since, give the run's --store, or run it again with --keep-checkpoints";
         return Err(Failure::BadInput(miette!(
             help = help,
             "{} has no checkpoint up to {time}",

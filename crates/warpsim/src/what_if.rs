@@ -59,8 +59,7 @@ impl<'a> Parent<'a> {
     /// Its checkpoints are looked for in its folder, and in the `shared` store if there is one.
     pub fn open(folder: &'a Path, shared: Option<&str>) -> Result<Self, Failure> {
         let job = claim::require_job(folder)?;
-        let in_store = shared.map(|url| Stores::of_all_runs(url, &job)).transpose()?;
-        let stores = in_store.into_iter().fold(Stores::of_run(folder, &job, None)?, Stores::and);
+        let stores = Stores::for_reading(folder, &job, shared)?;
         Ok(Self { folder, job, stores })
     }
 
