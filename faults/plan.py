@@ -350,4 +350,5 @@ SHORT_SET = [
     replace(fixed(17, "by-hand", 5, "uet", "reach-peers-but-not-etcd under-way"), leash=0.1, site_etcd=True),
     fixed(18, "launch", 4, "training", "syncs-hang at-work"),
     fixed(19, "single", 1, "roce", "blackout mid-checkpoint", "kill-worker mid-recovery"),
+    fixed(20, "launch", 3, "uneven", "preempt-every-process under-way"),
 ]

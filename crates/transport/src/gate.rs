@@ -24,7 +24,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Past this many unfinished handshakes the oldest is dropped, so that a flood can't keep peers out.
 const MAX_HANDSHAKES: u64 = 2048;
 /// The rate of answers to hellos without a pass is an average over this time.
-const BURST: Duration = Duration::from_millis(500);
+const BURST: Duration = Duration::from_secs(2);
 
 /// A connection whose other end has shown that it knows the secret.
 pub(crate) type Admitted = TlsStream<BufReader<TcpStream>>;
