@@ -11,8 +11,10 @@ use crate::epoch::{Epoch, Migration};
 use crate::etcd::Session;
 use crate::eviction::{Evictions, Penalty, max_outliers};
 use crate::failure_policy::{FailureCounts, FailurePolicy};
-use crate::followers::Followers;
-use crate::message::{Activity, Heartbeat, Orders, Stage};
+use crate::followers::{Follower, Followers};
+use crate::lapses::Lapses;
+use crate::message::{Activity, Claim, Heartbeat, Orders, Stage, Status};
+use crate::parts::Assembly;
 use crate::view_change::ViewChange;
 use crate::waiting::WaitNotice;
 use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
@@ -20,6 +22,8 @@ use crate::{Config, Ending, EtcdMode, Failure, HostId, Input, Plan, timeouts};
 pub(crate) struct Leader {
     pub followers: Followers,
     pub evictions: Evictions,
+    is_experienced: bool,
+    lapses: Lapses,
     phase: Phase,
     pub etcd: Session,
     policy: FailurePolicy,
@@ -41,6 +45,8 @@ impl Leader {
         Self {
             followers: Followers::new(),
             evictions,
+            is_experienced: cx.me.plan.is_some(),
+            lapses: Lapses::default(),
             phase: Phase::ViewChange(ViewChange::new(false, cx)),
             etcd: Session::default(),
             policy: FailurePolicy::new(cx.me.failure_counts.clone()),
@@ -55,9 +61,13 @@ impl Leader {
         self.evictions.contains(config.me) && matches!(self.phase, Phase::ViewChange(_))
     }
 
+    pub fn claim(&self, config: &Config) -> Claim {
+        Claim { term: self.etcd.term(config), is_experienced: self.is_experienced }
+    }
+
     pub fn orders(&self, config: &Config) -> Orders {
         let common = Orders {
-            term: self.etcd.term(config),
+            claim: self.claim(config),
             etcd: self.etcd.cluster.clone(),
             probe_etcd: self.etcd.wants_probes(),
             evictions: self.evictions.clone(),
@@ -78,16 +88,42 @@ impl Leader {
     }
 
     pub fn heartbeat(&self, orders: Orders, to: HostId) -> Heartbeat {
-        let mut heartbeat = Heartbeat { orders, plan: None, roster: None, retention: None };
+        let report = self.followers.get(&to).map(|follower| follower.report.receipt()).unwrap_or_default();
+        let mut heartbeat = Heartbeat { orders, report, plan: None, roster: None, retention: None };
         if let (Phase::Epoch(epoch), Some(follower)) = (&self.phase, self.followers.get(&to)) {
             heartbeat.retention = epoch.retention;
             match &follower.status.activity {
-                Activity::Listed(..) => heartbeat.plan = epoch.plan.member(to).map(|_| epoch.plan.clone()),
+                Activity::Listed(.., receipt) if epoch.plan.member(to).is_some() => {
+                    heartbeat.plan = Some(epoch.encoded_plan.part_after(*receipt))
+                }
                 Activity::Working(_, work) if !work.has_roster => heartbeat.roster = epoch.roster.clone(),
                 _ => {}
             }
         }
         heartbeat
+    }
+
+    /// Returns whether the host needs a heartbeat at once: it is a new follower, or a report or a plan is on its way.
+    pub fn note_status(
+        &mut self,
+        now: Duration,
+        host: HostId,
+        incarnation: u64,
+        status: Status,
+        config: &Config,
+    ) -> bool {
+        let known = self.followers.remove(&host).filter(|follower| follower.incarnation == incarnation);
+        self.lapses.note(now, (host, incarnation), status.interruptions, known.is_none(), config);
+        let (mut is_due, arrived) = (known.is_none(), known.as_ref().map_or(now, |known| known.arrived));
+        let mut report = Assembly::default();
+        if let Activity::Listed(_, part, _) = &status.activity {
+            if let Some(known) = known {
+                (is_due, report) = (known.status.activity != status.activity, known.report);
+            }
+            report.add(part);
+        }
+        self.followers.insert(host, Follower { incarnation, status, report, arrived, heard: now });
+        is_due
     }
 
     /// Takes note of an answer from the shared store or from etcd.
@@ -133,10 +169,17 @@ impl Leader {
     /// they are probably one, and the run can only wait for it.
     fn leave_out_hung_disks(&mut self, cx: &mut Context) {
         let silent_for = |span| self.followers.iter().filter(move |(_, it)| it.status.disk_silence >= span);
-        let hung = Vec::from_iter(silent_for(timeouts::DISK_HANG).map(|(&host, it)| (host, it.incarnation)));
-        if hung.is_empty() || silent_for(timeouts::DISK_HANG / 2).count() * 2 > self.followers.len() {
+        if silent_for(timeouts::DISK_HANG).next().is_none()
+            || silent_for(timeouts::DISK_HANG / 2).count() * 2 > self.followers.len()
+        {
             return;
         }
+        // A disk that commits can't do without may be merely slow, and is given longer each time.
+        let answering = self.followers.iter().filter(|(_, it)| it.status.disk_silence < timeouts::DISK_HANG);
+        let stretch =
+            if cx.config.can_commit(answering.map(|(&host, _)| host)) { 1 } else { cx.me.stretch() };
+        let hung = silent_for(timeouts::DISK_HANG * stretch).map(|(&host, it)| (host, it.incarnation));
+        let hung = Vec::from_iter(hung);
         for (host, incarnation) in hung {
             self.evictions.quarantine((host, incarnation), cx.out.age);
             if matches!(&self.phase, Phase::Epoch(epoch) if epoch.plan.member(host).is_some()) {
@@ -146,7 +189,7 @@ impl Leader {
         }
     }
 
-    /// Says what the run is waiting for, and hands the lead over if that is only because this host can't reach etcd.
+    /// Says what the run is waiting for, and hands the lead over if this host can't reach etcd, or the other hosts.
     fn review(&mut self, cx: &mut Context) {
         let me = cx.config.me;
         let wait = match &self.phase {
@@ -154,12 +197,16 @@ impl Leader {
             Phase::Epoch(epoch) => epoch.wait(&self.followers, cx),
         };
         self.wait_notice.update(wait, cx);
-        if self.etcd.fails_only_here(&self.followers) && !self.evictions.contains(me) {
-            cx.out.announce(self.evictions.evict(
-                (me, cx.config.incarnation),
-                "it can't reach etcd",
-                cx.out.age,
-            ));
+        let why = if self.etcd.fails_only_here(&self.followers) {
+            "it can't reach etcd"
+        } else if let Some(wronged) = self.lapses.due_to_leader(cx.now, cx.config) {
+            wronged.into_iter().for_each(|host| self.evictions.forgive(host));
+            "the other hosts keep losing touch with it"
+        } else {
+            return;
+        };
+        if !self.evictions.contains(me) {
+            cx.out.announce(self.evictions.evict((me, cx.config.incarnation), why, cx.out.age));
             self.change_view(true, cx);
         }
     }
@@ -169,16 +216,19 @@ impl Leader {
     }
 
     fn start_epoch(&mut self, mut plan: Plan, cx: &mut Context) {
+        // If commits need the hosts that were too slow, they are admitted as soon as they have listed their disks.
+        let can_commit = cx.config.can_commit(plan.members.iter().map(|member| member.host));
         for (&host, follower) in self.followers.iter().filter(|(host, _)| plan.member(**host).is_none()) {
-            if !self.evictions.contains(host) {
+            if can_commit && !self.evictions.contains(host) {
                 let offender = (host, follower.incarnation);
                 cx.out.announce(self.evictions.evict(offender, "its disk does not answer", cx.out.age));
             }
         }
         if let Some(Plan { epoch, members: last, .. }) = cx.me.plan.as_deref() {
-            let silent = Vec::from_iter(
-                last.iter().filter(|it| plan.member(it.host).is_none() && !self.evictions.contains(it.host)),
-            );
+            let silent =
+                Vec::from_iter(last.iter().filter(|it| {
+                    !self.followers.contains_key(&it.host) && !self.evictions.contains(it.host)
+                }));
             for member in silent.iter().filter(|_| silent.len() <= max_outliers(last.len())) {
                 let offender = (member.host, member.incarnation);
                 if let Some(eviction) = self.evictions.note_silence(offender, *epoch, last.len(), cx.out.age)
@@ -319,10 +369,13 @@ impl Leader {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
         let stop = epoch.plan.stop(cx.config.until);
         if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
-            return Err(Ending::Reached(commit));
+            return Err(Ending::Reached(epoch.plan.record_of(&commit)));
         }
         let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
-        if is_at_stop && cx.now - epoch.recorded_at >= timeouts::LAST_COMMIT {
+        let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;
+        if is_at_stop && cx.now - epoch.recorded_at >= in_one_epoch
+            || cx.me.reached_stop_at.is_some_and(|at| cx.now - at >= in_all)
+        {
             let outage =
                 self.etcd.outage.as_ref().map(|outage| format!("etcd does not answer: {}", outage.why));
             let why = outage.unwrap_or("too few hosts are left".into());

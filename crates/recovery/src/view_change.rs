@@ -1,9 +1,10 @@
 //! A view change: the leader asks every host what its disk holds, and plans an epoch for those that answer.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use warpsim_catalog::{Commit, EpochId, Inventory};
+use warpsim_catalog::{EpochId, Inventory};
 use warpsim_model::Time;
 
 use crate::context::Context;
@@ -22,6 +23,17 @@ pub(crate) struct ViewChange {
     /// What the shared store holds, once that is known.
     pub store: Option<Inventory>,
     has_complained: bool,
+    /// The hosts that have followed at any time since it began. One that leaves and returns is not waited for afresh.
+    seen: BTreeMap<HostId, Seen>,
+    advanced_at: Duration,
+    /// The hosts whose listings are waited for if they are needed. Each has longer, the longer its last one took.
+    pub unlisted: Vec<HostId>,
+}
+
+struct Seen {
+    first: Duration,
+    /// For how long in all it has followed without having listed its disk.
+    unlisted_for: Duration,
 }
 
 type Reports<'a> = BTreeMap<HostId, &'a Report>;
@@ -33,7 +45,16 @@ impl ViewChange {
             out.act(Action::ListStore(epoch));
         }
         let store = (!config.shared_store).then(Inventory::default);
-        Self { epoch, began: *now, is_move, store, has_complained: false }
+        Self {
+            epoch,
+            began: *now,
+            is_move,
+            store,
+            has_complained: false,
+            seen: BTreeMap::new(),
+            advanced_at: *now,
+            unlisted: Vec::new(),
+        }
     }
 
     /// Returns a plan once no more hosts are worth waiting for, or why the run must end.
@@ -46,13 +67,33 @@ impl ViewChange {
     ) -> Result<Option<Plan>, String> {
         let Context { now, config, .. } = *cx;
         let (mut reports, mut awaited) = (Reports::new(), Vec::new());
+        let bytes = followers.values().map(|follower| follower.report.receipt().bytes).sum();
+        let limit = timeouts::INVENTORY + timeouts::to_receive(bytes);
+        self.unlisted.clear();
+        let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         for (&host, follower) in followers {
-            match &follower.status.activity {
+            let seen = self
+                .seen
+                .entry(host)
+                .or_insert(Seen { first: follower.arrived, unlisted_for: Duration::ZERO });
+            match (&follower.status.activity, follower.report.value()) {
                 _ if evictions.penalty(host) == Some(Penalty::Quarantined) => {}
-                Activity::Listed(epoch, report) if *epoch == self.epoch => _ = reports.insert(host, report),
-                // It sends heartbeats, but its disk may hang for ever.
-                _ if host != config.me && now - self.began.max(follower.arrived) > timeouts::INVENTORY => {}
-                _ => awaited.push(host),
+                (Activity::Listed(epoch, ..), Some(report)) if *epoch == self.epoch => {
+                    _ = reports.insert(host, report)
+                }
+                _ => {
+                    // It sends heartbeats, but its disk may hang for ever.
+                    let overdue = if host == config.me { Duration::ZERO } else { seen.unlisted_for };
+                    let overdue = overdue.saturating_sub(limit);
+                    let grace = follower
+                        .status
+                        .listing_time
+                        .saturating_mul(2)
+                        .saturating_add(cx.me.suspicion(config));
+                    awaited.extend(overdue.is_zero().then_some(host));
+                    self.unlisted.extend((overdue <= grace).then_some(host));
+                    seen.unlisted_for += elapsed;
+                }
             }
         }
         let is_due = awaited.iter().all(|&host| evictions.contains(host)) && self.store.is_some();
@@ -60,11 +101,11 @@ impl ViewChange {
             return Ok(None);
         }
         let plan = self.plan(followers, &reports, evictions, etcd, config);
-        // Evicted hosts are waited for only if they are needed, and an absent one may be about to return.
+        // Evicted and slow hosts are waited for only if they are needed, and an absent one may be about to return.
         let is_short = plan.lost().is_some() || !config.can_commit(reports.keys().copied());
         let may_return = followers.len() < config.host_count()
             && now - self.began < timeouts::suspicion(config.host_count()) * 2;
-        let should_wait = is_short && !awaited.is_empty() || plan.lost().is_some() && may_return;
+        let should_wait = is_short && !self.unlisted.is_empty() || plan.lost().is_some() && may_return;
         Ok((!should_wait).then_some(plan))
     }
 
@@ -76,7 +117,9 @@ impl ViewChange {
         cx: &mut Context,
     ) -> Result<bool, String> {
         let (now, present, all) = (cx.now, followers.len(), cx.config.host_count());
-        let quiet = now - followers.values().map(|follower| follower.arrived).max().unwrap_or(now);
+        let last_arrival = self.seen.values().map(|seen| seen.first).max().unwrap_or(now);
+        let earlier = self.earlier_waits(followers, cx);
+        let quiet = (now - last_arrival).max(earlier);
         let took_part = |Report { inventory, .. }: &Report| {
             inventory.has_joined || !inventory.files.is_empty() || inventory.recorded > Time::ZERO
         };
@@ -85,7 +128,7 @@ impl ViewChange {
             (Some(last), true) if present + 1 >= last.members => return Ok(true),
             (Some(_), true) => (quiet, timeouts::heartbeat(all) * 2),
             (None, true) => (quiet, timeouts::START),
-            (Some(_), false) => (quiet.min(now - self.began), timeouts::MINORITY),
+            (Some(_), false) => (quiet.min(earlier.max(now - self.began)), timeouts::MINORITY),
             (None, false) if reports.values().any(|report| took_part(report)) => {
                 (quiet, timeouts::RESTARTED_MINORITY)
             }
@@ -104,6 +147,18 @@ impl ViewChange {
         Ok(waited >= wait)
     }
 
+    /// A share of the time for which most hosts have been without an epoch. It counts as time waited, since each new
+    /// leader begins to wait afresh, and a host that keeps restarting may take the lead each time.
+    fn earlier_waits(&self, followers: &Followers, &Context { now, config, .. }: &Context) -> Duration {
+        if now - self.began < timeouts::heartbeat(config.host_count()) * 2 {
+            return Duration::ZERO;
+        }
+        let mut waits = Vec::from_iter(followers.values().map(|it| Reverse(it.status.without_epoch)));
+        waits.sort_unstable();
+        let median = waits.get(config.host_count() / 2).or(waits.get(waits.len().saturating_sub(1) / 2));
+        median.map_or(Duration::ZERO, |wait| wait.0 / timeouts::NEW_LEADERS_FACTOR)
+    }
+
     fn plan(
         &self,
         followers: &Followers,
@@ -117,7 +172,13 @@ impl ViewChange {
         let commits = inventories.iter().flat_map(|(_, inventory)| &inventory.commits);
         let committed = etcd.state.as_ref().and_then(|state| state.commit.as_ref());
         let floor = etcd.cluster.as_ref().map_or(Time::ZERO, |etcd| etcd.floor);
-        let latest = commits.chain(committed).max_by_key(|commit| commit.checkpoint).cloned();
+        let latest = commits.max_by_key(|commit| commit.checkpoint).cloned();
+        let in_etcd = committed.map(|commit| (commit.time(), commit.totals));
+        let latest_totals = latest
+            .iter()
+            .map(|commit| (commit.time(), commit.totals))
+            .chain(in_etcd)
+            .max_by_key(|&(time, _)| time);
         let recorded = inventories.iter().map(|(_, inventory)| inventory.recorded).fold(floor, Time::max);
 
         let is_fit = |host: &HostId| !evictions.contains(*host);
@@ -138,11 +199,13 @@ impl ViewChange {
             leader: config.me,
             members: members.collect(),
             origin: Origin::latest_whole(&inventories),
-            floor: latest.iter().map(Commit::time).fold(recorded, Time::max),
-            recoveries: last
-                .map_or(latest.is_some().into(), |last| last.recoveries.saturating_add((!is_move).into())),
+            floor: latest_totals.map_or(recorded, |(time, _)| time.max(recorded)),
+            recoveries: last.map_or(latest_totals.is_some().into(), |last| {
+                last.recoveries.saturating_add((!is_move).into())
+            }),
             moves: last.map_or(0, |last| last.moves.saturating_add(is_move.into())),
             latest,
+            latest_totals,
             conservative_until: None,
             evicted: evictions.evicted(),
             sharing: Default::default(),

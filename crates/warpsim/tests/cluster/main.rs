@@ -10,6 +10,7 @@ mod disks;
 mod endings;
 mod etcd;
 mod files;
+mod keepers;
 mod launch_commands;
 mod launcher;
 mod moves;
