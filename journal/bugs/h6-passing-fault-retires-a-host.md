@@ -11,4 +11,4 @@ forgiven is no reason to wait. Only an error of the path itself is bad input. A 
 **Test.** `tests/cluster/passing_faults.rs`, `a_host_that_gave_up_is_started_again_and_forgiven_at_the_next_commit`, `failures_are_hopeless_only_once_they_have_lasted_with_no_commit`.
 
 **Cost.** A lasting error on most hosts, such as a missing etcd, is shown at once but ends the launch only after a minute, or after 15 minutes once work has begun. A host that
-keeps failing may cost the others an epoch every minute. The launcher's protocol has a new error, `Busy`.
+keeps failing may cost the others an epoch every 30 s. The launcher's protocol has a new error, `Busy`.

@@ -13,7 +13,7 @@ use super::outage::OUTAGE_TIMEOUT;
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A host that keeps failing costs the others an epoch each time, so it waits a quarter of the time for which it has
 /// been failing, up to this.
-const MAX_DELAY: Duration = Duration::from_secs(60);
+const MAX_DELAY: Duration = Duration::from_secs(30);
 /// How often a host may crash, run out of memory or be out of reach at the launch, with no commit between.
 pub(super) const MAX_CRASHES: u32 = 3;
 

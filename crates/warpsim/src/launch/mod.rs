@@ -37,14 +37,14 @@ use protocol::{HostConfig, HostMessage};
 use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
+use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent, say_if_slow};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
 use crate::directory;
-use crate::display::{Display, warn_if_disk_is_slow};
+use crate::display::{self, Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
@@ -299,6 +299,8 @@ impl<'a> Launcher<'a> {
     fn await_partial_result(&mut self, checkpoint: CheckpointId) -> Parts {
         let (mut parts, deadline) =
             (std::mem::take(&mut self.partial_result), Instant::now() + PARTIAL_TIMEOUT);
+        let _notice =
+            say_if_slow("the hosts' parts of the partial result".into(), |text| display::warn(&text));
         while parts.ledgers(checkpoint).is_none()
             && self.supervisors.iter().any(Supervisor::is_up)
             && self.preemption.signals.strongest().is_none()

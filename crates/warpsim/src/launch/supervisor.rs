@@ -21,7 +21,7 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// A host whose command has run this long is not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
-/// A host that has run this long is well again. It is longer than any wait after which a host gives up.
+/// A host that has run this long is well again, even with no commit. It is longer than any wait after which a host gives up.
 const WELL_AFTER: Duration = Duration::from_secs(180);
 /// The wait before a host that has given up is started again. By then the others have, if the whole run has failed.
 const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);
@@ -217,6 +217,9 @@ impl Supervisor {
     /// Takes note that the run has made a commit, which shows that no failure so far was the end of it.
     pub fn note_commit(&mut self) {
         self.gave_up = None;
+        if self.is_stable() {
+            self.failures = None;
+        }
         self.failures.iter_mut().for_each(Failures::note_commit);
     }
 
