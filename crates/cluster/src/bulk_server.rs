@@ -17,7 +17,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
     };
     let (request, payload) = match link.receive_value().await? {
         Request::Publication => {
-            let sent = transfer::send(link, &context.settings.out, || context.keepers.note_progress(from));
+            let sent = transfer::send(link, &context, || context.keepers.note_progress(from));
             return sent.await.inspect_err(|_| context.keepers.note_failure(from));
         }
         Request::Verdict => return keepers::give_verdict(&context, from, link).await,

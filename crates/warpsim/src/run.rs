@@ -6,6 +6,7 @@ use warpsim_cluster::{Folder, Place, Publication, Settings};
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
+use crate::claim::{self, Claim};
 use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
@@ -17,7 +18,7 @@ use crate::what_if::Parent;
 use crate::{directory, host, sequential};
 
 pub(crate) fn run(arguments: &arguments::Run, models: &[ModelKind]) -> Result<(), Failure> {
-    // A sequential run has no checkpoints, so it catches no signal.
+    // A sequential run is not resumed, so it catches no signal.
     let signals = if arguments.is_sequential() { StopSignals::default() } else { StopSignals::catch()? };
     let outcome = run_in_folder(arguments, models, signals.clone());
     if let Err(Failure::Other(_)) = outcome {
@@ -65,9 +66,9 @@ fn run_in_folder(
         arguments.from.as_deref().map(|from| Parent::open(from, common.store.as_deref())).transpose();
     // A what-if that has begun can do without its parent.
     let parent = parent
-        .or_else(|failure| if directory::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    let _lock = directory::lock(&out, exclusive)?;
-    directory::claim(&out, &scenario.job)?;
+        .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
+    let claim = Claim::new(&out, &scenario.job)?;
+    let _lock = claim.lock(exclusive)?;
     if exclusive {
         directory::remove_drafts(&out);
     }
@@ -77,11 +78,13 @@ fn run_in_folder(
     let branch = |display: &Display| {
         parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
     };
-    if arguments.is_sequential() {
+    // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
+    let is_over = Publication::is_in(&out);
+    if arguments.is_sequential() && !(is_over && common.until.is_some()) {
         explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
-        return sequential::run(arguments, &scenario, branch(&display), &mut display, launch);
+        return sequential::run(arguments, &scenario, &claim, branch(&display), &mut display, launch);
     }
-    if Publication::is_in(&out) {
+    if is_over {
         display.found_finished();
         return display.verdict(&out);
     }
@@ -100,12 +103,20 @@ fn run_in_folder(
     signals.catch_interrupt()?;
     let ending = match fleet {
         Some(fleet) => {
-            return launch::run(fleet, settings, &*scenario.simulation, &out, &mut display, launch, signals);
+            return launch::run(
+                fleet,
+                settings,
+                &*scenario.simulation,
+                &claim,
+                &mut display,
+                launch,
+                signals,
+            );
         }
         None => host::supervise(
             settings,
             Place { me: HostId(0), cluster: None, completion: None },
-            &Folder::open(&out, HostId(0))?,
+            (&claim, &Folder::open(&out, HostId(0))?),
             &scenario,
             &mut display,
             launch,

@@ -43,6 +43,7 @@ use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
 use warpsim_transport::Secret;
 
+use crate::claim::Claim;
 use crate::directory;
 use crate::display::{self, Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
@@ -58,6 +59,7 @@ const PARTIAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Launcher<'a> {
     fleet: Fleet,
+    claim: &'a Claim,
     out: &'a Path,
     display: &'a mut Display,
     /// One for each host.
@@ -84,16 +86,17 @@ pub(crate) fn run(
     fleet: Fleet,
     settings: Settings,
     simulation: &dyn Simulation,
-    out: &Path,
+    claim: &Claim,
     display: &mut Display,
     launch: Instant,
     signals: StopSignals,
 ) -> Result<(), Failure> {
+    let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
     let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     drop(starting);
-    let mut launcher = Launcher { recorder, ..Launcher::new(fleet, out, display, signals) };
+    let mut launcher = Launcher { recorder, ..Launcher::new(fleet, claim, display, signals) };
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
@@ -107,6 +110,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let (mut secret, is_local) = (Secret::generate(), fleet.is_local());
     if !is_local {
         let folder = directory::of_launcher(out);
+        directory::make(&folder)?;
         secret = Secret::kept_in(&folder.join("secret"), secret)
             .while_(format_args!("keeping the secret in {}", folder.display()))?;
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
@@ -116,25 +120,28 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     let flags = postcard::to_io(&(&settings, &fleet.hosts), blake3::Hasher::new()).expect("it is plain data");
     let secret = secret.derive(flags.finalize().as_bytes());
     let compiled = if is_local { settings.job.compiled.locations() } else { Vec::new() };
+    let build = warpsim_cluster::build_hash().while_("reading this program")?.to_owned();
     Ok(HostConfig {
         settings,
         hosts: fleet.hosts.clone(),
         secret,
         is_local,
         compiled,
+        build,
         age: Duration::ZERO,
         only_stop: false,
     })
 }
 
 impl<'a> Launcher<'a> {
-    fn new(fleet: Fleet, out: &'a Path, display: &'a mut Display, signals: StopSignals) -> Self {
+    fn new(fleet: Fleet, claim: &'a Claim, display: &'a mut Display, signals: StopSignals) -> Self {
         let (sender, events) = mpsc::channel();
         let hosts = (0..fleet.hosts.0.len() as u32).map(HostId);
         Self {
-            supervisors: hosts.map(|host| Supervisor::new(host, out, sender.clone())).collect(),
+            supervisors: hosts.map(|host| Supervisor::new(host, claim, sender.clone())).collect(),
             fleet,
-            out,
+            claim,
+            out: &claim.out,
             display,
             events,
             recorder: None,
@@ -164,6 +171,7 @@ impl<'a> Launcher<'a> {
                 self.display.warn(&notice);
             }
             if let Some(ending) = self.handle_events()? {
+                self.claim.confirm()?;
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
                     // Hosts that keep their checkpoints in a shared store have no parts to send.
                     let has_store = config.settings.store.is_some();
@@ -430,7 +438,8 @@ mod tests {
 
     fn with_hosts(count: usize, test: impl FnOnce(&mut Launcher)) {
         let (fleet, mut display) = (Fleet::local(count).unwrap(), Display::new(true, Default::default()));
-        let mut launcher = Launcher::new(fleet, Path::new("unused"), &mut display, StopSignals::default());
+        let claim = Claim::unused();
+        let mut launcher = Launcher::new(fleet, &claim, &mut display, StopSignals::default());
         for supervisor in &mut launcher.supervisors {
             supervisor.start(Command::new("cat"), "".into()).unwrap();
             supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));

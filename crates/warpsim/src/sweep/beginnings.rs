@@ -17,9 +17,10 @@ use super::point::Point;
 use super::progress::Progress;
 use super::scheduler::Scheduler;
 use super::status::{self, Status};
+use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
 use crate::scenario::{self, ModelKind};
-use crate::{directory, kept_checkpoints, what_if};
+use crate::{claim, directory, kept_checkpoints, what_if};
 
 /// The subfolder of the sweep's folder that holds the shared beginnings.
 const FOLDER: &str = "beginnings";
@@ -94,7 +95,7 @@ impl<'a> Beginnings<'a> {
                     scheduler.fit(point.useful_workers, point.footprint, waiting.len(), &taken)
                 {
                     waiting.pop_front();
-                    match status::claim(folder) {
+                    match self.claim(beginning) {
                         // Another process that has finished its runs may be removing it.
                         Err(_) => {}
                         Ok(None) => waiting.push_back(beginning),
@@ -112,19 +113,25 @@ impl<'a> Beginnings<'a> {
         }
     }
 
+    /// Takes its folder for this process, unless another has it.
+    fn claim(&self, Beginning { trunk, folder, .. }: &Beginning) -> Result<Option<fs::File>, Failure> {
+        self.plan.points[*trunk].require_folder(folder)?;
+        status::claim(folder).while_(format_args!("writing in {}", folder.display()))
+    }
+
     /// The folder that the run at a place in the plan starts from, if any.
     pub fn of_run(&self, run: usize) -> Option<&Path> {
         let beginning = self.all.iter().find(|beginning| beginning.runs.binary_search(&run).is_ok())?;
-        directory::has_job(&beginning.folder, &self.plan.points[beginning.trunk].job)
-            .then_some(&beginning.folder)
+        let (trunk, folder) = (&self.plan.points[beginning.trunk], &beginning.folder);
+        (trunk.require_folder(folder).is_ok() && claim::has_job(folder, &trunk.job)).then_some(folder)
     }
 
     /// Removes those whose runs are all over, since checkpoints are large.
     pub fn remove_used(&self) {
         for beginning in self.all.iter().filter(|beginning| self.is_used_up(beginning)) {
             // A process that has it claimed removes it in its turn.
-            if let Ok(Some(_claim)) = status::claim(&beginning.folder) {
-                _ = fs::remove_dir_all(&beginning.folder);
+            if let Ok(Some(_claim)) = self.claim(beginning) {
+                directory::remove_run(&beginning.folder);
             }
         }
         _ = fs::remove_dir(self.plan.out.join(FOLDER));
