@@ -29,13 +29,17 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
                 let file = offload(move || DataFile::check(id, payload.into()))
                     .await
                     .map_err(|error| garbled(&error))?;
-                replication::put(&context, &context.disk, &file).await.map(|()| None)
+                replication::put(&context, &file).await.map(|()| None)
             }
             Request::Get(id, lps) => {
                 let file = replication::get(&context, &context.disk, id).await?;
                 let excerpt = offload(move || lps.map_or(Ok(file.clone()), |lps| file.excerpt(&lps)));
                 excerpt.await.map(Some).map_err(|error| garbled(&error))
             }
+            Request::Check(id) => match &context.shared {
+                Some(shared) => replication::get(&context, shared, id).await.map(|_| None),
+                None => Ok(None),
+            },
             Request::HostResult(epoch) => {
                 let result = postcard::from_bytes(&payload).map_err(|error| garbled(&error))?;
                 context.raise(Event::HostResult(epoch, from, result));

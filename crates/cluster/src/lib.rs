@@ -18,6 +18,7 @@ mod etcd;
 mod folder;
 mod host;
 mod keepers;
+mod memory;
 mod outcome;
 mod parent_death;
 mod peers;
@@ -27,6 +28,7 @@ mod replication;
 mod results;
 mod rows;
 mod settings;
+mod shared_store;
 mod slow_start;
 mod transfer;
 
@@ -36,11 +38,13 @@ pub use context::{Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
 pub use host::{ConfirmClaim, Host, StopHandle};
+pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
 pub use publication::{Publication, draft_of, drafted_name, write_atomically, write_once};
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
+pub use shared_store::open_store;
 pub use slow_start::say_if_slow;
 
 /// Why a host stopped before its run did.

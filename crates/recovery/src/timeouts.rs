@@ -16,6 +16,11 @@ pub fn suspicion(hosts: usize) -> Duration {
     millis(200) + heartbeat(hosts) * 3
 }
 
+/// A line that is not printed within this time of being decided is dropped, and decided afresh.
+pub fn printing(hosts: usize) -> Duration {
+    heartbeat(hosts) * 2
+}
+
 /// The time that a leader allows for this many bytes to reach it, on a slow network.
 pub fn to_receive(bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64)
@@ -29,8 +34,16 @@ pub const SUCCESSION: Duration = millis(40);
 pub const INVENTORY: Duration = millis(3_000);
 /// A disk that is silent for this long hangs, and its host is left out until it answers.
 pub const DISK_HANG: Duration = millis(5_000);
+/// So does a disk that answers probes, and has not made a listing in this many times as long.
+pub const LISTING_FACTOR: u32 = 12;
 /// The time between two probes of a host's disk.
 pub const DISK_PROBE: Duration = millis(1_000);
+/// The least and the most time before a request that the shared store has failed is made again.
+pub const STORE_BACKOFF: [Duration; 2] = [millis(100), millis(2_000)];
+/// How long a host waits for a shared store that fails, if it has worked before. Otherwise it is [`GIVE_UP`].
+pub const STORE_OUTAGE: Duration = millis(900_000);
+/// How long a file that one host has put in the shared store may take to be seen by another.
+pub const STORE_LAG: Duration = millis(2_000);
 /// The user is told of a step that takes this long.
 pub const WAIT_NOTICE: Duration = millis(5_000);
 /// How long a run that is starting waits for one more host, once most are there.
@@ -60,6 +73,8 @@ pub const REPAIR: Duration = millis(2_000);
 pub const LAST_COMMIT: [Duration; 2] = [millis(60_000), millis(300_000)];
 /// How long a host is first left out for being slow, and how long an offence is remembered.
 pub const EVICTION: Duration = millis(30_000);
+/// How long a leader remembers that a host has lost touch with it. That is rare once timeouts have stretched.
+pub const LAPSE: Duration = millis(120_000);
 /// How long a host is first left out for making epochs fail.
 pub const QUARANTINE: Duration = millis(5_000);
 /// How long one request to etcd may take. It grows while requests fail.

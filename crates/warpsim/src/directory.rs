@@ -112,7 +112,7 @@ pub(crate) fn write_first(
         .map_err(|error| unusable(format_args!("can't write {}", out.join(name).display()), error))
 }
 
-fn unusable(what: impl Display, error: io::Error) -> Failure {
+pub(crate) fn unusable(what: impl Display, error: io::Error) -> Failure {
     match Error::of_path(what, &error) {
         _ if own::is_refusal(&error) => foreign(error),
         Error::BadInput(why) => {
@@ -145,7 +145,7 @@ fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
 
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
 pub(crate) fn of_launcher(out: &Path) -> PathBuf {
-    out.join(LAUNCHER)
+    warpsim_cluster::Folder::of_launcher(out)
 }
 
 /// Writes a file that appears whole or not at all.

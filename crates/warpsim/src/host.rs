@@ -44,8 +44,12 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
         Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
 
     let (folder, mut display) = (Folder::open(&out, me)?, common.display(&scenario));
-    let place =
-        Place { me, cluster: Some((hosts.clone(), secret)), completion: folder.completion(&scenario.job) };
+    let place = Place {
+        me,
+        cluster: Some((hosts.clone(), secret)),
+        completion: folder.completion(&scenario.job),
+        launcher_floor: None,
+    };
     drop(starting);
     if Publication::is_in(&out) || place.completion.is_some() {
         display.found_finished();
@@ -107,7 +111,7 @@ pub(crate) fn supervise(
             None => {}
         }
     };
-    let me = place.me;
+    let (me, has_peers) = (place.me, place.cluster.as_ref().is_some_and(|(hosts, _)| hosts.0.len() > 1));
     let ending = match serve(
         settings.clone(),
         place,
@@ -122,9 +126,10 @@ pub(crate) fn supervise(
     };
     claim.confirm()?;
     if let Ending::Reached(Commit { checkpoint, .. }) = ending
-        && writes_partial_result(me, checkpoint, folder, &settings)
+        && (!has_peers || writes_partial_result(me, checkpoint, folder, &settings)?)
     {
-        partial::publish_checkpoint(checkpoint, Parts::default(), &settings, &*scenario.simulation, display);
+        let parts = (Parts::default(), has_peers && settings.store.is_none());
+        partial::publish_checkpoint(checkpoint, parts, &settings, &*scenario.simulation, display)?;
     }
     partial::withdraw_if_over(&settings.out);
     Ok(ending)
@@ -132,12 +137,17 @@ pub(crate) fn supervise(
 
 /// Whether this host should write `partial.json`. That means reading all of a checkpoint's files, so if many hosts
 /// share a folder, only those that hold its first file do it.
-fn writes_partial_result(me: HostId, checkpoint: CheckpointId, folder: &Folder, settings: &Settings) -> bool {
+fn writes_partial_result(
+    me: HostId,
+    checkpoint: CheckpointId,
+    folder: &Folder,
+    settings: &Settings,
+) -> Result<bool, Failure> {
     if settings.store.is_some() {
-        return me == HostId(0);
+        return Ok(me == HostId(0));
     }
-    let files = Stores::of_host(folder, &settings.job).map(|own| own.listing()).unwrap_or_default();
-    files.iter().any(|file| file.checkpoint == checkpoint && file.rank == 0)
+    let files = Stores::of_host(folder, &settings.job)?.listing().while_("looking for the checkpoint")?;
+    Ok(files.iter().any(|file| file.checkpoint == checkpoint && file.rank == 0))
 }
 
 /// Runs a host on a thread of its own, so that a slow reader of its status events can't stall it.
@@ -168,11 +178,16 @@ pub(crate) fn serve(
         let running =
             scope.spawn(|| host.run(folder, |given| on_start(stop_handle.get_or_init(|| given).clone())));
         while let heard @ (Ok(_) | Err(RecvTimeoutError::Timeout)) = to_show.recv_timeout(TICK) {
-            if let Ok(StatusEvent { status: Status::Announcement(Announcement::Commit { .. }), .. }) = heard {
+            let Some(stop_handle) = stop_handle.get() else { continue };
+            let (event, deadline) = heard.ok().unzip();
+            let status = event.as_ref().map(|event| &event.status);
+            let is_commit = matches!(status, Some(Status::Announcement(Announcement::Commit(_))));
+            // Nothing slow may come between this check and the line.
+            let is_in_time = deadline.flatten().map(|deadline| Instant::now() < deadline);
+            on_status(event.filter(|_| is_in_time != Some(false)), stop_handle);
+            is_in_time.into_iter().for_each(|is_printed| stop_handle.note_announced(is_printed));
+            if is_commit {
                 warpsim_runtime::release_free_memory();
-            }
-            if let Some(stop_handle) = stop_handle.get() {
-                on_status(heard.ok(), stop_handle);
             }
         }
         running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

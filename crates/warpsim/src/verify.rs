@@ -37,7 +37,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     claim::require_this_build(out)?;
     let simulation = scenario::rebuild(&job, models)?;
     let mut commits = records::audit(out, &job)?;
-    let has_result = Publication::is_in(out);
+    let has_result = Publication::look_in(out).while_("looking for a result")?;
     let partial_until = time_of_partial(out)?;
     if commits.is_empty() && !has_result && partial_until.is_none() {
         return Err(nothing_to_verify());

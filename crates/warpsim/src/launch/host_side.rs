@@ -13,7 +13,7 @@ use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
 
-use super::control_socket::{Caller, ControlSocket, forward_stdio};
+use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
 use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
@@ -83,7 +83,7 @@ fn serve(
     grace_period: &Arc<GracePeriod>,
     models: &[ModelKind],
 ) -> Result<Ending, Error> {
-    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, .. } = config;
+    let HostConfig { mut settings, hosts, secret, is_local, compiled, build, age, floor, .. } = config;
     settings.job.compiled = CompiledFiles::at(compiled);
     let (launch, out) = (Instant::now().checked_sub(age).unwrap_or_else(Instant::now), settings.out.clone());
     // The launcher's folder would say that its build made what this one computes.
@@ -95,6 +95,9 @@ fn serve(
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
     let simulation = scenario::rebuild(&settings.job, models)?;
+    if !is_local {
+        stop_other_launches(&out, &secret);
+    }
     let starting = warn_if_disk_is_slow(&out);
     let folder = Folder::open(&out, me)?;
     let callers = (!is_local).then(|| ControlSocket::of(&out, me).listen());
@@ -102,7 +105,8 @@ fn serve(
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
-    let place = Place { me, cluster: Some((hosts, secret.clone())), completion: None };
+    let place =
+        Place { me, cluster: Some((hosts, secret.clone())), completion: None, launcher_floor: Some(floor) };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
         let handler =
@@ -123,9 +127,10 @@ fn serve(
         host::serve(settings, place, simulation.clone(), launch, (&claim, &folder), on_start, on_status)?;
     if let Ending::Reached(commit) = &ending
         && let Ok(own) = Stores::of_host(&folder, &job)
+        && let Ok(parts) = Part::all_in(&own, commit.checkpoint, &*simulation)
     {
-        let parts = Part::all_in(&own, commit.checkpoint, &*simulation);
-        parts.into_iter().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
+        // Other hosts have copies of what can't be read here, and the launcher fails if none sends them.
+        parts.into_iter().flatten().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
     }
     Ok(ending)
 }

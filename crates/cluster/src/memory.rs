@@ -1,0 +1,213 @@
+//! What a host's disk says of the run's past, beside that host's own checkpoints: which etcd the run has, which hosts
+//! files it has had, and the last commit in any other folder.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use serde::{Deserialize, Serialize};
+use warpsim_model::Time;
+use warpsim_recovery::{Config, EtcdCluster, FormerHosts, HostId};
+use warpsim_store::{Store, own, unless_absent};
+
+use crate::{Error, Folder, Place, Settings, write_atomically};
+
+const FILE: &str = "etcd.json";
+/// How many hosts files a folder remembers, beside the one that had the last etcd.
+const HOSTS_FILES: usize = 16;
+/// The pauses between the tries to read.
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+
+/// One host's `etcd.json`.
+pub(crate) struct Memory {
+    folder: PathBuf,
+    /// The hosts file of this start.
+    id: u64,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Contents {
+    /// The name under which the run keeps its checkpoints.
+    job: String,
+    /// The last etcd that this folder's host has heard of.
+    #[serde(flatten)]
+    etcd: Option<EtcdCluster>,
+    /// That names hosts by their lines, so it holds only under this hosts file.
+    etcd_hosts_file: u64,
+    hosts_files: Vec<HostsFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    #[serde(flatten)]
+    contents: Contents,
+    checksum: u64,
+}
+
+/// A hosts file under which this folder's host was started.
+#[derive(Clone, Serialize, Deserialize)]
+struct HostsFile {
+    id: u64,
+    machines: Vec<HostId>,
+    had_launcher: bool,
+    /// A hash of the shared store's URL, and of the run's name in it.
+    store: Option<u64>,
+    /// Those of its last etcd.
+    generation: u32,
+    floor: Time,
+}
+
+fn hash(value: &impl Serialize) -> u64 {
+    let hash = blake3::hash(&serde_json::to_vec(value).expect("it is plain data"));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+impl HostsFile {
+    /// Ports are left out of its name, since a launcher may draw others each time.
+    fn of(settings: &Settings, place: &Place, config: &Config) -> Self {
+        let hosts = place.cluster.iter().flat_map(|(hosts, _)| &hosts.0);
+        let (lines, had_launcher) =
+            (Vec::from_iter(hosts.map(|host| (&host.name, &host.rack))), place.launcher_floor.is_some());
+        let store = settings.store.as_ref().map(|url| hash(&(url, &settings.etcd_key)));
+        Self {
+            id: hash(&(lines, had_launcher, store, &settings.etcd)),
+            machines: config.locations.iter().map(|at| at.machine).collect(),
+            had_launcher,
+            store,
+            generation: 0,
+            floor: Time::ZERO,
+        }
+    }
+}
+
+impl Contents {
+    /// A file that is damaged, or stays unreadable, is named and counts as an empty disk's. So does another job's.
+    fn read(folder: &Path, job: &str, notify: impl Fn(String)) -> Self {
+        let file = folder.join(FILE);
+        let check = |bytes: Vec<u8>| {
+            let checked = serde_json::from_slice(&bytes).ok();
+            let intact = checked.filter(|Checked { contents, checksum }| hash(contents) == *checksum);
+            intact.ok_or("is damaged: it does not match its checksum".to_owned())
+        };
+        let bytes =
+            persist(|| unless_absent(own::read(&file))).map_err(|error| format!("can't be read: {error}"));
+        match bytes.and_then(|bytes| bytes.map(check).transpose()) {
+            Ok(Some(Checked { contents, .. })) if contents.job == job => return contents,
+            Ok(_) => {}
+            Err(why) => notify(format!("{} {why}; it is passed over", file.display())),
+        }
+        Self { job: job.into(), ..Self::default() }
+    }
+
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        let checked = Checked { contents: self.clone(), checksum: hash(self) };
+        write_atomically(folder, FILE, &serde_json::to_vec(&checked)?)
+    }
+
+    fn add(&mut self, current: HostsFile) {
+        let files = &mut self.hosts_files;
+        let latest = files.iter().map(|file| file.generation).max();
+        if files.len() > HOSTS_FILES {
+            let oldest = files.iter().position(|file| Some(file.generation) < latest);
+            files.remove(oldest.unwrap_or(0));
+        }
+        files.push(current);
+    }
+}
+
+/// Tries a few times, since what a failed read hides may be the only record of a commit.
+fn persist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    PAUSES.iter().fold(read(), |last, &pause| {
+        last.or_else(|_| {
+            thread::sleep(pause);
+            read()
+        })
+    })
+}
+
+/// The last commit of the job that is recorded in any of these hosts' or launchers' folders.
+pub fn last_recorded(folders: impl IntoIterator<Item: AsRef<Path>>, job: &str) -> Result<Time, Error> {
+    folders.into_iter().try_fold(Time::ZERO, |last, folder| {
+        let store = folder.as_ref().join(job);
+        let failure = |error| Error::Other(format!("can't list {}: {error}", store.display()));
+        Ok(persist(|| Store::last_recorded(&store)).map_err(failure)?.max(last))
+    })
+}
+
+impl Memory {
+    /// Reads every folder of the run on this disk, whichever host it was for, and tells `config` what they say.
+    pub fn recall(
+        settings: &Settings,
+        place: &Place,
+        job: &str,
+        config: &mut Config,
+        notify: impl Fn(String),
+    ) -> Result<Self, Error> {
+        let (current, out) = (HostsFile::of(settings, place, config), &settings.out);
+        let announced =
+            last_recorded([Folder::of_launcher(out)], job)?.max(place.launcher_floor.unwrap_or_default());
+        let folders = persist(|| Folder::all(out))
+            .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
+        let mut floor = last_recorded(folders.iter().map(|(_, folder)| folder), job)?.max(announced);
+        let (mut former_hosts, mut own) = (Vec::new(), Contents { job: job.into(), ..Contents::default() });
+        for (host, folder) in folders {
+            let contents = Contents::read(&folder, job, &notify);
+            for file in &contents.hosts_files {
+                floor = floor.max(file.floor);
+                let is_covered = file.had_launcher && announced > Time::ZERO
+                    || file.store.is_some() && file.store == current.store;
+                if file.id != current.id {
+                    note_former(&mut former_hosts, file, host, is_covered);
+                }
+            }
+            if host == place.me {
+                own = contents;
+            }
+        }
+        (config.floor, config.former_hosts) = (floor, former_hosts.into());
+
+        let (folder, id) = (Folder::of(out, place.me), current.id);
+        if own.hosts_files.iter().all(|file| file.id != id) {
+            own.add(current);
+            // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be
+            // written is found out by the first write that is needed.
+            if config.locations.len() > 1 {
+                _ = own.write(&folder);
+            }
+        }
+        Ok(Self { folder, id, contents: Mutex::new(own) })
+    }
+
+    /// The etcd that this host's disk names.
+    pub fn etcd(&self) -> Option<EtcdCluster> {
+        let contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
+        contents.etcd.clone().filter(|_| contents.etcd_hosts_file == self.id)
+    }
+
+    /// Syncs that the run has this etcd.
+    pub fn remember(&self, etcd: &EtcdCluster) -> io::Result<()> {
+        let mut contents = self.contents.lock().unwrap_or_else(PoisonError::into_inner);
+        (contents.etcd, contents.etcd_hosts_file) = (Some(etcd.clone()), self.id);
+        for file in contents.hosts_files.iter_mut().filter(|file| file.id == self.id) {
+            (file.generation, file.floor) =
+                (file.generation.max(etcd.generation), file.floor.max(etcd.floor));
+        }
+        contents.write(&self.folder)
+    }
+}
+
+/// Adds what the folder of `host` remembers of a hosts file.
+fn note_former(all: &mut Vec<FormerHosts>, file: &HostsFile, host: HostId, is_covered: bool) {
+    if all.iter().all(|former| former.id != file.id) {
+        let (id, machines, had_store) = (file.id, file.machines.clone(), file.store.is_some());
+        all.push(FormerHosts { id, generation: 0, machines, seen: BTreeSet::new(), had_store, is_covered });
+    }
+    for former in all.iter_mut().filter(|former| former.id == file.id) {
+        former.generation = former.generation.max(file.generation);
+        former.seen.extend(file.machines.get(host.index()));
+    }
+}
