@@ -2,7 +2,7 @@
 
 **How it showed.** With either in the job's environment, no host started.
 
-**Cause.** `srun` reads them as `--exact` and `--verbose`, which it refuses beside the launcher's `--whole` and `--quiet`. `SLURM_EXCLUSIVE` contradicts `--overlap` likewise.
+**Cause.** `srun` reads them as `--exact` and `--verbose`, which it refuses beside the launcher's `--whole` and `--quiet`. `SLURM_EXCLUSIVE` implies `--exact`.
 
 **Fix.** All three are removed from the environment of `srun`.
 

@@ -8,7 +8,9 @@ use std::time::Instant;
 
 use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use warpsim_cluster::{Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash};
+use warpsim_cluster::{
+    Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash, say_if_slow,
+};
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
 use warpsim_transport::Secret;
@@ -18,7 +20,7 @@ use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
 use crate::claim::{self, Claim};
-use crate::display::warn_if_disk_is_slow;
+use crate::display::{self, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::host;
 use crate::partial::Part;
@@ -96,6 +98,7 @@ fn serve(
     drop(starting);
     let simulation = scenario::rebuild(&settings.job, models)?;
     if !is_local {
+        let _notice = say_if_slow("an earlier launch's hosts to stop".into(), |text| display::warn(&text));
         stop_other_launches(&out, &secret);
     }
     let starting = warn_if_disk_is_slow(&out);

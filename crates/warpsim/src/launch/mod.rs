@@ -294,6 +294,9 @@ impl<'a> Launcher<'a> {
             match event {
                 // The host keeps the files, and is started again to send them.
                 ProcessEvent::DownloadFailed(error) => {
+                    if let Err(lost @ Failure::BadInput(_)) = self.claim.confirm() {
+                        return Err(lost);
+                    }
                     let why = format!("{error}, while writing the result in {}", self.out.display());
                     self.display.warn(&format!("{why}; it will be fetched again"));
                     self.supervisors[host.index()].count_failure(Error::Other(why));

@@ -21,7 +21,7 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// A host whose command has run this long is not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
-/// A host that has run this long is well again, even with no commit. It is longer than any wait after which a host gives up.
+/// A host that has run this long is well again, even with no commit. No wait after which a host gives up is longer.
 const WELL_AFTER: Duration = Duration::from_secs(180);
 /// The wait before a host that has given up is started again. By then the others have, if the whole run has failed.
 const DELAY_AFTER_GIVING_UP: Duration = Duration::from_secs(20);

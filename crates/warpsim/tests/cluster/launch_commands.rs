@@ -5,6 +5,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
+use crate::launcher::pid_of;
+use crate::sick_hosts::start_with_failing_disk;
 use crate::site::{SCENARIO, Site, WARPSIM, signal};
 use crate::wiring::Wiring;
 
@@ -61,10 +63,10 @@ fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
         };
         install();
         launch_with(&mut site, Command::new(&program), script);
-        site.await_epoch(3, |_| true);
+        let victim = pid_of(&mut site, 1);
         site.await_commit();
         install();
-        site.survive(3, |site| signal(&site.roster()["hosts"][1]["pid"], Signal::KILL));
+        site.survive(3, |_| signal(&victim, Signal::KILL));
     }
 }
 
@@ -82,12 +84,11 @@ fn a_launcher_says_that_it_waits_for_logins_and_for_paused_hosts() {
     );
     await_notice(&mut site, "waiting for an answer from host 0, host 1, host 2");
     fs::write(site.path("open"), "").unwrap();
-    site.await_epoch(3, |_| true);
-    let hosts = site.roster()["hosts"].as_array().unwrap().clone();
+    let hosts = [0, 1, 2].map(|host| pid_of(&mut site, host));
     fs::write(site.path("stderr"), "").unwrap();
-    hosts.iter().for_each(|host| signal(&host["pid"], Signal::STOP));
+    hosts.iter().for_each(|host| signal(host, Signal::STOP));
     await_notice(&mut site, "waiting for an answer from host");
-    hosts.iter().for_each(|host| signal(&host["pid"], Signal::CONT));
+    hosts.iter().for_each(|host| signal(host, Signal::CONT));
     site.await_commit();
 }
 
@@ -107,10 +108,11 @@ fn a_login_that_asks_a_question_ends_the_launch_with_advice() {
 #[test]
 fn a_host_says_that_it_waits_for_a_disk_that_hangs_as_it_starts() {
     let mut site = Site::new(Wiring::loopback(3));
-    // Opening a pipe that nobody writes to hangs, as a disk may.
-    crate::wiring::shell(&format!("mkfifo -m 600 {:?}", site.path("hosts.secret")));
-    site.start(0);
+    fs::write(site.path("hang"), "").unwrap();
+    start_with_failing_disk(&mut site);
     await_notice(&mut site, "waiting for the disk of");
+    fs::remove_file(site.path("hang")).unwrap();
+    site.await_commit();
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::Wiring;
@@ -31,6 +32,15 @@ pub fn launch_on_own_disks(site: &mut Site) {
         "mkdir -p {disks:?}$machine; unshare --mount sh -c 'mount --bind $0 {out:?}; exec \"$@\"' {disks:?}$machine"
     );
     launch(site, "6", &own_disk);
+}
+
+/// The pid of a launched host, by the latest `started` line that lists it. A busy machine may keep it out of some.
+pub fn pid_of(site: &mut Site, host: usize) -> Value {
+    site.wait_until("the host takes part", |site| {
+        let starts = site.lines().into_iter().rev().filter(|(_, line)| line["type"] == "started");
+        let mut hosts = starts.flat_map(|(_, line)| line["hosts"].as_array().unwrap().clone());
+        hosts.find(|listed| listed["host"] == host).map(|listed| listed["pid"].clone())
+    })
 }
 
 pub fn launched(hosts: usize) -> Site {

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use warpsim_cluster::Folder;
 use warpsim_recovery::HostId;
 
-use crate::launcher::{launch, launched};
+use crate::launcher::{launch, launched, pid_of};
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::Wiring;
 
@@ -34,10 +34,10 @@ fn a_host_that_has_failed_many_times_still_comes_back() {
     let (fault, machine) = (site.path("fault"), site.wiring.address(2));
     // While the file is there, the third machine has no etcd.
     launch(&mut site, "3", &format!("[ $machine = {machine} -a -e {fault:?} ] && PATH= exec \"$@\"; exec"));
-    site.await_epoch(3, |_| true);
+    let victim = pid_of(&mut site, 2);
     site.await_commit();
     fs::write(&fault, "").unwrap();
-    signal(&site.roster()["hosts"][2]["pid"], Signal::KILL);
+    signal(&victim, Signal::KILL);
     await_complaints(&mut site, "needs etcd", 3);
     site.survive(3, |_| fs::remove_file(&fault).unwrap());
     site.finish();
@@ -46,9 +46,8 @@ fn a_host_that_has_failed_many_times_still_comes_back() {
 #[test]
 fn a_run_that_fails_after_a_signal_still_says_that_it_was_preempted() {
     let mut site = launched(3);
-    let hosts = site.roster()["hosts"].as_array().unwrap().clone();
     // No commit can be had while a host is stopped, and then another launch takes the run over.
-    signal(&hosts[2]["pid"], Signal::STOP);
+    signal(&pid_of(&mut site, 2), Signal::STOP);
     site.await_epoch(2, |_| true);
     signal(&site.pid(0), Signal::USR1);
     await_complaints(&mut site, "Taking a checkpoint", 1);

@@ -15,7 +15,7 @@ const HANGING_SYNC: &str = r#"
     int fdatasync(int file) { return fsync(file); }"#;
 
 /// Starts all hosts. The disk of host 0 hangs once the file `hang` is made.
-fn start_with_failing_disk(site: &mut Site) {
+pub fn start_with_failing_disk(site: &mut Site) {
     let (library, hang, mut sick) = (site.path("hang.so"), site.path("hang"), site.host_command(0));
     shell(&format!("echo '{HANGING_SYNC}' | cc -shared -fPIC '-DHANG={hang:?}' -xc - -o {library:?}"));
     sick.env("LD_PRELOAD", library);
