@@ -64,11 +64,13 @@ impl<M: Model> Pool<M> {
         if tasks.is_empty() {
             tasks.push((0, Task::Block(Block::new(0, 0..0, start, Quota::new(options, 1)))));
         }
-        let coordinator = Coordinator::new(plan, &grid, options, start, balancer, routes, tasks.len());
+        let coordinator =
+            Coordinator::new(layout, plan, &grid, options, start, balancer, (routes, tasks.len()));
         Self {
             scheduler: Scheduler::new(coordinator, plan.workers(), tasks),
             setup: Setup {
                 all_lps: plan.owners.all_lps(),
+                all_workers: plan.all_workers,
                 lookaheads: Lookaheads::new(layout, span.clone()),
                 tuning: options.tuning,
                 outgrows_cache: lp_count * (size_of::<M::Lp>() + 64) / plan.workers() > options.tuning.cache,
