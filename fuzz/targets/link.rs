@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection};
 use warpsim_fuzz::sow;
 use warpsim_recovery::{HostId, Message};
-use warpsim_transport::{Channel, Credentials, Hosts, Link, Network, Secret};
+use warpsim_transport::{Channel, Credentials, Hosts, Link, Network, PassKey, Secret};
 
 /// A loopback address of its own, so that it takes no ports from anything else.
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 70, 70, 70);
@@ -25,6 +25,7 @@ struct Door {
     runtime: Runtime,
     address: SocketAddr,
     client: Arc<ClientConfig>,
+    passes: PassKey,
 }
 
 static DOOR: LazyLock<Door> = LazyLock::new(|| {
@@ -38,7 +39,7 @@ static DOOR: LazyLock<Door> = LazyLock::new(|| {
         assert_eq!(from, HostId(0));
         tokio::spawn(listen(link));
     }));
-    Door { runtime, address, client: Arc::new(credentials.tls().0) }
+    Door { runtime, address, client: Arc::new(credentials.tls().0), passes: credentials.passes }
 });
 
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| drop(DOOR.runtime.block_on(run(input))));
@@ -62,6 +63,8 @@ async fn run(input: &[u8]) -> std::io::Result<usize> {
         return stream.read_to_end(&mut Vec::new()).await;
     }
     let connector = TlsConnector::from(DOOR.client.clone());
+    // Without a pass, only a few hellos a second are answered.
+    let connector = connector.with_alpn(vec![DOOR.passes.issue()]);
     let mut stream = connector.connect(NAME.try_into().unwrap(), stream).await.unwrap();
     stream.write_all(bytes).await?;
     stream.get_mut().1.send_close_notify();
