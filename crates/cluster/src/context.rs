@@ -15,6 +15,7 @@ use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Network, PendingLinks};
 
 use crate::keepers::Keepers;
+use crate::memory::Memory;
 use crate::outcome::{HostResult, Outcome};
 use crate::{Error, Publication, Settings};
 
@@ -76,6 +77,7 @@ pub(crate) struct Context {
     pub simulation: Arc<dyn Simulation>,
     pub confirm_claim: Arc<crate::ConfirmClaim>,
     pub disk: Store,
+    pub memory: Memory,
     /// This run's part of the shared store, and all runs' parts.
     pub shared: Option<Store>,
     pub all_runs: Option<SharedStore>,

@@ -33,6 +33,11 @@ pub(crate) struct Epoch {
     pub is_up_to_date: bool,
     /// Whether every member has printed where it resumes. One that did so after a commit would seem to go back.
     have_all_resumed: bool,
+    /// Whether no host can still print an earlier line than the next commit's.
+    are_lines_out: bool,
+    host_count: usize,
+    /// The time by which its members' former followers have lost their leases, if they need any.
+    pub leases_end: Option<Duration>,
     /// The time of the last commit that another epoch has made. Only later commits are announced.
     pub floor: Time,
     /// When a checkpoint was last asked for.
@@ -79,6 +84,9 @@ impl Epoch {
             is_durable: config.can_commit(plan.members.iter().map(|member| member.host)),
             is_up_to_date: plan.has_every_record(config),
             have_all_resumed: false,
+            are_lines_out: false,
+            host_count: config.host_count(),
+            leases_end: config.needs_leases().then_some(now),
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
@@ -124,6 +132,13 @@ impl Epoch {
     /// Takes the next checkpoint one step further. Returns whether all members have just recorded it.
     pub fn advance(&mut self, now: Duration, works: &[&Work], followers: &Followers) -> Result<bool, String> {
         self.have_all_resumed = works.iter().all(|work| work.has_resumed);
+        let committed = self.committed.as_ref().map(CommitDelta::time);
+        // Another leader's lease is over once half of the hosts no longer grant it.
+        let free = works.iter().filter(|work| !work.is_bound).count();
+        let is_sole_leader = free == works.len() || free * 2 >= self.host_count;
+        self.are_lines_out = self.leases_end.is_none_or(|end| {
+            now >= end && is_sole_leader && works.iter().all(|work| work.announced >= committed)
+        });
         if self.roster.is_none() {
             let pids = self
                 .plan
@@ -215,7 +230,8 @@ impl Epoch {
         }
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
         let manifest = self.plan.working().filter(|_| !config.shared_store).map(holders);
-        let commit = self.uncommitted(config).filter(|_| self.have_all_resumed)?;
+        let commit =
+            self.uncommitted(config).filter(|_| self.have_all_resumed).filter(|_| self.are_lines_out)?;
         Some(Proposal::Commit(commit.clone(), manifest.collect()))
     }
 

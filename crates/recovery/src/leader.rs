@@ -264,7 +264,11 @@ impl Leader {
                 plan.working().count()
             ));
         }
-        let epoch = Epoch::new(cx.now, plan, cx.config);
+        let mut epoch = Epoch::new(cx.now, plan, cx.config);
+        epoch.is_up_to_date &= !self.etcd.lacks_former_hosts(&self.followers);
+        if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
+            *end += cx.out.lease.until_last_line(cx.config);
+        }
         if !epoch.is_durable {
             let need = match cx.config.etcd {
                 EtcdMode::Own(_) if !cx.config.is_majority(members) => "most of the hosts",

@@ -18,7 +18,7 @@ use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
-const MOST_STRETCH: u32 = 12;
+pub(crate) const MOST_STRETCH: u32 = 12;
 
 #[derive(Default)]
 pub(crate) struct Participant {
@@ -49,6 +49,13 @@ pub(crate) struct Participant {
     retention: Option<Retention>,
     resumption: Resumption,
     announced: Option<Time>,
+    /// Whether the last heartbeat is fresh enough to print a line on.
+    pub has_lease: bool,
+    /// The line that is being printed.
+    printing: Option<Announcement>,
+    /// Since when it has been unable to print, by the real clock, and whether that is so long that it skips lines.
+    blocked_since: Option<Duration>,
+    skips_lines: bool,
     /// The round trip to other hosts, as it was measured before work began.
     pub round_trip: Duration,
     /// How far the workers of this epoch had got when they last said so.
@@ -86,11 +93,12 @@ impl Participant {
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
         let (activity, etcd) = (self.activity.clone(), self.etcd.status.clone());
+        let listing = self.listings.first().map_or(Duration::ZERO, |&(_, since)| now - since);
         Status {
             activity,
             etcd,
             floor: self.floor,
-            disk_silence: self.disk_silence,
+            disk_silence: self.disk_silence.max(listing / timeouts::LISTING_FACTOR),
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
@@ -130,18 +138,27 @@ impl Participant {
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
         }
-        if let Some(commit) = &orders.to_announce
+        // Shorter timeouts might end the epoch while its leader still waits for a lease to announce the commit.
+        if let Some(commit) = orders.to_announce.as_ref().filter(|_| orders.is_up_to_date)
             && self.last_commit.replace(commit.checkpoint) != self.last_commit
         {
             self.strain /= 2;
         }
         match &self.activity {
-            Activity::Working(epoch, _) if *epoch == orders.epoch => self.follow_epoch(heartbeat, out),
+            Activity::Working(epoch, _) if *epoch == orders.epoch => {
+                self.follow_epoch(heartbeat, config, out)
+            }
             Activity::Listed(epoch, ..) if *epoch == orders.epoch => {
                 heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
                 let report = self.report.part_after(heartbeat.report);
                 self.activity = Activity::Listed(orders.epoch, report, self.next_plan.receipt());
-                let is_usable = |plan: &&Arc<Plan>| plan.epoch == orders.epoch && plan.is_well_formed(config);
+                // A message to this host's last incarnation may have been long on its way.
+                let is_for_me = |plan: &Plan| {
+                    plan.member(config.me).is_some_and(|me| me.incarnation == config.incarnation)
+                };
+                let is_usable = |plan: &&Arc<Plan>| {
+                    plan.epoch == orders.epoch && is_for_me(plan) && plan.is_well_formed(config)
+                };
                 if let Some(plan) = self.next_plan.value().filter(is_usable).cloned() {
                     self.start(&plan, config, out);
                 }
@@ -167,10 +184,10 @@ impl Participant {
         known.into_iter().for_each(|commit| out.act(Action::Record(commit.clone())));
         self.activity = Activity::Working(plan.epoch, Work::default());
         (self.plan, self.floor) = (Some(plan.clone()), self.floor.max(Some(plan.floor)));
-        (self.recording, self.retention, self.resumption) = Default::default();
+        (self.recording, self.retention, self.resumption, self.blocked_since) = Default::default();
     }
 
-    fn follow_epoch(&mut self, heartbeat: &Heartbeat, out: &mut Outbox) {
+    fn follow_epoch(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let (Activity::Working(_, work), Some(plan)) = (&mut self.activity, &self.plan) else { return };
         let orders = &heartbeat.orders;
         if let Some(commit) = &orders.to_record
@@ -189,44 +206,89 @@ impl Participant {
             self.recent_view_changes = 0;
             out.act(Action::Prune(retention));
         }
+        work.is_bound = out.lease.is_held_outside(plan, config);
         if let Some(roster) = heartbeat.roster.clone().filter(|_| !work.has_roster) {
             work.has_roster = true;
             out.announce(Announcement::Started { leader: plan.leader, roster, last_commit: plan.floor });
         }
         if work.has_roster && orders.is_up_to_date {
-            self.announce_progress(orders.to_announce.as_ref(), out);
+            // A host whose output nobody reads, or that is too slow for a lease, must not stop the run's commits.
+            let clock = out.lease.clock;
+            self.blocked_since = (!self.can_print()).then(|| self.blocked_since.unwrap_or(clock));
+            self.skips_lines = self.blocked_since.is_some_and(|since| clock - since >= timeouts::WAIT_NOTICE);
+            if self.can_print() || self.skips_lines {
+                self.announce_progress(orders.to_announce.as_ref(), config, out);
+            }
         }
     }
 
     /// Tells the user where the epoch resumes, and only then of its commits.
-    fn announce_progress(&mut self, commit: Option<&CommitDelta>, out: &mut Outbox) {
-        let Some(plan) = &self.plan else { return };
+    fn announce_progress(&mut self, commit: Option<&CommitDelta>, config: &Config, out: &mut Outbox) {
+        let Some(plan) = self.plan.clone() else { return };
         if self.resumption == Resumption::Untold {
             self.resumption = plan.lost().map_or(Resumption::Told, Resumption::Recomputing);
             if let Some(lost) = plan.lost() {
                 out.announce(Announcement::Recomputing { from: plan.start(), to: lost });
             } else if plan.origin.is_some() || plan.recoveries > 0 || plan.moves > 0 {
-                out.announce(Announcement::Resumed(plan.start()));
+                self.print(Announcement::Resumed(plan.start()), config, out);
             }
         }
         if let Resumption::Recomputing(lost) = self.resumption
             && (commit.is_some() || self.retention.is_some_and(|retention| retention.from >= lost))
         {
             self.resumption = Resumption::Told;
-            out.announce(Announcement::Resumed(lost));
+            self.print(Announcement::Resumed(lost), config, out);
         }
-        if let Activity::Working(_, work) = &mut self.activity {
-            work.has_resumed = self.resumption == Resumption::Told;
+        match commit.filter(|commit| self.announced < Some(commit.time())) {
+            Some(commit) if Some(commit.time()) == plan.stop(config.until) => {
+                self.announce_last_commit(&plan.record_of(commit), out)
+            }
+            Some(commit) => {
+                self.announced = Some(commit.time());
+                self.print(Announcement::Commit(plan.record_of(commit)), config, out);
+            }
+            None => {}
         }
-        if let Some(commit) = commit.filter(|commit| self.announced < Some(commit.time())) {
-            self.announce_commit(&plan.record_of(commit), out);
-        }
+        self.report_lines();
     }
 
-    pub fn announce_commit(&mut self, commit: &Commit, out: &mut Outbox) {
+    /// The commit that the run stops at can't be late, since none follows it.
+    pub fn announce_last_commit(&mut self, commit: &Commit, out: &mut Outbox) {
         if self.announced < Some(commit.time()) {
             self.announced = Some(commit.time());
             out.announce(Announcement::Commit(commit.clone()));
+        }
+    }
+
+    /// Prints a line that a later commit, on any host, would make untrue.
+    fn print(&mut self, line: Announcement, config: &Config, out: &mut Outbox) {
+        if !config.needs_leases() {
+            return out.announce(line);
+        }
+        if self.can_print() {
+            self.printing = Some(line.clone());
+            out.act(Action::AnnounceOrDrop(line, timeouts::printing(config.host_count())));
+        }
+    }
+
+    fn can_print(&self) -> bool {
+        self.has_lease && self.printing.is_none()
+    }
+
+    /// Lets the leader go on to the next commit, once this host's lines are out.
+    fn report_lines(&mut self) {
+        if let Activity::Working(_, work) = &mut self.activity
+            && (self.printing.is_none() || self.skips_lines)
+        {
+            (work.has_resumed, work.announced) = (self.resumption == Resumption::Told, self.announced);
+        }
+    }
+
+    fn note_announced(&mut self, is_printed: bool) {
+        match self.printing.take() {
+            _ if is_printed || self.skips_lines => self.report_lines(),
+            Some(Announcement::Commit(_)) => self.announced = None,
+            _ => self.resumption = Resumption::Untold,
         }
     }
 
@@ -251,6 +313,7 @@ impl Participant {
             (Input::EtcdRemembered(etcd), _) => self.etcd.note_remembered(etcd),
             (Input::EtcdMemberStopped(member), _) => self.etcd.note_stopped(now, member),
             (Input::Proposed(_, answer), _) => self.etcd.status.has_answered = answer.is_ok(),
+            (Input::Announced(is_printed), _) => self.note_announced(is_printed),
             (Input::DiskSilent(silence), _) => self.note_disk_silence(silence, config, out),
             (Input::DiskListed(of, mut inventory), activity) => {
                 if let Some(last) = self.listings.iter().position(|&(epoch, _)| epoch == of) {
@@ -258,6 +321,7 @@ impl Participant {
                     self.listings.drain(..=last);
                 }
                 inventory.recorded = inventory.recorded.max(self.floor.unwrap_or_default());
+                inventory.recorded = inventory.recorded.max(config.floor);
                 self.floor = Some(inventory.recorded);
                 let (workers, history) = (config.workers, self.plan.as_ref().map(|plan| plan.history()));
                 if *activity == Activity::Listing(of) {

@@ -18,13 +18,23 @@ use crate::workers::{Progress, Runaway};
 
 pub const STEP: Duration = Duration::from_millis(20);
 
+/// Who starts the hosts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Starter {
+    Hand,
+    Launcher,
+    /// One whose own record is always lost, so that only the hosts' quorum keeps commits.
+    ForgetfulLauncher,
+}
+
 /// What a run is started with.
 #[derive(Clone)]
 pub struct Setup {
     /// Each host's rack.
     pub racks: Vec<u32>,
-    /// Whether hosts 0 and 1 share a machine.
-    pub shares_a_machine: bool,
+    /// Each host's machine, which is named by its first host. With none, each has its own.
+    pub machines: Vec<u32>,
+    pub starter: Starter,
     pub has_store: bool,
     pub has_site_etcd: bool,
     pub checkpoint_every: Option<Duration>,
@@ -36,16 +46,36 @@ pub struct Setup {
 
 impl Setup {
     pub fn of(hosts: usize) -> Self {
-        let (shares_a_machine, has_store, has_site_etcd, until) = Default::default();
+        let (machines, starter) = (Vec::new(), Starter::ForgetfulLauncher);
+        let (has_store, has_site_etcd, until) = Default::default();
         let (racks, checkpoint_every) = (vec![0; hosts], Some(Duration::from_millis(700)));
         let (most_working, end) = (usize::MAX, Time(10_000));
-        Self { racks, shares_a_machine, has_store, has_site_etcd, checkpoint_every, until, most_working, end }
+        Self {
+            racks,
+            machines,
+            starter,
+            has_store,
+            has_site_etcd,
+            checkpoint_every,
+            until,
+            most_working,
+            end,
+        }
+    }
+
+    pub fn locations(&self) -> Vec<Location> {
+        let first_in = |rack| HostId(self.racks.iter().position(|&other| other == rack).unwrap() as u32);
+        let machine_of = |host| self.machines.get(host).map_or(host, |&first| first as usize);
+        let locate = |first| Location { machine: HostId(first as u32), rack: first_in(self.racks[first]) };
+        (0..self.racks.len()).map(machine_of).map(locate).collect()
     }
 }
 
 enum Event {
     Input(Input),
     Etcd(Request),
+    /// A line is written, unless its host is paused.
+    Line(Announcement),
 }
 
 pub struct World {
@@ -63,6 +93,8 @@ pub struct World {
     pub one_way_cuts: BTreeSet<(HostId, HostId)>,
     /// The chance that a message is lost, and that one is late.
     pub loss: f64,
+    /// The chance that a line misses its deadline, and that one only just makes it.
+    pub late_lines: f64,
     pub layout: Arc<[Segment]>,
     /// The LPs that have nearly all the load.
     pub hot_spot: Option<Range<u32>>,
@@ -87,17 +119,9 @@ pub struct World {
 impl World {
     /// No host is running yet.
     pub fn new(seed: u64, setup: Setup) -> Self {
-        let first_in = |rack| HostId(setup.racks.iter().position(|&other| other == rack).unwrap() as u32);
         let mut promises = Promises::default();
-        promises.locations.extend(
-            (0..)
-                .zip(&setup.racks)
-                .map(|(host, &rack)| Location { machine: HostId(host), rack: first_in(rack) }),
-        );
-        if setup.shares_a_machine {
-            promises.locations[1] = promises.locations[0];
-        }
-        promises.has_store = setup.has_store;
+        promises.locations = setup.locations();
+        (promises.has_store, promises.may_be_late) = (setup.has_store, setup.has_site_etcd);
         Self {
             now: Duration::ZERO,
             random: Random::new(seed, 0),
@@ -108,6 +132,7 @@ impl World {
             cuts: BTreeSet::new(),
             one_way_cuts: BTreeSet::new(),
             loss: 0.0,
+            late_lines: 0.0,
             layout: [Segment { lps: 10, weight: 1, lookahead: Time(1) }; 100].into(),
             hot_spot: None,
             checkpoint_cost: Duration::ZERO,
@@ -141,6 +166,11 @@ impl World {
 
     /// Starts the host, unless it is running.
     pub fn boot(&mut self, me: HostId) {
+        let launcher_floor = match self.setup.starter {
+            Starter::Hand => None,
+            Starter::Launcher => Some(self.promises.announced),
+            Starter::ForgetfulLauncher => Some(Time::ZERO),
+        };
         let config = Config {
             me,
             locations: self.promises.locations.clone(),
@@ -151,13 +181,16 @@ impl World {
             may_resize: false,
             layout: self.layout.clone(),
             etcd: match self.machines.len() {
-                1 => EtcdMode::None,
                 _ if self.setup.has_site_etcd => EtcdMode::Site,
+                1 => EtcdMode::None,
                 _ => EtcdMode::Own(Ports { client: 1, peer: 2 }),
             },
             shared_store: self.setup.has_store,
             checkpoint_every: self.setup.checkpoint_every,
             until: self.setup.until,
+            launcher_floor,
+            floor: self.machines[me.index()].disk.floor.max(launcher_floor.unwrap_or_default()),
+            former_hosts: self.machines[me.index()].disk.former_hosts.clone().into(),
         };
         let Machine { process, disk, .. } = &mut self.machines[me.index()];
         process.get_or_insert_with(|| Process {
@@ -186,6 +219,8 @@ impl World {
                 match event {
                     Event::Input(input) => self.tell(host, input),
                     Event::Etcd(request) => self.serve_etcd(host, request),
+                    Event::Line(line) if self.is_awake(host) => self.promises.check_not_late(host, &line),
+                    Event::Line(_) => {}
                 }
             }
             for host in self.hosts() {
@@ -348,6 +383,20 @@ impl World {
         if self.random.chance(self.loss) { STEP * self.random.below(100) as u32 } else { Duration::ZERO }
     }
 
+    fn print_within(&mut self, host: HostId, line: Announcement, within: Duration) {
+        let mut is_slow = || self.late_lines > 0.0 && self.random.chance(self.late_lines);
+        if is_slow() {
+            return self.tell(host, Input::Announced(false));
+        } else if is_slow() {
+            self.in_flight.push((self.now + within - STEP, host, Event::Line(line.clone())));
+            self.deliver_after(within - STEP, host, Input::Announced(true));
+        } else {
+            self.tell(host, Input::Announced(true));
+        }
+        self.promises.check_not_late(host, &line);
+        self.perform(host, Action::Announce(line));
+    }
+
     fn perform(&mut self, host: HostId, action: Action) {
         if !matches!(action, Action::Send(..)) {
             self.log(format_args!("{host}: {action:?}"));
@@ -396,6 +445,7 @@ impl World {
                 Some(time) => self.deliver_after(time, host, Input::Published(bytes)),
                 None => self.tell(host, Input::FetchFailed),
             },
+            Action::AnnounceOrDrop(line, within) => self.print_within(host, line, within),
             Action::Announce(Announcement::Commit(commit)) => {
                 let machine = &mut self.machines[host.index()];
                 if machine.backup.commits.is_empty() || self.random.chance(0.02) {

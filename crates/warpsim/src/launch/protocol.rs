@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_cluster::{Error, Settings, StatusEvent};
+use warpsim_model::Time;
 use warpsim_recovery::Ending;
 use warpsim_runtime::CompiledLocation;
 use warpsim_transport::{Hosts, Secret};
@@ -42,6 +43,8 @@ pub(super) struct HostConfig {
     pub build: String,
     /// How long ago the run was launched.
     pub age: Duration,
+    /// The last commit that this launcher, or an earlier run in its folder, may have announced.
+    pub floor: Time,
     /// Whether the command is only to stop the host, if that is running.
     pub only_stop: bool,
 }

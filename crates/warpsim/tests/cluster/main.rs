@@ -11,6 +11,7 @@ mod endings;
 mod etcd;
 mod failing_calls;
 mod files;
+mod floors;
 mod keepers;
 mod launch_commands;
 mod launcher;
