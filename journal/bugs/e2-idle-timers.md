@@ -11,6 +11,6 @@ as they had lasted, is dropped 500 µs after the last has closed.
 
 **Test.** The first two of `crates/network/tests/network/endings.rs`, and `a_receiver_stops_granting_soon_after_its_flows_have_ended`.
 
-**Cost.** A few more timer events where a timeout is above 100 µs, as after any retry. So `end_time_ps`, the counts of events and the
-digest move in the kept results, and with the end, the hello packets and any figure that is a share of the whole run. Dropping the
-line at once was tried, and failed the test of the line that uet-htsim has.
+**Cost.** More timer events where a timeout is above 100 µs, as after any retry. In the kept results `end_time_ps`, the counts of events
+and the digest move: `corvane-1k` ends at 312 µs for 368, with 14% fewer maintenance events and the same packets and latencies.
+Dropping the line at once was tried, and failed the test of the line that uet-htsim has.
