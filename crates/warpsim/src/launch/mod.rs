@@ -39,7 +39,7 @@ use recorder::Recorder;
 use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent};
+use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent, say_if_slow};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_runtime::Simulation;
@@ -47,7 +47,7 @@ use warpsim_transport::Secret;
 
 use crate::claim::Claim;
 use crate::directory;
-use crate::display::{Display, warn_if_disk_is_slow};
+use crate::display::{self, Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
@@ -294,6 +294,9 @@ impl<'a> Launcher<'a> {
             match event {
                 // The host keeps the files, and is started again to send them.
                 ProcessEvent::DownloadFailed(error) => {
+                    if let Err(lost @ Failure::BadInput(_)) = self.claim.confirm() {
+                        return Err(lost);
+                    }
                     let why = format!("{error}, while writing the result in {}", self.out.display());
                     self.display.warn(&format!("{why}; it will be fetched again"));
                     self.supervisors[host.index()].count_failure(Error::Other(why));
@@ -322,6 +325,8 @@ impl<'a> Launcher<'a> {
     fn await_partial_result(&mut self, checkpoint: CheckpointId) -> Parts {
         let (mut parts, deadline) =
             (std::mem::take(&mut self.partial_result), Instant::now() + PARTIAL_TIMEOUT);
+        let _notice =
+            say_if_slow("the hosts' parts of the partial result".into(), |text| display::warn(&text));
         while parts.ledgers(checkpoint).is_none()
             && self.supervisors.iter().any(Supervisor::is_up)
             && self.preemption.signals.strongest().is_none()
