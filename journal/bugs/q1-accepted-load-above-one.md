@@ -11,7 +11,7 @@ gone.
 
 **Test.** `measuring::a_packet_counts_towards_the_load_while_it_arrives`, in the network suite.
 
-**Cost.** `accepted_load` moves by the parts of the packets at the window's edges: in the main job, beyond its fourth
-digit. The sums of an interval are 48 bytes larger, and each delivery takes a few more multiplications.
+**Cost.** `accepted_load` moves by the parts of the packets at the window's edges: in `corvane-1k`, from
+0.401865 to 0.401868. The sums of an interval are 48 bytes larger, and each delivery takes a few more multiplications.
 A partial result can't know of a packet whose last bit has yet to come, so its load lacks those beginnings, which a
 window that ends there counts. The kernel's test of their equality now accounts for them exactly.
