@@ -156,15 +156,18 @@ fn a_folder_that_cannot_be_written_stops_only_what_it_is_for() {
     let flags =
         "--set faults=[{kind='router-down',router=1,at='1us',repair_at='80us'}] --vary faults.0.at=50us,60us";
     expect(0, &workdir, "sweep", flags);
-    let first = workdir.path("out").join(&column(&workdir, "results.csv", "folder")[0]);
+    let runs = column(&workdir, "results.csv", "folder");
     fs::remove_dir_all(workdir.path("out/runs")).unwrap();
-    fs::create_dir(workdir.path("out/runs")).unwrap();
-    for blocked in [&first, &workdir.path("out/beginnings")] {
-        fs::write(blocked, "").unwrap();
+    // A claim can't be made where a folder has its file's name.
+    let claim_in = |folder: &str| workdir.path("out").join(folder).join(".claim");
+    let first = claim_in(&runs[0]);
+    for blocked in runs.iter().map(|run| claim_in(&run.replace("runs", "beginnings"))).chain([first.clone()])
+    {
+        fs::create_dir_all(blocked).unwrap();
     }
     expect(1, &workdir, "sweep", flags);
     assert_eq!(column(&workdir, "results.csv", "status"), ["unfinished", "done"]);
-    fs::remove_file(first).unwrap();
+    fs::remove_dir(first).unwrap();
     expect(0, &workdir, "sweep", flags);
 }
 
