@@ -94,16 +94,16 @@ impl Secret {
             fs::remove_file(draft)?;
             linked.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
         }
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = match rustix::fs::open(file, flags, Mode::empty()) {
-            Err(rustix::io::Errno::LOOP) => return Err(io::Error::other("it is a link")),
-            opened => fs::File::from(opened?),
+        let require_own = |found: fs::Metadata| match found.uid() == rustix::process::geteuid().as_raw() {
+            _ if found.is_symlink() => Err(io::Error::other("it is a link")),
+            true => Ok(found),
+            false => Err(io::Error::other("it belongs to another user")),
         };
-        let found = file.metadata()?;
-        if found.uid() != rustix::process::geteuid().as_raw() {
-            return Err(io::Error::other("it belongs to another user"));
-        }
-        if found.mode() & 0o077 != 0 {
+        // Another user's pipe would never open. It is the check of the open file that can be relied on.
+        require_own(fs::symlink_metadata(file)?)?;
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = fs::File::from(rustix::fs::open(file, flags, Mode::empty())?);
+        if require_own(file.metadata()?)?.mode() & 0o077 != 0 {
             return Err(io::Error::other("others may read it (chmod 600 it)"));
         }
         Self::from_text(io::read_to_string(file)?.trim().to_owned()).map_err(io::Error::other)

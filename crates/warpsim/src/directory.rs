@@ -52,7 +52,7 @@ pub(crate) fn first_taken<'a>(out: &Path, names: &[&'a str]) -> Result<Option<&'
         let path = out.join(name);
         let is_empty = || fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_none());
         let unseen = |error| unusable(format_args!("can't look for {}", path.display()), error);
-        if path.try_exists().map_err(unseen)? && !is_empty() {
+        if !out.is_file() && path.try_exists().map_err(unseen)? && !is_empty() {
             return Ok(Some(name));
         }
     }

@@ -39,7 +39,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
     let mut commits = records::audit(out, &job)?;
     let has_result = Publication::look_in(out).while_("looking for a result")?;
     let partial_until = time_of_partial(out)?;
-    if commits.is_empty() && !has_result && partial_until.is_none() {
+    if commits.is_empty() && !has_result {
         return Err(nothing_to_verify());
     }
     if !has_result && records::has_lost_checkpoints(out, &job)? {
