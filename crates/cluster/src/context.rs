@@ -52,6 +52,9 @@ pub enum Status {
     Files(Publication),
 }
 
+/// Fails if the run's folder has become another run's, as it may if it is removed while a host lives on.
+pub type ConfirmClaim = dyn Fn() -> Result<(), Error> + Send + Sync;
+
 /// What wakes the protocol's thread.
 pub(crate) enum Event {
     Input(Input),
@@ -75,7 +78,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
-    pub confirm_claim: Arc<crate::ConfirmClaim>,
+    pub confirm_claim: Arc<ConfirmClaim>,
     pub disk: Store,
     pub memory: Memory,
     /// This run's part of the shared store, and all runs' parts.

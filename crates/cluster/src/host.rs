@@ -9,7 +9,7 @@ use warpsim_engine::Scaling;
 use warpsim_recovery::{Action, Announcement, Ending, EtcdMode, Input, Node, timeouts};
 use warpsim_runtime::Simulation;
 
-use crate::context::{Context, Event};
+use crate::context::{ConfirmClaim, Context, Event};
 use crate::epoch_task::EpochTask;
 use crate::etcd::Etcd;
 use crate::memory::Memory;
@@ -25,9 +25,6 @@ use crate::{disk_probe, disk_queue, distribution, open_store};
 const TICK: Duration = Duration::from_millis(20);
 /// How often an idle host looks whether another that shares its folder has published.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-
-/// Fails if the run's folder has become another run's, as it may if it is removed while a host lives on.
-pub type ConfirmClaim = dyn Fn() -> Result<(), Error> + Send + Sync;
 
 /// One machine's part of a run.
 pub struct Host {

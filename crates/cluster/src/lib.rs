@@ -34,10 +34,10 @@ mod transfer;
 
 pub use build::{build_hash, saved_name};
 pub use completion::Completion;
-pub use context::{Source, Status, StatusEvent};
+pub use context::{ConfirmClaim, Source, Status, StatusEvent};
 pub use etcd::require_program as require_etcd;
 pub use folder::{Folder, lock};
-pub use host::{ConfirmClaim, Host, StopHandle};
+pub use host::{Host, StopHandle};
 pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
