@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::participant::MOST_STRETCH;
 use crate::{Config, HostId, Member, Plan, timeouts};
 
 /// What each message says of leases.
@@ -93,7 +92,7 @@ impl Lease {
     pub fn is_held_outside(&self, plan: &Plan, config: &Config) -> bool {
         let may_print = |end: Duration| self.clock < end + self.until_last_line(config);
         // It can't know what it granted before it started.
-        let forgotten = timeouts::suspicion(config.host_count()) * MOST_STRETCH + self.round_trip;
+        let forgotten = timeouts::suspicion(config.host_count()) * timeouts::MOST_STRETCH + self.round_trip;
         let mut holders = self.granted.iter().filter(|(leader, _)| plan.member(**leader).is_none());
         config.needs_leases()
             && plan.members.len() < config.host_count()

@@ -14,11 +14,11 @@ use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, W
 use crate::outbox::Outbox;
 use crate::parts::{Assembly, Encoded, Receipt};
 use crate::slowdown::Reading;
+use crate::timeouts::MOST_STRETCH;
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
-pub(crate) const MOST_STRETCH: u32 = 12;
 /// How many listings may wait for a disk. All else that it is to do waits behind them.
 const MOST_LISTINGS: usize = 3;
 

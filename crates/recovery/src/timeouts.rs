@@ -26,6 +26,8 @@ pub fn to_receive(bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64)
 }
 
+/// How many times its usual length a wait may stretch to.
+pub(crate) const MOST_STRETCH: u32 = 12;
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.
 pub const LINK_FACTOR: u32 = 4;
 /// When the leader is lost, each host waits this long for each one before it, and then leads.

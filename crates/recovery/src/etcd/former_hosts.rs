@@ -5,28 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::config::COPIES;
 use crate::followers::Followers;
-use crate::{EtcdCluster, HostId};
-
-/// A hosts file that the run had before, as the folders that one host can see remember it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FormerHosts {
-    /// Tells it from other hosts files.
-    pub id: u64,
-    /// The generation of its last etcd, or zero if none was heard of.
-    pub generation: u32,
-    /// Each of its hosts' [machine](crate::Location::machine).
-    pub machines: Vec<HostId>,
-    /// The machines whose disks this host has read.
-    pub seen: BTreeSet<HostId>,
-    /// Whether its checkpoints went to a shared store, so that its commits did not need three machines.
-    pub had_store: bool,
-    /// Whether this host also knows a record of all that was announced under it: the launcher's, or the store's.
-    pub is_covered: bool,
-}
+use crate::{EtcdCluster, FormerHosts};
 
 fn all(followers: &Followers) -> impl Iterator<Item = &FormerHosts> + Clone {
     followers.values().flat_map(|follower| follower.status.etcd.former_hosts.iter())

@@ -6,9 +6,9 @@ mod local_member;
 mod membership;
 mod session;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub use former_hosts::FormerHosts;
 pub(crate) use local_member::LocalMember;
 pub(crate) use membership::Membership;
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,23 @@ pub struct Founders {
     /// The hosts of the last etcd's voters. Half of them must be founders, so that the old etcd can't keep a quorum
     /// behind a partition.
     last_voters: Vec<HostId>,
+}
+
+/// A hosts file that the run had before, as the folders that one host can see remember it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerHosts {
+    /// Tells it from other hosts files.
+    pub id: u64,
+    /// The generation of its last etcd, or zero if none was heard of.
+    pub generation: u32,
+    /// Each of its hosts' [machine](crate::Location::machine).
+    pub machines: Vec<HostId>,
+    /// The machines whose disks this host has read.
+    pub seen: BTreeSet<HostId>,
+    /// Whether its checkpoints went to a shared store, so that its commits did not need three machines.
+    pub had_store: bool,
+    /// Whether this host also knows a record of all that was announced under it: the launcher's, or the store's.
+    pub is_covered: bool,
 }
 
 /// What a host tells its leader about etcd.
