@@ -98,3 +98,116 @@ Some things that the entries take for granted:
 - [The first use of etcd](etcd.md), which kept it off the critical path.
 - [Credits that are counted late](cheaper-events.md), with a second, faster copy of the router.
 - [A routing rule in one file](routing-rules.md), before other crates could add one.
+
+## Bugs
+
+Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which test shows it and what the fix cost. A letter gives its kind:
+**L**ost commits or data, **W**rong answers, the **N**etwork's figures, runs that do not **E**nd, **H**angs, **S**trangers on a shared machine, and smaller ones (**Q**, **T**).
+
+- [L1: one old disk took a commit back where machines ran several hosts](bugs/l1-hosts-counted-as-disks.md)
+- [L2: three old or empty disks took a commit back](bugs/l2-three-old-disks.md)
+- [L3: commits started lower after hosts were added or replaced](bugs/l3-new-hosts-forget-commits.md)
+- [L4: a launcher ignored its own record](bugs/l4-launcher-ignores-its-record.md)
+- [L5: intact disks were ignored under another hosts file](bugs/l5-intact-disks-ignored.md)
+- [L6: a run of one host ignored `--etcd`](bugs/l6-lone-host-ignores-etcd.md)
+- [L7: rows were committed with all three copies on one machine](bugs/l7-rows-on-one-machine.md)
+- [L8: runs on one store deleted each other's checkpoints](bugs/l8-runs-delete-each-others-checkpoints.md)
+- [L9: going on without `--keep-checkpoints` deleted the kept ones](bugs/l9-kept-checkpoints-are-deleted.md)
+- [L10: one failed read deleted the only checkpoint](bugs/l10-read-error-deletes-checkpoint.md)
+- [L11: commits were announced that the store lacked](bugs/l11-store-that-one-host-lacks.md)
+- [L12: hosts left before large tables were copied](bugs/l12-hosts-leave-before-the-result-is-copied.md)
+- [L13: a user's own files were overwritten and removed](bugs/l13-users-files-destroyed.md)
+- [L14: with long links, a busy run took no checkpoint](bugs/l14-long-links-stop-checkpoints.md)
+- [L15: under `ulimit -v`, a run could not load its own checkpoint](bugs/l15-resume-fails-under-ulimit-v.md)
+- [L16: a signal saved less than was promised](bugs/l16-signal-saves-too-little.md)
+- [L17: a paused host printed a commit below another host's](bugs/l17-late-lines.md)
+- [W1: correct designs were halted as zero-delay loops](bugs/w1-steps-at-one-instant.md)
+- [W2: running out of sequence numbers was called a bug of the design](bugs/w2-sequence-numbers.md)
+- [W3: another scenario's tables were published with status 0](bugs/w3-old-hosts-publish-in-a-new-folder.md)
+- [W4: two launches claimed one folder](bugs/w4-two-launches-claim-one-folder.md)
+- [W5: a rebuilt program gave the old code's results](bugs/w5-rebuilt-program-reuses-old-results.md)
+- [W5, in a store: a rebuilt program loaded the old code's checkpoints](bugs/w5-store-mixes-builds.md)
+- [W6: a what-if missed files that were added or removed](bugs/w6-what-if-misses-added-files.md)
+- [W7, from Python: `until` gave the figures of a later time](bugs/w7-python-until.md)
+- [W7: `--until` gave the figures of another run's later time](bugs/w7-until-stops-at-another-runs-commit.md)
+- [W8: a failed listing published a result without tables](bugs/w8-failed-listing-publishes-no-tables.md)
+- [W9: a flipped bit in `etcd.json` was believed](bugs/w9-etcd-json-unchecked.md)
+- [W10: a panic in `finish` named another LP in parallel](bugs/w10-finish-names-another-lp.md)
+- [W11: credits that were counted early could change a result](bugs/w11-early-credits-change-the-result.md)
+- [W12: the check missed some of what saving loses](bugs/w12-losses-that-the-check-missed.md)
+- [W13: two planned events could have one key](bugs/w13-two-planned-events-with-one-key.md)
+- [W14: `Series` and `Max` depended on the order of events](bugs/w14-statistics-depend-on-order.md)
+- [W15: `saturate` took failed messages for carried load](bugs/w15-saturate-counts-failed-messages.md)
+- [W16: `saturate` mixed two designs](bugs/w16-saturate-mixes-designs.md)
+- [W17: a sweep averaged unmeasured latencies as 0, and pooled two designs](bugs/w17-sweep-zeros-and-names.md)
+- [W18: Python's `report` drew another sweep](bugs/w18-python-sweeps-share-a-folder.md)
+- [W19: `explain` found congestion in an idle network](bugs/w19-explain-delay-in-an-idle-network.md)
+- [N1: the steady window followed the first endpoint's link](bugs/n1-steady-window-follows-first-endpoint.md)
+- [N2: an idle network was called `saturated`](bugs/n2-idle-network-called-saturated.md)
+- [N3: `uet` flows waited a timeout for acknowledgements that were never sent](bugs/n3-held-acknowledgements.md)
+- [N4: every Ethernet NIC went by one link of endpoint 0](bugs/n4-one-link-for-all-nics.md)
+- [N5: GOAL sends inside a server ran at the fabric's rate](bugs/n5-goal-sends-in-a-server.md)
+- [N6: the default `base_rtt` missed the longest path](bugs/n6-base-round-trip.md)
+- [N7: the idle latency was too short where bandwidths differ](bugs/n7-idle-latency-where-bandwidths-differ.md)
+- [N8: waypoints were biased where bandwidths differ](bugs/n8-waypoints-drawn-twice.md)
+- [N9: the bisection counted local links at the global bandwidth](bugs/n9-bisection-by-tier.md)
+- [N10: runs used more virtual channels than were counted, or than there can be](bugs/n10-channels-that-are-not-counted.md)
+- [N11: a credit that was returned twice went unreported in a deadlock](bugs/n11-credit-twice-in-a-deadlock.md)
+- [N12: a stream was cut short at the end of virtual time](bugs/n12-stream-cut-short-at-the-end-of-time.md)
+- [N13: the completion time counted failed messages, and an endpoint's mean latency overflowed](bugs/n13-completion-time-and-mean-latency.md)
+- [N14: Ethernet NICs never warned of a small window](bugs/n14-ethernet-windows.md)
+- [N14: keys that did nothing were accepted in silence](bugs/n14-keys-without-effect.md)
+- [N14: warnings about faults were missing or false](bugs/n14-warnings-about-faults.md)
+- [E1: an incast under `rccc` never ended](bugs/e1-rccc-never-ends.md)
+- [E2: timers that guarded nothing kept a run going](bugs/e2-idle-timers.md)
+- [E3: a failed message was still tried, packet by packet](bugs/e3-giving-up.md)
+- [H1: hosts that kept pausing stopped a healthy majority for ever](bugs/h1-waits-put-off-for-ever.md)
+- [H2: each recovery made heartbeats and etcd's value larger](bugs/h2-commits-grow-with-epochs.md)
+- [H3: hosts that listed their disks slowly were left out for ever](bugs/h3-slow-listings.md)
+- [H4: one piece lost from a store stopped all commits](bugs/h4-lost-rows-in-a-store-stop-commits.md)
+- [H5: a damaged file that could not be removed failed every epoch](bugs/h5-damaged-file-that-stays.md)
+- [H6: a passing fault was final at the launcher](bugs/h6-passing-fault-retires-a-host.md)
+- [H6, in a store: a short outage ended the run](bugs/h6-store-outage-ends-the-run.md)
+- [H7: the result never arrived if the launcher's disk was slow](bugs/h7-slow-disk-at-the-launcher.md)
+- [H8: a run waited in silence](bugs/h8-waits-in-silence.md)
+- [H9: the launcher ran out of files at 337 hosts](bugs/h9-launcher-runs-out-of-files.md)
+- [H10: a slow start was blamed on the model](bugs/h10-slow-start-blamed-on-the-model.md)
+- [H11: a crowded instant stalled GVT](bugs/h11-crowded-instant-stalls-gvt.md)
+- [H12: a handler that loops on speculation restarted the run again and again](bugs/h12-speculative-loop-restarts-without-end.md)
+- [H13: `--memory` was overrun by fan-in, and still is when it is small](bugs/h13-memory-limit-overrun.md)
+- [H14: each block keeps its peak memory (open)](bugs/h14-each-block-keeps-its-peak.md)
+- [H14, in a sweep: a trace was held once for each run](bugs/h14-sweep-holds-traces.md)
+- [H15: tasks of one sweep died on a beginning that another had removed](bugs/h15-removed-beginning.md)
+- [H16: a host outlived Ctrl-C, and some paths of the program started no host](bugs/h16-host-outlives-ctrl-c.md)
+- [S1: whoever made the folder first was sent the secret](bugs/s1-secret-sent-to-a-stranger.md)
+- [S2: links in a folder were followed](bugs/s2-links-in-a-foreign-folder.md)
+- [S3: a stranger's hold on ports hid a host, or stopped all commits](bugs/s3-strangers-hold-ports.md)
+- [S4: replayed TLS hellos, or idle connections to etcd, stopped all commits](bugs/s4-strangers-crowd-ports.md)
+- [S5: anyone who could list a folder could lock it](bugs/s5-stranger-locks-the-folder.md)
+- [Q1: the accepted load was above 1 in short intervals](bugs/q1-accepted-load-above-one.md)
+- [Q1: the inventory counted queues for priority classes that no traffic has](bugs/q1-ethernet-buffers-of-unused-classes.md)
+- [Q1: an Ethernet frame counted only 255 hops](bugs/q1-frames-count-255-hops.md)
+- [Q1: times past 2⁶³ ps were negative in the tables](bugs/q1-negative-times-in-parquet.md)
+- [Q1: `outages` showed a link as repaired while another fault held it down](bugs/q1-outages-that-overlap.md)
+- [Q1: `peak_queue_bytes` left out the packet that waited](bugs/q1-peak-queue-omits-the-packet.md)
+- [Q1: the time of a large queue on a slow link overflowed](bugs/q1-time-on-a-slow-link-overflows.md)
+- [Q2: a Chakra trace that lacked its last file ran with fewer ranks](bugs/q2-chakra-trace-without-its-last-file.md)
+- [Q2: designs and `--from` were misread](bugs/q2-designs-and-from.md)
+- [Q2: `endpoints.random` could draw another entry's RPC servers](bugs/q2-random-endpoints-and-rpc-servers.md)
+- [Q3: `verify` passed what it had not looked at](bugs/q3-verify-passes-too-much.md)
+- [Q4: `--sequential` printed commits that it did not keep](bugs/q4-sequential-commits.md)
+- [Q5: files stayed that were no longer true](bugs/q5-stale-files.md)
+- [Q6: `saturate`'s `high` was not the lowest, and a full disk ended a sweep](bugs/q6-bounds-and-full-disks.md)
+- [Q6: `explain --since` could not see a store, and the report hid that it was of a part](bugs/q6-explain-since.md)
+- [Q7: a leader that lost packets kept the lead](bugs/q7-lossy-leader.md)
+- [Q8: `--hosts 4000000000` used up memory](bugs/q8-billions-of-hosts.md)
+- [Q8: an endless file, and a graph with gaps, used up memory](bugs/q8-endless-files-and-sparse-graphs.md)
+- [Q8: `ulimit -u` was reported as a lack of memory](bugs/q8-limit-on-processes.md)
+- [Q9: a deep state aborted the check, and a poisoned lock gave a false verdict](bugs/q9-deep-states-and-poisoned-locks.md)
+- [Q10: names as formulas or gaps, and a damaged table](bugs/q10-others-data.md)
+- [Q10: `SLURM_EXACT` or `SLURM_DEBUG` made every `srun` fail](bugs/q10-slurm-variables.md)
+- [Q11: panics on bad input, and exit 0 with nothing written](bugs/q11-exit-statuses.md)
+- [Q11: paths that can't be used gave status 1, or a panic](bugs/q11-paths-that-cannot-be-used.md)
+- [T: tests that failed now and then](bugs/t-flaky-tests.md)
+- [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
+- [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
