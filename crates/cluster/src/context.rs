@@ -79,6 +79,7 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
     pub confirm_claim: Arc<ConfirmClaim>,
+    pub tenancy: Arc<crate::Tenancy>,
     pub disk: Store,
     pub memory: Memory,
     /// This run's part of the shared store, and all runs' parts.
@@ -124,6 +125,12 @@ impl Context {
     pub fn fail(&self, why: impl ToString) -> Failure {
         self.raise(Event::Fatal(Error::other(why.to_string())));
         Failure::Transient(why.to_string())
+    }
+
+    /// Whether this host may go on writing in its folder. If not, it is stopped.
+    pub async fn keeps_folder(&self) -> bool {
+        let tenancy = self.tenancy.clone();
+        offload(move || tenancy.confirm()).await.map_err(|lost| self.raise(Event::Fatal(lost))).is_ok()
     }
 
     /// A write that fails stops this host, unless its folder was merely wiped under it.

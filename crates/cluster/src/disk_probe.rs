@@ -26,7 +26,9 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
         sleep(timeouts::DISK_PROBE).await;
         let file = folder.join(PROBE);
         let mut probe = pin!(async {
-            _ = offload(move || sync_a_byte(&file)).await;
+            if context.keeps_folder().await {
+                _ = offload(move || sync_a_byte(&file)).await;
+            }
             if let Some(shared) = &context.shared {
                 shared_store::probe(&context, shared).await;
             }

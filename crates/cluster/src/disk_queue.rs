@@ -20,6 +20,9 @@ pub(crate) async fn serve(
     let (context, mut plan, mut all_runs) = (&context, None, context.all_runs.as_ref());
     let notice = |error: Error| context.notice(error);
     while let Some((action, is_shared)) = actions.recv().await {
+        if !context.keeps_folder().await {
+            continue;
+        }
         let store = context.shared.as_ref().filter(|_| is_shared);
         let answer = match (action, &context.shared) {
             (Action::ListDisk(epoch), _) => {

@@ -17,6 +17,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tracing_appender::non_blocking::NonBlockingBuilder;
@@ -25,7 +26,7 @@ use warpsim_runtime::Job;
 use warpsim_store::{Store, entries_of, own};
 use warpsim_transport::Hosts;
 
-use crate::{Completion, Error, saved_name, write_atomically};
+use crate::{Completion, Error, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
@@ -44,6 +45,7 @@ const DYING_TIME: Duration = Duration::from_secs(3);
 pub struct Folder {
     path: PathBuf,
     _lock: File,
+    tenancy: Arc<Tenancy>,
 }
 
 /// Locks a folder until the file is dropped.
@@ -110,7 +112,13 @@ impl Folder {
     /// Makes and locks a host's folder.
     pub fn open(out: &Path, host: HostId) -> Result<Self, Error> {
         let path = Self::make(out, host)?;
-        Ok(Self { _lock: lock(&path, true)?, path })
+        let _lock = lock(&path, true)?;
+        Ok(Self { _lock, tenancy: Arc::new(Tenancy::new(path.join(LOCK))), path })
+    }
+
+    /// What tells whether it is still this host's.
+    pub fn tenancy(&self) -> Arc<Tenancy> {
+        self.tenancy.clone()
     }
 
     /// Where it is.
@@ -150,6 +158,12 @@ impl Folder {
     /// Whether any host here has noted so.
     pub fn any_has_store(out: &Path) -> bool {
         Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists())
+    }
+
+    /// Whether the only folder here is that of a host without peers, which must have every file itself.
+    pub fn is_of_a_lone_host(out: &Path) -> bool {
+        let has_no_name = |host: &Path| own::read(&host.join(MACHINE)).is_ok_and(|name| name.is_empty());
+        matches!(Self::all(out).as_deref(), Ok([(_, host)]) if has_no_name(host))
     }
 
     /// Makes an empty subfolder that only its owner can enter.

@@ -140,6 +140,7 @@ impl Host {
             settings: settings.clone(),
             simulation: simulation.clone(),
             confirm_claim: self.confirm_claim.clone(),
+            tenancy: folder.tenancy(),
             disk,
             memory,
             shared: settings.own_store()?,

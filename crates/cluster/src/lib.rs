@@ -30,6 +30,7 @@ mod rows;
 mod settings;
 mod shared_store;
 mod slow_start;
+mod tenancy;
 mod transfer;
 
 pub use build::{build_hash, saved_name};
@@ -46,6 +47,7 @@ pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
 pub use shared_store::open_store;
 pub use slow_start::say_if_slow;
+pub use tenancy::Tenancy;
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]

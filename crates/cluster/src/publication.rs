@@ -153,7 +153,8 @@ impl Publication {
         })
     }
 
-    /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written.
+    /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
+    /// sweep's table changes.
     pub fn withdraw_report(out: &Path) {
         let page = out.join("report.html");
         if !Self::is_in(out) && own::read_to_string(&page).is_ok_and(|text| text.contains(REPORTS_MARK)) {

@@ -11,11 +11,11 @@ use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{Folder, build_hash, saved_name};
+use warpsim_cluster::{Folder, Publication, build_hash, saved_name};
 use warpsim_runtime::Job;
 use warpsim_store::own;
 
-use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
+use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, LOCK, SWEEP, VERDICT, read_json};
 use crate::failure::{Failure, While};
 use crate::scenario::settings;
 
@@ -101,8 +101,12 @@ impl Claim {
 
     /// Locks the folder. An `exclusive` lock keeps every other process out, and a shared one only those that want it
     /// exclusively.
-    pub fn lock(&self, exclusive: bool) -> Result<fs::File, Failure> {
-        Ok(warpsim_cluster::lock(&self.out, exclusive)?)
+    pub fn lock(&self, exclusive: bool) -> Result<Option<fs::File>, Failure> {
+        match warpsim_cluster::lock(&self.out, exclusive) {
+            // A finished run may have been copied without its lock, to where it can only be read.
+            Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).exists() => Ok(None),
+            lock => Ok(Some(lock?)),
+        }
     }
 }
 
@@ -137,6 +141,7 @@ fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
     // Checkpoints show that a run was here. They don't show that it was the last, and so made the verdict.
     let names = if has_our_checkpoints { VERDICT.into() } else { [VERDICT, BY_PRODUCTS, ADDITIONS].concat() };
     let taken = directory::first_taken(out, &names)?;
+    let taken = taken.or([HOSTS, LAUNCHER].into_iter().find(|name| out.join(name).is_file()));
     let taken = taken.or(hosts.iter().any(|(_, host)| Folder::is_lookalike(host)).then_some(HOSTS));
 
     let (file, build) = (out.join(JOB), build_hash().while_("reading this program")?);

@@ -35,7 +35,8 @@ pub(crate) const SWEEP_TABLES: &[&str] =
 pub(crate) const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
 /// What a sweep adds to the folder of each of its runs.
 const SWEEP_NOTES: &[&str] = &["log.txt", "failure.txt", "probe.json"];
-const LOCKS: &[&str] = &[".lock", ".table", ".claim"];
+pub(crate) const LOCK: &str = ".lock";
+const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
 
 fn is_output(name: &str) -> bool {
     let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES, LOCKS];

@@ -162,11 +162,13 @@ pub(crate) fn serve(
     mut on_status: impl FnMut(Option<StatusEvent>, &StopHandle),
 ) -> Result<Ending, Error> {
     let (to_publish, to_confirm, model) = (claim.clone(), claim.clone(), simulation.clone());
+    let (publishers_tenancy, tenancy) = (folder.tenancy(), folder.tenancy());
     let publisher = Arc::new(move |outcome, statistics| {
+        publishers_tenancy.confirm().map_err(|lost| lost.to_string())?;
         publish::outcome(&to_publish, &*model, outcome, statistics, launch)
             .map_err(|failure| failure.to_string())
     });
-    let confirm_claim = Arc::new(move || Ok(to_confirm.confirm()?));
+    let confirm_claim = Arc::new(move || tenancy.confirm().and_then(|()| Ok(to_confirm.confirm()?)));
     let (status_events, to_show) = mpsc::channel();
     let host = Host { settings, place, simulation, publisher, confirm_claim, status_events };
     let stop_handle = OnceLock::new();

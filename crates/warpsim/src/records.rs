@@ -32,10 +32,28 @@ pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
 /// Whether hosts have recorded commits here, and every checkpoint file is gone. That can't be said of a run that may keep
 /// them on machines that a launcher reached, or in a shared store.
 pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failure> {
-    let are_elsewhere = directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out);
     let stores = Stores::of_run(out, job, None)?;
     let (last, files) = (stores.last_commit().while_(OPENING)?, stores.listing().while_(OPENING)?);
-    Ok(!are_elsewhere && last.is_some() && files.is_empty())
+    Ok(!may_be_elsewhere(out) && last.is_some() && files.is_empty())
+}
+
+/// Whether a host that has neither peers nor a store lacks any file that it needs to resume from its last commit.
+pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failure> {
+    if !Folder::is_of_a_lone_host(out) || may_be_elsewhere(out) {
+        return Ok(false);
+    }
+    // A run that is going on may commit meanwhile, so the last commit is read first.
+    let stores = Stores::of_run(out, job, None)?;
+    let Some(last) = stores.last_commit().while_(OPENING)? else { return Ok(false) };
+    let whole = stores.whole_checkpoints().while_(OPENING)?;
+    let pieces = stores.in_any(Store::pieces).while_(OPENING)?;
+    let has_rows =
+        |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
+    Ok(!whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit)))
+}
+
+fn may_be_elsewhere(out: &Path) -> bool {
+    directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out)
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {

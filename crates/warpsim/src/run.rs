@@ -85,6 +85,9 @@ fn run_in_folder(
         return sequential::run(arguments, &scenario, &claim, branch(&display), &mut display, launch);
     }
     if is_over {
+        if let Some(until) = common.until.filter(|_| arguments.check_handlers) {
+            sequential::check_prefix(&scenario, until, common.handler_limit, &display)?;
+        }
         display.found_finished();
         return display.verdict(&out);
     }

@@ -124,6 +124,28 @@ pub(crate) fn run(
     }
 }
 
+/// `--check-handlers --until` in a folder whose run is over. It saves and announces nothing.
+pub(crate) fn check_prefix(
+    scenario: &Scenario,
+    until: Time,
+    handler_limit: Duration,
+    display: &Display,
+) -> Result<(), Failure> {
+    watch_handlers(scenario.simulation.clone(), handler_limit)?;
+    let mut replay = scenario.simulation.replay(true);
+    loop {
+        match replay.run(until, EVENTS_PER_UPDATE) {
+            Ok(Pause::BudgetSpent(_)) => drop(replay.take_rows()),
+            // The folder's verdict tells of an impossible state.
+            Ok(Pause::Reached | Pause::Ended) | Err(check::Failure::Impossible(_)) => break,
+            Err(check::Failure::Handler(diagnostic)) => return Err(Failure::Handler(diagnostic)),
+            Err(check::Failure::Hook(panic)) => return Err(Failure::Other(miette!("{panic}"))),
+        }
+    }
+    display.note(&format!("The handlers have passed their check, up to {until}."));
+    Ok(())
+}
+
 /// Has the process exit with status 1 and advice, if a handler does not return or memory runs out.
 pub(crate) fn watch_handlers(simulation: Arc<dyn Simulation>, limit: Duration) -> Result<(), Failure> {
     let report = move |failure: ProcessFailure| {

@@ -50,6 +50,10 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
             "{folder} records commits, and has none of their files"
         )));
     }
+    if !has_result && records::lacks_last_checkpoint(out, &job)? {
+        let (help, folder) = ("run it again to compute them afresh", out.display());
+        return Err(Failure::Other(miette!(help = help, "{folder} lacks files of its last commit")));
+    }
 
     sequential::watch_handlers(simulation.clone(), arguments.handler_limit)?;
     let (mut replay, mut bar) =

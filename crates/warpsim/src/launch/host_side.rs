@@ -9,7 +9,7 @@ use std::time::Instant;
 use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use warpsim_cluster::{
-    Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash, say_if_slow,
+    Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, Tenancy, build_hash, say_if_slow,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
@@ -112,8 +112,8 @@ fn serve(
         Place { me, cluster: Some((hosts, secret.clone())), completion: None, launcher_floor: Some(floor) };
     let on_start = |stop_handle: StopHandle| {
         grace_period.stop_handle.get_or_init(|| stop_handle.clone());
-        let handler =
-            RequestHandler { stop_handle, grace_period: grace_period.clone(), launchers: launchers.clone() };
+        let (grace_period, launchers) = (grace_period.clone(), launchers.clone());
+        let handler = RequestHandler { stop_handle, grace_period, launchers, tenancy: folder.tenancy() };
         if let Some(Ok(callers)) = callers {
             let handler = handler.clone();
             thread::spawn(move || callers.for_each(|caller| handler.attach(caller, &secret)));
@@ -153,6 +153,7 @@ struct RequestHandler {
     stop_handle: StopHandle,
     grace_period: Arc<GracePeriod>,
     launchers: Arc<Subscribers>,
+    tenancy: Arc<Tenancy>,
 }
 
 impl RequestHandler {
@@ -168,6 +169,7 @@ impl RequestHandler {
                 _ => return self.stop_handle.stop(),
             }
         }
+        self.tenancy.launcher_left();
         if is_local {
             self.stop_handle.stop();
         }
@@ -178,6 +180,7 @@ impl RequestHandler {
         if caller.secret != *secret {
             return self.stop_handle.stop();
         }
+        self.tenancy.launcher_came();
         self.launchers.add(caller.output);
         let handler = self.clone();
         thread::spawn(move || handler.follow(caller.input, false));

@@ -28,6 +28,9 @@ impl Table {
             parquet(&table).while_(&doing)?,
             csv(&table.summary(plan)).while_(&doing)?,
         ];
+        if !warpsim_store::own::read(&plan.out.join(Self::FILES[0])).is_ok_and(|old| old == contents[0]) {
+            warpsim_cluster::Publication::withdraw_report(&plan.out);
+        }
         for (name, contents) in Self::FILES.iter().zip(contents) {
             directory::write(&plan.out, name, contents)?;
         }

@@ -121,3 +121,35 @@ fn a_launcher_refuses_hosts_of_another_build() {
     let run = desk.call("run design.toml --hosts hosts.txt --launch ./stale --workers 1 --out out");
     run.ends_with(2, "another build");
 }
+
+#[test]
+fn a_host_that_outlived_its_launcher_stops_when_its_folder_is_removed() {
+    let desk = Desk::new();
+    desk.write("hosts.txt", "127.0.0.1\n");
+    desk.write("leash", "10us");
+    let flags = "--hosts hosts.txt --launch env --workers 1 --leash leash --checkpoint-every 1h";
+    let launcher = desk.start(&format!("run design.toml --json --out out --until 30us {flags}"));
+    let host = launcher.await_line("started")["hosts"][0]["pid"].as_i64().unwrap();
+    drop(launcher);
+
+    desk.shell("mv out removed");
+    wait_until("the host has ended", || fs::read_link(format!("/proc/{host}/exe")).err());
+    assert_eq!(desk.run("--workers 1 --out out --until 5us").times("commit").last(), Some(&5));
+}
+
+#[test]
+fn a_run_stops_if_its_folder_is_removed_and_its_scenario_is_begun_afresh_there() {
+    let desk = Desk::new();
+    desk.write("leash", "10us");
+    let flags = "--workers 1 --leash leash --checkpoint-every 1h --until 30us";
+    let old = desk.start(&format!("run design.toml --json --out out {flags}"));
+    old.await_line("started");
+    desk.run("--workers 1 --out other --until 5us");
+
+    let signal = |signal| kill_process(Pid::from_child(&old.child), signal).unwrap();
+    signal(Signal::STOP);
+    desk.shell("mv out removed; mv other out; rm leash");
+    signal(Signal::CONT);
+    old.finish().ends_with(1, "another run");
+    assert_eq!(desk.run("--workers 1 --out out --until 6us").times("commit").last(), Some(&6));
+}

@@ -238,3 +238,20 @@ fn another_user_can_lock_nothing_that_a_run_or_a_sweep_needs() {
     desk.call(sweep).ends_with(0, "");
     assert!(desk.read("sweep/results.csv").contains(",done,"));
 }
+
+#[test]
+fn a_finished_run_that_was_copied_without_its_lock_and_made_read_only_tells_its_result() {
+    if !has_root() {
+        return;
+    }
+    let (desk, run) = (shared_desk(), "run design.toml --workers 1 --out scratch/out");
+    let program = desk.another_build();
+    let call = || {
+        let mut command = Command::new(&program);
+        command.uid(STRANGER).gid(STRANGER);
+        desk.spawn(command, run).finish()
+    };
+    call().ends_with(0, "");
+    desk.shell("rm scratch/out/.lock; chmod -R a-w scratch/out");
+    call().ends_with(0, "");
+}

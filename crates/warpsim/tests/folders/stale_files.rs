@@ -36,3 +36,15 @@ fn an_example_that_could_not_be_written_whole_is_written_the_next_time() {
     }
     assert!(desk.files("short") == desk.files("whole"));
 }
+
+#[test]
+fn a_sweeps_report_goes_when_its_table_changes() {
+    let desk = Desk::new();
+    let sweep = |seeds| desk.call(&format!("sweep design.toml --seeds {seeds} --workers 1 --out out"));
+    sweep(1).ends_with(0, "");
+    desk.call("report out").ends_with(0, "");
+    for (seeds, is_kept) in [(1, true), (2, false)] {
+        sweep(seeds).ends_with(0, "");
+        assert_eq!(desk.path("out/report.html").exists(), is_kept);
+    }
+}

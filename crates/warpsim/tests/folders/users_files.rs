@@ -52,3 +52,14 @@ fn a_search_and_a_sweep_keep_out_of_each_others_folders() {
     desk.call(&format!("{SATURATE} --out search")).ends_with(0, "");
     assert_eq!([desk.read("search/failure.txt"), desk.read(&format!("{folder}/notes.txt"))], [WORK; 2]);
 }
+
+#[test]
+fn a_users_file_in_the_place_of_one_of_a_runs_folders_is_refused_untouched() {
+    for name in ["hosts", "launcher"] {
+        let desk = Desk::new();
+        desk.write(&format!("out/{name}"), WORK);
+        let before = desk.files("out");
+        desk.call("run design.toml --workers 1 --out out").ends_with(2, name);
+        assert!(desk.files("out") == before);
+    }
+}

@@ -47,3 +47,16 @@ fn the_replays_tables_are_hidden_from_other_users() {
     let scratch = wait_until("it makes its folder", || fs::read_dir(desk.path("tmp")).unwrap().next());
     assert_eq!(scratch.unwrap().metadata().unwrap().permissions().mode() & 0o077, 0);
 }
+
+#[test]
+fn a_lone_hosts_last_checkpoint_must_be_whole() {
+    for lost in ["checkpoints/*30000000-*", "rows/*"] {
+        let desk = Desk::new();
+        for until in [20, 30] {
+            desk.run(&format!("--workers 1 --out out --until {until}us --set output.records=['messages']"));
+        }
+        desk.call("verify out").ends_with(0, "");
+        desk.shell(&format!("rm out/hosts/0/*/{lost}"));
+        desk.call("verify out").ends_with(1, "lacks files");
+    }
+}

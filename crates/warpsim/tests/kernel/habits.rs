@@ -33,6 +33,17 @@ fn the_check_names_a_start_that_changes_the_model() {
 }
 
 #[test]
+fn a_prefix_is_checked_even_in_a_folder_whose_run_is_over() {
+    for (habit, status) in [("moves-list-in-start", 1), ("none", 0)] {
+        let game = Program::habit(habit);
+        let whole = game.run("--sequential");
+        let account = whole.json("run.json");
+        let checked = game.run_after(whole, "--check-handlers --until 1ns");
+        assert_eq!((checked.status, checked.json("run.json")), (Some(status), account), "{}", checked.stderr);
+    }
+}
+
+#[test]
 fn the_check_names_a_handler_that_keeps_memory_from_before_the_run() {
     assert_named(
         &Program::habit("pools-lists").run("--check-handlers"),
