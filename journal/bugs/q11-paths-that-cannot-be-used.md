@@ -10,3 +10,5 @@ the flags, and a path that hosts can't be told is refused by the launcher.
 **Test.** `folders/bad_paths.rs`, and `a_folder_that_its_user_cannot_write_in_is_bad_input`.
 
 **Cost.** None.
+
+**Checked independently.** Disks with no blocks or no inodes left give status 1 at every step of a claim, and a dangling link gives 2. It held.

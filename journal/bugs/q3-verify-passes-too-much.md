@@ -13,3 +13,6 @@ temporary folder, and `report`'s, are private.
 
 **Cost.** A host that uses `--store` leaves an empty file, `uses-store`. A checkpoint of which only some files are gone still
 passes, since one host's folder rightly holds only a part.
+
+**Checked independently.** It passed a lone host's folder that had lost its last checkpoint or its rows, and now objects:
+`a_lone_hosts_last_checkpoint_must_be_whole`. With several hosts, it still misses only the loss of all files.

@@ -13,3 +13,6 @@ lower commit, and the page's test of a prefix without charts removes the checkpo
 
 **Cost.** `--sequential --until` writes one checkpoint and the rows before it, which takes time, disk and a second copy of the
 state.
+
+**Checked independently.** The fix made `--check-handlers --until` end with status 0 in a finished folder, with nothing checked. It now checks,
+and saves nothing: `habits::a_prefix_is_checked_even_in_a_folder_whose_run_is_over`. Kills while saving did no harm. The replaced tests are as strict.

@@ -12,3 +12,5 @@ as empty, at `until_ps`. An example appears whole or not at all.
 **Test.** `folders/stale_files.rs`, and `a_search_and_a_sweep_keep_out_of_each_others_folders`.
 
 **Cost.** A report that compared an unfinished run with others must be drawn again.
+
+**Checked independently.** A sweep's report stayed beside a later table. It is now removed: `a_sweeps_report_goes_when_its_table_changes`.

@@ -14,3 +14,5 @@ file, and it may not be a link.
 
 **Cost.** A colleague's run can't be resumed in place: copy it. A file system that shows a user's new files as somebody else's,
 such as NFS that squashes users, can't hold a run.
+
+**Checked independently.** The script again; a second user verified, explained, copied and branched from a run, and own links led to it. It held.

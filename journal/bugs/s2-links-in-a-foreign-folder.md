@@ -15,3 +15,7 @@ starts, and are made sticky if others may write in them. A `sweep.json` may list
 **Cost.** `hosts` can't be a link to another disk. The owner of a folder above the run's can still move it, and what a user's
 `umask` lets others write, they can change. A run's part of a `--store` must be its
 user's own too, and it takes over no other user's checkpoints, but for a what-if.
+
+**Checked independently.** The owner of the folder above swapped a live run's folder for their own, and the run went on storing and pruning there.
+A host now looks each second and before each commit, and stops with status 2:
+`a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_own`. A swap just after a look still gets the next write.

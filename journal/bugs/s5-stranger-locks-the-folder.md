@@ -12,3 +12,7 @@ one that is refused gains no file.
 
 **Cost.** Folders gain `.lock`, which a colleague's `cp -r` can't read. After `chmod -R a+r` the locks are open to all until the
 next run closes them again.
+
+**Checked independently.** A finished, read-only copy without `.lock` was refused, and now tells its result:
+`a_finished_run_that_was_copied_without_its_lock_and_made_read_only_tells_its_result`. After `chmod -R a+r`, another user who locks first
+still keeps a run out. That is open: replacing a locked file could let two of the user's own runs into one folder.

@@ -16,3 +16,9 @@ scenario and the build. A verdict or tables without a readable `job.json` are ne
 
 **Cost.** A finished run whose `job.json` is lost is refused. A folder that is replaced and claimed in the instant between a
 confirmation and the next rename is not noticed.
+
+**Checked independently.** Folders were removed, moved and reused under live runs. Another scenario was safe. The same scenario was not: the old
+hosts went on committing by path, and a new run with an earlier `--until` answered with their later time. Now a host looks at its lock's
+file before each action on its disk (`cluster/src/tenancy.rs`). It stops if that is another's, or if it is gone and so is the launcher.
+Tests: `a_host_that_outlived_its_launcher_stops_when_its_folder_is_removed`, `a_run_stops_if_its_folder_is_removed_and_its_scenario_is_begun_afresh_there`.
+A run that is still attended takes removal for a lost disk, so what it commits before the next one begins is that folder's.

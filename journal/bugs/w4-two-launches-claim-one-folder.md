@@ -11,3 +11,5 @@ claimed the same way, and a run and a sweep each look for the other's file after
 
 **Cost.** None. A file system with neither hard links nor `RENAME_NOREPLACE` gets a plain rename; there the loser finds out when
 it confirms its claim.
+
+**Checked independently.** Hosts and sweeps that start together, and a kill before each link, rename and sync of a claim and a publication. It held.

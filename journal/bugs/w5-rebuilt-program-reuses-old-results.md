@@ -16,3 +16,5 @@ launched host must have its launcher's build.
 **Cost.** Any rebuild, even one that changes no model, starts afresh, and so do the folders of earlier versions. `report` draws no
 charts from another build's checkpoints. `job.json`, the names in `hosts/<i>` and `runs`, and the launcher's first line have
 changed. Each command hashes the program once.
+
+**Checked independently.** The script again, and copied, moved and read-only folders. It held.

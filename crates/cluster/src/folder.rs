@@ -113,7 +113,7 @@ impl Folder {
     pub fn open(out: &Path, host: HostId) -> Result<Self, Error> {
         let path = Self::make(out, host)?;
         let _lock = lock(&path, true)?;
-        Ok(Self { _lock, tenancy: Arc::new(Tenancy::new(path.join(LOCK))), path })
+        Ok(Self { _lock, tenancy: Arc::new(Tenancy::new(out.into(), path.join(LOCK))), path })
     }
 
     /// What tells whether it is still this host's.

@@ -6,10 +6,13 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{fs, io};
 
+use warpsim_store::own;
+
 use crate::Error;
 
 /// A host's hold on its folder.
 pub struct Tenancy {
+    out: PathBuf,
     lock: PathBuf,
     /// The lock's file is kept open, so no other gets its number.
     inode: Option<u64>,
@@ -18,8 +21,8 @@ pub struct Tenancy {
 }
 
 impl Tenancy {
-    pub(crate) fn new(lock: PathBuf) -> Self {
-        Self { inode: fs::metadata(&lock).ok().map(|file| file.ino()), lock, attendants: 1.into() }
+    pub(crate) fn new(out: PathBuf, lock: PathBuf) -> Self {
+        Self { inode: fs::metadata(&lock).ok().map(|file| file.ino()), out, lock, attendants: 1.into() }
     }
 
     /// Notes that a further launcher has attached.
@@ -35,6 +38,10 @@ impl Tenancy {
     /// Fails if the host must stop. A folder that is only gone is a lost disk to a run that somebody attends. But no
     /// launcher could ever reach a host that is left alone without one, to attach to it or to stop it.
     pub fn confirm(&self) -> Result<(), Error> {
+        // Whoever owns a folder above can put one of their own in its place, with links in it.
+        if let Some(refusal) = own::open_folder(&self.out).err().filter(own::is_refusal) {
+            return Err(Error::BadInput(refusal.to_string()));
+        }
         let why = match fs::metadata(&self.lock) {
             Ok(found) if self.inode.is_some_and(|inode| inode != found.ino()) => "another run has taken it",
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.attendants.load(Relaxed) == 0 => {

@@ -255,3 +255,20 @@ fn a_finished_run_that_was_copied_without_its_lock_and_made_read_only_tells_its_
     desk.shell("rm scratch/out/.lock; chmod -R a-w scratch/out");
     call().ends_with(0, "");
 }
+
+#[test]
+fn a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_own() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.write("leash", "10us");
+    as_stranger(|| fs::create_dir(desk.path("scratch/theirs")).unwrap());
+    let flags = "--workers 1 --leash leash --checkpoint-every 1h --until 30us";
+    let run = desk.start(&format!("run design.toml --json --out scratch/theirs/out {flags}"));
+    run.await_line("started");
+    let out = desk.path("scratch/theirs/out");
+    as_stranger(|| fs::rename(&out, out.with_file_name("moved")).and_then(|()| fs::create_dir(&out)).unwrap());
+    run.finish().ends_with(2, "another user");
+    assert!(desk.files("scratch/theirs/out").is_empty());
+}
