@@ -268,7 +268,9 @@ fn a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_o
     let run = desk.start(&format!("run design.toml --json --out scratch/theirs/out {flags}"));
     run.await_line("started");
     let out = desk.path("scratch/theirs/out");
-    as_stranger(|| fs::rename(&out, out.with_file_name("moved")).and_then(|()| fs::create_dir(&out)).unwrap());
+    as_stranger(|| {
+        fs::rename(&out, out.with_file_name("moved")).and_then(|()| fs::create_dir(&out)).unwrap()
+    });
     run.finish().ends_with(2, "another user");
     assert!(desk.files("scratch/theirs/out").is_empty());
 }
