@@ -67,13 +67,13 @@
 //! - `tally` and `finish` only add to the statistics, whose values survive that trip too.
 //! - [`Credits`] stay in their place, and a handler reads them only by their methods that take the context.
 //!
-//! `warpsim run --check-handlers` tests the rest by repeating every `start` and every event, also with credits counted
-//! early, and by adding the statistics up in two ways. It names the one at fault. It runs in one process, so it can't catch:
+//! `warpsim run --check-handlers` tests the rest. It builds the model twice, and repeats every `start` and every event
+//! with the second, also with credits counted early. It repeats some events much later, and draws the result in two ways.
+//! It names the one at fault. It runs in one process, so it can't catch:
 //!
-//! - an input that is the same in two calls in a row, but not in two processes: a coarse clock, the process id, the
-//!   environment, a file, the number of threads, the platform's `ln`, or the order of a hash map that the model or a
-//!   `static` holds;
-//! - a `build`, `layout`, `tally`, `finish` or `conclude` that depends on any of those, or on earlier calls;
+//! - an input that is the same all through one process, but not in two: a coarse clock, the process id, the
+//!   environment, a file, the number of threads, the platform's `ln`, or the order of a hash map that a `static` holds;
+//! - something that LPs share through the model or a `static`, if only a few events read it, or only a late result does;
 //! - a mistake in code that the scenario never reaches, or that only a speculative state does.
 //!
 //! `warpsim verify` finds most of those, by comparing a parallel run with a sequential one in a new process.

@@ -39,8 +39,8 @@ pub trait Simulation: Any + Send + Sync {
         Scaling::new(&self.layout(), self.expected_events().zip(self.expected_end()))
     }
 
-    /// Starts a sequential run, in the check mode if `checked`.
-    fn replay(&self, checked: bool) -> Box<dyn Replay + '_>;
+    /// Starts a sequential run. It is in the check mode if it is given a `twin`, which was built from the same scenario.
+    fn replay<'a>(&'a self, twin: Option<&'a dyn Simulation>) -> Box<dyn Replay + 'a>;
 
     /// Goes on sequentially from a whole checkpoint.
     fn resume(&self, checkpoint: &Checkpoint) -> Result<Box<dyn Replay + '_>, Damaged>;
@@ -151,14 +151,15 @@ impl<M: Model> Simulation for M {
         Model::expected_events(self)
     }
 
-    fn replay(&self, checked: bool) -> Box<dyn Replay + '_> {
-        if !checked {
+    fn replay<'a>(&'a self, twin: Option<&'a dyn Simulation>) -> Box<dyn Replay + 'a> {
+        let Some(twin) = twin else {
             return Box::new(Reference { model: self, run: Sequential::new(self), checker: None });
-        }
+        };
+        let twin = (twin as &dyn Any).downcast_ref().expect("a twin is of the same model");
         // The run allocates from a shared heap as a worker would, so that memory from before it can be told apart.
         let heap = SharedHeap::create(1, AddressSpace::Half, true)
             .expect("a process can make a heap for one checked run");
-        let checker = Checker::new(self).watch_memory(SharedHeap::private_frees);
+        let checker = Checker::new(self, twin).watch_memory(SharedHeap::private_frees);
         let run = heap.within(0, || Sequential::new(self));
         Box::new(Reference { model: self, run, checker: Some((checker, heap)) })
     }

@@ -82,7 +82,14 @@ fn run_in_folder(
     let is_over = Publication::look_in(&out).while_("looking for a result")?;
     if arguments.is_sequential() && !(is_over && common.until.is_some()) {
         explain_interrupt("Stopped. A sequential run is not resumed, so it starts afresh next time.")?;
-        return sequential::run(arguments, &scenario, &claim, branch(&display), &mut display, launch);
+        return sequential::run(
+            arguments,
+            (&scenario, models),
+            &claim,
+            branch(&display),
+            &mut display,
+            launch,
+        );
     }
     if is_over {
         display.found_finished();

@@ -20,7 +20,7 @@ use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
 use crate::publish::{self, RunMetrics};
 use crate::records::Stores;
-use crate::scenario::Scenario;
+use crate::scenario::{self, ModelKind, Scenario};
 use crate::what_if::Branch;
 use crate::{arguments, partial};
 
@@ -29,7 +29,7 @@ pub(crate) const EVENTS_PER_UPDATE: u64 = 1 << 18;
 
 pub(crate) fn run(
     arguments: &arguments::Run,
-    scenario: &Scenario,
+    (scenario, models): (&Scenario, &[ModelKind]),
     claim: &Claim,
     branch: Option<Branch>,
     display: &mut Display,
@@ -58,6 +58,7 @@ pub(crate) fn run(
             )
         });
     let mut checkpoints = checkpoints.transpose()?;
+    let twin = arguments.check_handlers.then(|| scenario::rebuild(&scenario.job, models)).transpose()?;
     let (mut replay, start) = match branch {
         Some(branch) => {
             for piece in branch.pieces() {
@@ -74,7 +75,7 @@ pub(crate) fn run(
                 branch.commit.time(),
             )
         }
-        None => (scenario.simulation.replay(arguments.check_handlers), Time::ZERO),
+        None => (scenario.simulation.replay(twin.as_deref()), Time::ZERO),
     };
     let inherited_events = replay.totals().events();
     cuts.retain(|&cut| start < cut && cut < until);

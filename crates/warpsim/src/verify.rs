@@ -53,7 +53,7 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
 
     sequential::watch_handlers(simulation.clone(), arguments.handler_limit)?;
     let (mut replay, mut bar) =
-        (simulation.replay(false), Display::new(false, Forecast::new(&*simulation, None)));
+        (simulation.replay(None), Display::new(false, Forecast::new(&*simulation, None)));
     let scratch = directory::scratch().while_(STORING)?;
     let mut rows = Sorter::new(simulation.tables(), scratch.path()).while_(STORING)?;
     let count = commits.len();

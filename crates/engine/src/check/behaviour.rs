@@ -1,7 +1,7 @@
 //! What a handler did, in a form that can be compared with what it does the next time.
 
 use std::error::Error;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use warpsim_model::kernel::{Call, Effects, Envelope, snapshot};
 use warpsim_model::{Impossible, Model, impossible};
@@ -39,9 +39,18 @@ impl Behaviour {
     ) -> Result<Self, Impossible> {
         let mut hasher = DefaultHasher::new();
         effects.sends.iter().for_each(|sent| (sent.key, sent.to, fingerprint(&sent.event)).hash(&mut hasher));
-        effects.observations.iter().for_each(|observation| format!("{observation:?}").hash(&mut hasher));
+        hash_in_any_order(effects.observations.iter().map(|seen| format!("{seen:?}"))).hash(&mut hasher);
         Ok(Self { verdict, effects: hasher.finish(), state: save(lp)? })
     }
+
+    pub fn fingerprint(&self) -> u64 {
+        hash_in_any_order([(self.verdict.is_ok(), self.effects, &self.state)])
+    }
+}
+
+pub fn hash_in_any_order(items: impl IntoIterator<Item: Hash>) -> u64 {
+    let hash = |item| BuildHasherDefault::<DefaultHasher>::new().hash_one(item);
+    items.into_iter().map(hash).fold(0, u64::wrapping_add)
 }
 
 pub fn save<M: Model>(lp: &Process<M>) -> Result<Vec<u8>, Impossible> {

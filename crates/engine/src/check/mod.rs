@@ -2,10 +2,12 @@
 //!
 //! It finds the ways in which a model can make a parallel run differ from a sequential one: a state or an
 //! event that does not come back, a `start` or a handler that is not deterministic, a state that holds memory which
-//! other workers can't reach, credits that can't be counted early, and statistics that depend on the order of events.
+//! other workers can't reach, credits that can't be counted early, statistics that depend on the order of events, and
+//! a model that changes during the run or is not built alike each time.
 
 mod behaviour;
 mod credits;
+mod hindsight;
 mod output;
 mod start;
 mod travel;
@@ -15,11 +17,13 @@ use warpsim_model::{Impossible, LpId, Model, Output, Time, impossible};
 
 use self::behaviour::{Behaviour, reload, save};
 use self::credits::CreditCheck;
-use self::output::{End, OrderCheck};
+use self::hindsight::Hindsight;
+use self::output::{End, OrderCheck, Published, result_at_zero};
 use self::travel::travel;
 use crate::current_event::CurrentEvent;
 use crate::diagnostic::show;
 use crate::execution::{Process, count_lps};
+use crate::lookahead::Lookaheads;
 use crate::sequential::{Pause, Sequential};
 use crate::{Diagnostic, HookPanic, Ledger};
 
@@ -39,35 +43,47 @@ pub enum Failure {
 
 /// Runs a whole model in the check mode, and returns its ledger.
 pub fn simulate<M: Model>(model: &M) -> Result<Ledger<M::Statistics>, Failure> {
+    simulate_twins(model, model)
+}
+
+/// The same, with a [twin](Checker::new).
+pub fn simulate_twins<M: Model>(model: &M, twin: &M) -> Result<Ledger<M::Statistics>, Failure> {
     let mut run = Sequential::new(model);
-    Checker::new(model).run(&mut run, Time::MAX, u64::MAX)?;
+    Checker::new(model, twin).run(&mut run, Time::MAX, u64::MAX)?;
     Ok(run.finish())
 }
 
 /// Drives a sequential run in the check mode.
 pub struct Checker<'m, M: Model> {
     model: &'m M,
+    twin: &'m M,
     /// Takes what is observed by the runs that do not count.
     discarded: Output<M::Statistics>,
-    has_checked_starts: bool,
+    /// What [`result_at_zero`] gave before the first event. There is none until the starts have been checked.
+    first_result: Option<Published>,
     /// How many events have been checked.
     events: u64,
     credits: CreditCheck<M>,
+    hindsight: Hindsight<M>,
     order: OrderCheck<M>,
     /// See [`Self::watch_memory`].
     private_frees: fn() -> u64,
 }
 
 impl<'m, M: Model> Checker<'m, M> {
-    /// A checker of `model`'s handlers.
-    pub fn new(model: &'m M) -> Self {
+    /// A checker of `model`'s handlers. The calls that do not count go to its `twin`, which was built from the same
+    /// scenario, as on another host. So its hash maps have another order.
+    pub fn new(model: &'m M, twin: &'m M) -> Self {
+        let lps = count_lps(&model.layout());
         Self {
             model,
+            twin,
             discarded: Output::default(),
-            has_checked_starts: false,
+            first_result: None,
             events: 0,
-            credits: CreditCheck::new(count_lps(&model.layout())),
-            order: OrderCheck::new(),
+            credits: CreditCheck::new(lps),
+            hindsight: Hindsight::new(lps),
+            order: OrderCheck::new(model),
             private_frees: || 0,
         }
     }
@@ -80,7 +96,7 @@ impl<'m, M: Model> Checker<'m, M> {
 
     /// As [`Sequential::run`], with every event checked.
     pub fn run(&mut self, run: &mut Sequential<M>, until: Time, budget: u64) -> Result<Pause, Failure> {
-        if !std::mem::replace(&mut self.has_checked_starts, true) {
+        if self.first_result.is_none() {
             self.check_starts(run).map_err(Failure::Handler)?;
         }
         let mut at_fault = false;
@@ -88,39 +104,67 @@ impl<'m, M: Model> Checker<'m, M> {
             CurrentEvent::around(envelope.key, envelope.to, || self.run_twice(lp, envelope, call))
                 .inspect_err(|_| at_fault = true)?
         });
-        let pause = result.map_err(if at_fault { Failure::Handler } else { Failure::Impossible })?;
+        let pause = result.map_err(|bug| if at_fault { Failure::Handler(bug) } else { self.judge(bug) })?;
         let end = match pause {
             Pause::Ended => End { time: run.totals().end, is_partial: false },
             Pause::Reached => End { time: until, is_partial: true },
             Pause::BudgetSpent(_) => return Ok(pause),
         };
-        self.check_result(run.lps().0, end).map_err(Failure::Handler)?;
+        self.check_result(run.lps(), end).map_err(Failure::Handler)?;
         Ok(pause)
     }
 
+    /// A handler's failure is the design's, unless something that LPs share may have caused it.
+    fn judge(&mut self, bug: Box<Diagnostic>) -> Failure {
+        match self.hindsight.repeat_all(self.twin) {
+            Ok(()) => Failure::Impossible(bug),
+            Err(reason) => Failure::Handler(Box::new(Diagnostic { reason: reason.to_string(), ..*bug })),
+        }
+    }
+
     fn check_starts(&mut self, run: &Sequential<M>) -> Result<(), Box<Diagnostic>> {
-        let effects = &mut Effects::new(count_lps(&self.model.layout()));
+        let (model, twin) = (self.model, self.twin);
+        if (model.seed(), model.layout(), model.least_delay())
+            != (twin.seed(), twin.layout(), twin.least_delay())
+        {
+            let reason =
+                impossible!("the model has another seed, layout or least delay when it is built again");
+            return Err(Diagnostic::of_start(model, LpId(0), &reason).into());
+        }
+        let effects = &mut Effects::new(count_lps(&model.layout()));
         effects.keeps_observations = true;
-        let dry_run = &mut Call { model: self.model, effects, output: &mut self.discarded };
+        let dry_run = &mut Call { model, effects, output: &mut self.discarded };
         let (lps, lookaheads) = run.lps();
         for (id, lp) in (0..).map(LpId).zip(lps) {
-            CurrentEvent::around(Key::ZERO, id, || start::check_start(id, lp, lookaheads, dry_run))
+            CurrentEvent::around(Key::ZERO, id, || start::check_start(id, lp, lookaheads, (dry_run, twin)))
                 .map_err(|reason| Diagnostic::of_start(self.model, id, &reason))?;
-            self.order.note(self.model, &dry_run.effects.observations);
+            self.order.note([model, twin], &dry_run.effects.observations);
         }
         self.credits.note(run.pending());
+        self.first_result = Some(result_at_zero(model, lookaheads));
         Ok(())
     }
 
-    fn check_result(&mut self, lps: &[Process<M>], end: End) -> Result<(), Box<Diagnostic>> {
+    fn check_result(
+        &mut self,
+        (lps, lookaheads): (&[Process<M>], &Lookaheads),
+        end: End,
+    ) -> Result<(), Box<Diagnostic>> {
         for (id, lp) in (0..).map(LpId).zip(lps) {
             end.check_finish(self.model, id, lp)
                 .map_err(|reason| Diagnostic::of_finish(self.model, id, &lp.state, end.time, &reason))?;
         }
-        let order = std::mem::replace(&mut self.order, OrderCheck::new());
-        order
-            .conclude(self.model, lps, end)
-            .map_err(|reason| Diagnostic::of_conclusion(end.time, &reason).into())
+        let blame = |reason| Box::new(Diagnostic::of_conclusion(end.time, &reason));
+        self.hindsight.repeat_all(self.twin).map_err(blame)?;
+        let order = std::mem::replace(&mut self.order, OrderCheck::new(self.model));
+        order.conclude([self.model, self.twin], lps, end).map_err(blame)?;
+        if self.first_result != Some(result_at_zero(self.model, lookaheads)) {
+            return Err(blame(impossible!(
+                "`start`, `finish` or `conclude` gives something else than before the run. It reads what the run has \
+                 left in the model or a `static`, which each worker keeps to itself: use `Context::observe`"
+            )));
+        }
+        Ok(())
     }
 
     /// The outer error is a broken rule; the inner one is the handler's own.
@@ -139,7 +183,7 @@ impl<'m, M: Model> Checker<'m, M> {
             ));
         }
         call.effects.keeps_observations = true;
-        let dry_run = &mut Call { model: self.model, effects: call.effects, output: &mut self.discarded };
+        let dry_run = &mut Call { model: self.twin, effects: call.effects, output: &mut self.discarded };
         let travelled = Envelope { event: travel(envelope.event)?, ..*envelope };
         let rerun = Behaviour::of_event(&mut restored, &travelled, dry_run)?;
         self.discarded.take_rows();
@@ -149,7 +193,8 @@ impl<'m, M: Model> Checker<'m, M> {
         if original != rerun {
             return Err(impossible!(
                 "the handler did something else when the event was undone and run again: it is not \
-                 deterministic, or depends on an event or on state that does not come back (the other run left {:?})",
+                 deterministic, goes by the order of a hash map, or depends on an event or on state that does not come \
+                 back (the other run left {:?})",
                 restored.state
             ));
         }
@@ -172,15 +217,30 @@ impl<'m, M: Model> Checker<'m, M> {
         }
         call.effects.sends.iter().try_for_each(|sent| travel(sent.event).map(drop))?;
         self.credits.note(call.effects.sends.iter());
-        self.order.note(self.model, &call.effects.observations);
+        self.order.note([self.model, self.twin], &call.effects.observations);
+        if original.verdict.is_ok() {
+            self.check_later(lp, envelope, saved, &original)?;
+        }
+        Ok(original.verdict)
+    }
+
+    /// Follows an event that has found its LP as it was `saved`, and has not failed.
+    fn check_later(
+        &mut self,
+        lp: &Process<M>,
+        envelope: &Envelope<M::Event>,
+        saved: Vec<u8>,
+        behaviour: &Behaviour,
+    ) -> Result<(), Impossible> {
+        start::call_hints(self.model, &lp.state);
         self.events += 1;
-        if original.verdict.is_ok() && self.events.is_multiple_of(FINISH_EVERY) {
+        if self.events.is_multiple_of(FINISH_EVERY) {
             End { time: envelope.key.time() + Time(1), is_partial: true }.check_finish(
                 self.model,
                 envelope.to,
                 lp,
             )?;
         }
-        Ok(original.verdict)
+        self.hindsight.note(self.twin, (self.events, envelope), saved, behaviour)
     }
 }

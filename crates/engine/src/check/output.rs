@@ -1,74 +1,170 @@
-//! Checks that what `tally` and `finish` give depends neither on the order of their calls, nor on what saving loses.
+//! Checks that what `tally`, `finish` and `conclude` give depends neither on earlier calls, nor on what saving loses.
 
-use warpsim_model::kernel::Rows;
-use warpsim_model::{Impossible, LpId, Model, Output, Statistics, Time, ensure};
+use warpsim_model::kernel::{Call, Effects, Rows};
+use warpsim_model::{Impossible, LpId, Model, Output, Statistics, Table, TableId, Time, ensure};
 
-use super::behaviour::{reload, save};
+use super::behaviour::{hash_in_any_order, reload, save};
 use crate::diagnostic::show;
-use crate::execution::Process;
+use crate::execution::{Process, count_lps};
+use crate::lookahead::Lookaheads;
 use crate::panics::{attempt, catch};
 
 /// So many observations are tallied backwards at a time.
 const BATCH: usize = 1024;
 
-/// The run's statistics twice over: as a sequential run adds them up, and as many workers might.
+/// The run's output twice over: as a sequential run adds it up, and as many workers might, with the model's twin.
 pub(super) struct OrderCheck<M: Model> {
-    in_order: Output<M::Statistics>,
+    in_order: Part<M>,
     /// There is none once a part has not come back, or has made the model panic.
-    scattered: Option<M::Statistics>,
+    scattered: Option<Part<M>>,
     batch: Vec<M::Observation>,
+    tables: Vec<Table>,
+}
+
+/// Statistics, and a hash of the rows that were recorded with them.
+struct Part<M: Model> {
+    output: Output<M::Statistics>,
+    rows: u64,
+}
+
+/// All that is published of a run, but for its rows, of which it has hashes.
+#[derive(PartialEq)]
+pub(super) struct Published {
+    totals: Option<(String, u64)>,
+    conclusions: Option<(String, u64)>,
 }
 
 impl<M: Model> OrderCheck<M> {
-    pub fn new() -> Self {
-        Self { in_order: Output::default(), scattered: Some(M::Statistics::default()), batch: Vec::new() }
+    pub fn new(model: &M) -> Self {
+        Self {
+            in_order: Part::new(),
+            scattered: Some(Part::new()),
+            batch: Vec::new(),
+            tables: model.tables(),
+        }
     }
 
     /// Takes the next observations of the run.
-    pub fn note(&mut self, model: &M, observations: &[M::Observation]) {
+    pub fn note(&mut self, twins: [&M; 2], observations: &[M::Observation]) {
         self.batch.extend(observations);
         if self.batch.len() >= BATCH {
-            self.tally_batch(model);
+            self.tally_batch(twins);
         }
     }
 
-    /// Finishes the LPs, and compares the two totals. An LP whose `finish` panics ends the run anyway.
-    pub fn conclude(mut self, model: &M, lps: &[Process<M>], end: End) -> Result<(), Impossible> {
-        self.tally_batch(model);
+    /// Finishes the LPs, and compares the two results. An LP whose `finish` panics ends the run anyway.
+    pub fn conclude(
+        mut self,
+        [model, twin]: [&M; 2],
+        lps: &[Process<M>],
+        end: End,
+    ) -> Result<(), Impossible> {
+        self.tally_batch([model, twin]);
         let lps = (0..lps.len() as u32).map(LpId).zip(lps);
         for (id, lp) in lps.clone() {
-            if end.finish(model, id, lp, &mut self.in_order).is_err() {
+            if self.in_order.finish(model, (id, lp), end, &self.tables).is_none() {
                 return Ok(());
             }
-            self.in_order.take_rows();
         }
-        lps.rev().for_each(|(id, lp)| self.scatter(|part| end.finish(model, id, lp, part).ok()));
+        lps.rev().for_each(|lp| self.scatter(|part, tables| part.finish(twin, lp, end, tables)));
+        let expected = self.in_order.publish(model, end, &self.tables);
+        let found = self.scattered.map(|whole| whole.publish(twin, end, &self.tables));
         ensure!(
-            self.scattered.map(show_total) == Some(show_total(self.in_order.statistics)),
-            "the statistics come out otherwise when they are added up in parts, as in a parallel run. `tally` and \
-             `finish` must only add to them, and their values must survive a trip through serde"
+            found.as_ref().is_some_and(|found| found.totals == expected.totals),
+            "the statistics come out otherwise when they are added up in parts, as in a parallel run, or the rows do. \
+             `tally` and `finish` must only add to them, and their values must survive a trip through serde"
+        );
+        ensure!(
+            found == Some(expected),
+            "`conclude` gives something else when it is called again. It must depend only on the design and the \
+             statistics, and not on the order of a hash map"
         );
         Ok(())
     }
 
-    fn tally_batch(&mut self, model: &M) {
+    fn tally_batch(&mut self, [model, twin]: [&M; 2]) {
         let batch = std::mem::take(&mut self.batch);
-        attempt(|| tally(model, batch.iter(), &mut self.in_order));
-        self.in_order.take_rows();
+        attempt(|| self.in_order.tally(model, batch.iter(), &self.tables));
         for half in 0..2 {
-            self.scatter(|part| tally(model, batch.iter().rev().skip(half).step_by(2), part));
+            self.scatter(|part, tables| part.tally(twin, batch.iter().rev().skip(half).step_by(2), tables));
         }
     }
 
-    /// Has `add` fill a worker's part of the statistics, and merges that as a host does.
-    fn scatter(&mut self, add: impl FnOnce(&mut Output<M::Statistics>) -> Option<()>) {
+    /// Has `add` fill a worker's part of the output, and merges that as a host does.
+    fn scatter(&mut self, add: impl FnOnce(&mut Part<M>, &[Table]) -> Option<()>) {
         self.scattered = attempt(|| {
-            let (mut whole, mut part) = (self.scattered.take()?, Output::default());
-            add(&mut part)?;
-            whole.merge(postcard::from_bytes(&postcard::to_stdvec(&part.statistics).ok()?).ok()?);
+            let (mut whole, mut part) = (self.scattered.take()?, Part::new());
+            add(&mut part, &self.tables)?;
+            let saved = postcard::to_stdvec(&part.output.statistics).ok()?;
+            whole.output.statistics.merge(postcard::from_bytes(&saved).ok()?);
+            whole.rows = whole.rows.wrapping_add(part.rows);
             Some(whole)
         });
     }
+}
+
+/// The result of a run that is stopped before its first event. If that is another after the run, then handlers have
+/// left something in the model or in a `static`, which each worker would keep to itself.
+pub(super) fn result_at_zero<M: Model>(model: &M, lookaheads: &Lookaheads) -> Published {
+    let (lps, tables) = (count_lps(&model.layout()), model.tables());
+    let (effects, mut whole) = (&mut Effects::new(lps), Part::new());
+    let end = End { time: Time::ZERO, is_partial: true };
+    for id in (0..lps).map(LpId) {
+        effects.clear();
+        if let Ok(lp) =
+            Process::start(id, lookaheads, &mut Call { model, effects, output: &mut whole.output })
+        {
+            whole.finish(model, (id, &lp), end, &tables);
+        }
+    }
+    whole.publish(model, end, &tables)
+}
+
+impl<M: Model> Part<M> {
+    fn new() -> Self {
+        Self { output: Output::default(), rows: 0 }
+    }
+
+    fn tally<'a>(
+        &mut self,
+        model: &M,
+        observations: impl Iterator<Item = &'a M::Observation>,
+        tables: &[Table],
+    ) -> Option<()> {
+        for &observation in observations {
+            model.tally(observation, &mut self.output);
+            self.rows = self.rows.wrapping_add(hash_rows(&self.output.take_rows(), tables));
+        }
+        Some(())
+    }
+
+    fn finish(&mut self, model: &M, (id, lp): (LpId, &Process<M>), end: End, tables: &[Table]) -> Option<()> {
+        let verdict = end.finish(model, id, lp, &mut self.output);
+        self.rows = self.rows.wrapping_add(hash_rows(&self.output.take_rows(), tables));
+        verdict.ok()
+    }
+
+    fn publish(self, model: &M, end: End, tables: &[Table]) -> Published {
+        let mut totals = None;
+        let conclusions = attempt(|| {
+            let mut output = self.output.totalled();
+            totals = Some((show(|| format!("{:?}", output.statistics)), self.rows));
+            if end.is_partial {
+                output.stop_at(end.time);
+            }
+            let json = model.conclude(end.time, &mut output).json;
+            Some((format!("{json:?} {:?}", output.shares()), hash_rows(output.rows(), tables)))
+        });
+        Published { totals, conclusions }
+    }
+}
+
+/// Rows are sorted when they are published, so their order does not count.
+fn hash_rows(rows: &Rows, tables: &[Table]) -> u64 {
+    hash_in_any_order(tables.iter().enumerate().flat_map(|(id, table)| {
+        let rows = rows.cells(TableId(id)).chunks(table.columns.len().max(1));
+        rows.map(move |row| (id, Vec::from_iter(row.iter().map(|cell| cell.0))))
+    }))
 }
 
 /// Where a result is drawn.
@@ -81,11 +177,12 @@ pub(super) struct End {
 impl End {
     /// Checks that `finish` gives the same for an LP that has been saved and loaded.
     pub fn check_finish<M: Model>(self, model: &M, id: LpId, lp: &Process<M>) -> Result<(), Impossible> {
-        let outcome = |lp: &Process<M>| -> Result<(Rows, String), (Impossible, String)> {
+        let tables = model.tables();
+        let outcome = |lp: &Process<M>| -> Result<(u64, String), (Impossible, String)> {
             let mut output = Output::default();
             let verdict = self.finish(model, id, lp, &mut output);
             verdict.map_err(|reason| (reason, show(|| format!("{:?}", lp.state))))?;
-            Ok((output.take_rows(), show_total(output.statistics)))
+            Ok((hash_rows(output.rows(), &tables), show_total(output.statistics)))
         };
         let restored = reload::<M>(&save(lp)?)?;
         ensure!(
@@ -109,15 +206,6 @@ impl End {
         }
         catch("`finish`", || model.finish(id, &lp.state, self.time, output))
     }
-}
-
-fn tally<'a, M: Model>(
-    model: &M,
-    observations: impl Iterator<Item = &'a M::Observation>,
-    output: &mut Output<M::Statistics>,
-) -> Option<()> {
-    observations.for_each(|&observation| model.tally(observation, output));
-    Some(())
 }
 
 fn show_total<S: Statistics>(statistics: S) -> String {

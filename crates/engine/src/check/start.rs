@@ -7,30 +7,38 @@ use super::behaviour::{Behaviour, save};
 use super::travel::travel;
 use crate::execution::Process;
 use crate::lookahead::Lookaheads;
-use crate::panics::catch;
+use crate::panics::{catch, hook};
 
-/// Starts an LP twice more, and compares what that does with itself and with the LP that was `started` first.
-/// What the last call did is left in the effects.
+/// Starts an LP again, with the model and with its twin, and compares the two with each other and with the LP that
+/// was `started` first. What the last call did is left in the effects.
 pub(super) fn check_start<M: Model>(
     id: LpId,
     started: &Process<M>,
     lookaheads: &Lookaheads,
-    call: &mut Call<M>,
+    (call, twin): (&mut Call<M>, &M),
 ) -> Result<(), Impossible> {
-    let mut start_again = || {
+    let model = call.model;
+    let mut start_again = |model: &M| {
         call.effects.clear();
-        let (model, mut counters) =
-            (call.model, Counters::new(call.model.seed(), id, *lookaheads.neighbours_of(id)));
+        let call = &mut Call { model, effects: call.effects, output: call.output };
+        let mut counters = Counters::new(model.seed(), id, *lookaheads.neighbours_of(id));
         let start = || model.start(&mut kernel::context(call, id, Key::ZERO, &mut counters));
         let state = catch("a second call of `start`", start)?;
         Behaviour::new(Ok(()), call.effects, &Process::<M> { counters, state })
     };
-    let (second, third) = (start_again()?, start_again()?);
+    let (second, third) = (start_again(model)?, start_again(twin)?);
     if second != third || second.state != save(started)? {
         return Err(impossible!(
             "`start` did something else when it was called again. It must not change the model or take anything out \
-             of it: clone what the LP needs"
+             of it: clone what the LP needs. Nor may it depend on the order of a hash map"
         ));
     }
+    call_hints(model, &started.state);
     call.effects.sends.iter().try_for_each(|sent| travel(sent.event).map(drop))
+}
+
+/// Only the parallel engine needs these, so a panic in them would show nowhere else.
+pub(super) fn call_hints<M: Model>(model: &M, state: &M::Lp) {
+    hook("`lane`", || model.lane(state));
+    hook("`warm_up`", || model.warm_up(state));
 }

@@ -2,14 +2,20 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use warpsim_model::{Event, Impossible, impossible};
+use warpsim_model::{Event, Impossible, Packed, ensure, impossible};
+
+use crate::panics::hook;
 
 /// The event as it arrives after every kind of trip: checkpoints hold it as serde has it, batches hold it packed, and
 /// a calendar holds it as a credit.
 pub(super) fn travel<E: Event>(event: E) -> Result<E, Impossible> {
     let serialised = postcard::to_stdvec(&event).and_then(|bytes| postcard::from_bytes(&bytes));
     let event = comes_back(event, "serialised", serialised.ok())?;
-    let event = event.pack().map_or(Ok(event), |packed| comes_back(event, "packed", E::unpack(&packed)))?;
+    let unpack = |packed: Packed| {
+        ensure!(packed.form < Packed::FORMS, "{event:?} is packed with a form that is too large");
+        comes_back(event, "packed", hook("`unpack`", || E::unpack(&packed)))
+    };
+    let event = hook("`pack`", || event.pack()).map_or(Ok(event), unpack)?;
     let Some(credit) = event.as_credit() else { return Ok(event) };
     if event.is_maintenance() {
         return Err(impossible!("{event:?} is a maintenance event, and so it can't be a credit"));

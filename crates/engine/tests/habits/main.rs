@@ -5,6 +5,7 @@ mod finishing;
 mod host;
 mod losses;
 mod planning;
+mod sharing;
 
 use warpsim_engine::Diagnostic;
 use warpsim_engine::check::{self, Failure};
