@@ -11,7 +11,11 @@ room that it takes in a calendar's B-tree. (To charge only its own size left 52 
 small pages. That leaves 1.7 MiB under a limit of 0.5, so **that half is open**. By reading, a block that runs ahead moves its
 calendar on, and the model's own pending events then go to the B-tree, whatever the limit.
 
-**Test.** `engine/tests/fan_in.rs`, and for the open half `a_storm_keeps_to_a_small_limit` in `warpsim/tests/kernel/known_issues.rs`.
+**Test.** `engine/tests/fan_in.rs`, and for the open half `a_block_that_has_run_ahead_keeps_to_its_limit` in
+`engine/tests/known_issues.rs`, which is expected to fail.
 
 **Cost.** A range test for each speculative send. With many workers, each runs less far ahead: with 800 and the default limit,
 by about 600 sends to other blocks. A larger `--memory` gives that back. Small limits miss the TLB more often.
+
+**Checked independently.** The fan-in holds. The open half was reproduced: a flood for a block that has run ahead takes 32 MB
+in place of 17. That grows with the pending events and not with the limit, so to refuse small limits would not close it.

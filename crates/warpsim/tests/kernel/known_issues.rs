@@ -27,15 +27,3 @@ fn workers_add_little_memory_to_a_run_whose_load_moves_on() {
         .map(|flags| Program::warpsim(&path).run(flags).count("total_worker_rss_bytes"));
     assert!(parallel <= sequential + 2 * 10 * MIB, "each block keeps its peak: {parallel} for {sequential}");
 }
-
-/// Once a block has run ahead, its pending events may be behind its calendar, where each takes three times the room.
-#[test]
-#[ignore = "it is expected to fail, but whether it does depends on how far the workers drift apart"]
-fn a_storm_keeps_to_a_small_limit() {
-    let phold = Program::phold("lps=20000 end=100us");
-    let [calm, storm] = ["none", "unbounded"].map(|optimism| {
-        let flags = format!("--workers 2 --optimism {optimism} --memory 512KiB --checkpoint-every 1h");
-        phold.run(&flags).count("peak_worker_rss_bytes")
-    });
-    assert!(storm <= calm + MIB, "{storm} bytes, and {calm} with no optimism");
-}
