@@ -12,3 +12,5 @@ threads are asleep. One that is stopped is still replaced at any time.
 alone, since no test can starve a helper for 10 s and stay reliable.
 
 **Cost.** One byte from the template to its host.
+
+**Checked independently.** The script holds, and the test fails if a built template is blamed.

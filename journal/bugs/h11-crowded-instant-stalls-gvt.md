@@ -11,3 +11,5 @@ through its remaining events one by one, which is quadratic.
 **Test.** `engine/tests/crowded_instant.rs`.
 
 **Cost.** None.
+
+**Checked independently.** The script holds, and the tickets are in the order that the search assumes.

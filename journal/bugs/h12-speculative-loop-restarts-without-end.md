@@ -12,3 +12,5 @@ its picosecond alone and in order, as was meant before.
 
 **Cost.** Such a model runs for long stretches without speculation, and no work is moved between hosts during them. A new leader
 begins the count again.
+
+**Checked independently.** The script holds. By reading, a real runaway during a long caution is still blamed within three epochs.

@@ -14,3 +14,5 @@ half of the free address space.
 
 **Cost.** The room that a checkpoint took is not given back to the system, though the worker uses it again. Under a limit,
 a checked model may have only half of it.
+
+**Checked independently.** The script and the tests were run again, and hold.

@@ -10,3 +10,6 @@
 The limit does not bind root, so no test sets it.
 
 **Cost.** None.
+
+**Checked independently.** Under real limits of 1 to 60, as an unprivileged user, no run hung or spoke of memory. Each that
+failed had status 1; a few give only the system's own words. The test fails without the fix.

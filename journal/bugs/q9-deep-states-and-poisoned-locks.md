@@ -14,3 +14,6 @@ poisoned lock after an earlier panic ends its process. As after any abort, new w
 
 **Cost.** None for other models. Poison is known by the panic's words, so a handler that turns it into an `Impossible` of its
 own, or a model that speculation changes in another way, is not helped.
+
+**Checked independently.** Both tests hold. By reading, a real panic under a lock that `finish` or `name` also takes ends with
+status 1 in parallel, and not with its diagnostic.

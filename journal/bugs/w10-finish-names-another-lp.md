@@ -10,3 +10,5 @@ That failed the cluster suite in 3 runs of 14.
 **Test.** `engine/tests/habits/finishing.rs`: `of_several_lps_that_fail_to_finish_the_lowest_is_named_whoever_ran_its_block`.
 
 **Cost.** None.
+
+**Checked independently.** The script was run again, and the rule was read for partial results and merges. It holds.

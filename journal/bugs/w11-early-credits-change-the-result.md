@@ -14,3 +14,5 @@ others would need a hook on every write to a state, so the check names them. It 
 
 **Cost.** One test in `send_credit`, which the compiler can work out for a sound model. Where credits are pending, the
 check calls a handler three times and not twice.
+
+**Checked independently.** Awaiting, recalling and hiding ports were gone through by reading, and the examples pass the check.

@@ -13,3 +13,5 @@ too, events are also compared by their saved bytes, and the repeated call gets t
 **Test.** `engine/tests/habits/losses.rs`. A skipped field that nothing reads still passes.
 
 **Cost.** The check is slower. Other runs are not touched.
+
+**Checked independently.** These cases hold. Other habits passed the check: see `w12-shared-state-passes-the-check.md`.

@@ -13,3 +13,5 @@ the LP has used. An LP's counters keep the highest.
 
 **Cost.** Handlers may no longer use numbers in any order; the built-in models use them only in `start`. A checkpoint has one
 more byte for each LP, whose size in memory is the same. No key or digest changes.
+
+**Checked independently.** The script holds. By reading, numbered, counted and sent events can't share a key either.

@@ -15,3 +15,6 @@ check adds all statistics up twice, once in order, and once backwards in many pa
 
 **Cost.** A hash of a few bytes for each tie in `Max`, `Min` and `Set`, and for each `Keyed::at`. Their values must be
 serialisable even outside statistics. The built-in models' figures are the same.
+
+**Checked independently.** The statistics hold, but rows that `tally` numbered were not compared: see
+`w12-shared-state-passes-the-check.md`.
