@@ -14,11 +14,13 @@ use crate::message::{Activity, Heartbeat, Measurements, Report, Stage, Status, W
 use crate::outbox::Outbox;
 use crate::parts::{Assembly, Encoded, Receipt};
 use crate::slowdown::Reading;
+use crate::timeouts::MOST_STRETCH;
 use crate::{Action, Announcement, Config, Input, Plan, timeouts};
 
 /// Timeouts stretch by one more times their length for each view change beyond this many, up to [`MOST_STRETCH`] times.
 const TOLERATED_VIEW_CHANGES: u32 = 2;
-pub(crate) const MOST_STRETCH: u32 = 12;
+/// How many listings may wait for a disk. All else that it is to do waits behind them.
+const MOST_LISTINGS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Participant {
@@ -118,9 +120,16 @@ impl Participant {
         self.strain.saturating_sub(TOLERATED_VIEW_CHANGES).max(1)
     }
 
+    pub fn is_most_stretched(&self) -> bool {
+        self.stretch() >= MOST_STRETCH
+    }
+
+    /// Asks for a listing, unless the disk is too far behind. The current one is then asked for once there is room.
     pub fn list_disk(&mut self, now: Duration, epoch: EpochId, out: &mut Outbox) {
-        self.listings.push((epoch, now));
-        out.act(Action::ListDisk(epoch));
+        if self.listings.len() < MOST_LISTINGS {
+            self.listings.push((epoch, now));
+            out.act(Action::ListDisk(epoch));
+        }
     }
 
     pub fn stand_down(&mut self, out: &mut Outbox) {
@@ -138,9 +147,10 @@ impl Participant {
         if orders.stage != Stage::ViewChange {
             self.epoch_seen_at = now;
         }
-        // Shorter timeouts might end the epoch while its leader still waits for a lease to announce the commit.
-        if let Some(commit) = orders.to_announce.as_ref().filter(|_| orders.is_up_to_date)
+        // A host that needs a lease has yet to print the commit, which a shorter timeout might keep it from.
+        if let Some(commit) = &orders.to_announce
             && self.last_commit.replace(commit.checkpoint) != self.last_commit
+            && !(config.needs_leases() && matches!(self.activity, Activity::Working(..)))
         {
             self.strain /= 2;
         }
@@ -285,6 +295,9 @@ impl Participant {
     }
 
     fn note_announced(&mut self, is_printed: bool) {
+        if is_printed && matches!(self.printing, Some(Announcement::Commit(_))) {
+            self.strain /= 2;
+        }
         match self.printing.take() {
             _ if is_printed || self.skips_lines => self.report_lines(),
             Some(Announcement::Commit(_)) => self.announced = None,
@@ -331,6 +344,10 @@ impl Participant {
                         (Encoded::new(out.unique(), &report), Assembly::default());
                     let nothing = Receipt::default();
                     *activity = Activity::Listed(of, self.report.part_after(nothing), nothing);
+                } else if let Activity::Listing(wanted) = *activity
+                    && self.listings.iter().all(|&(epoch, _)| epoch != wanted)
+                {
+                    self.list_disk(now, wanted, out);
                 }
             }
             (input, &mut Activity::Working(epoch, ref mut work)) => match input {
