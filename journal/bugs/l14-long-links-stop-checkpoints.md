@@ -17,3 +17,5 @@ rounds. So does a burst in a model whose shortest declared delay is itself long.
 
 **Checked independently.** By reading, the stride has the same inputs on every host, and GVT plus the span falls only after a
 recut, which waits until GVT has reached the horizon. Runs with 5 ms links, many cuts and kills gave the sequential result.
+A burst after a quiet spell still goes unsaved in a model that declares no least delay, which is the default. That is **open**:
+`so_is_a_burst_in_a_model_that_declares_no_least_delay` is expected to fail.

@@ -87,3 +87,13 @@ fn so_is_a_burst_after_a_quiet_spell() {
     let longest = longest_unsaved_stretch(&model);
     assert!(longest <= 4 * ROUND_WORK, "{longest}");
 }
+
+/// This is still open. With no least delay and no short seam, a quiet spell lets the stride grow to the whole lookahead.
+#[test]
+#[should_panic(expected = "events went unsaved")]
+fn so_is_a_burst_in_a_model_that_declares_no_least_delay() {
+    let fast = Time::from_ns(1);
+    let model = Sites { least_delay: Time::ZERO, busy_from: BETWEEN_SITES * 20 + fast * 1000, fast };
+    let longest = longest_unsaved_stretch(&model);
+    assert!(longest <= 4 * ROUND_WORK, "{longest} events went unsaved");
+}
