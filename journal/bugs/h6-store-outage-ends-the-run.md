@@ -12,3 +12,6 @@ the store has never worked for it. A store that can't be opened is bad input onl
 `commits_go_on_without_the_one_host_for_which_the_store_fails`, in the cluster suite.
 
 **Cost.** Wrong credentials or a wrong bucket are reported at once, but end the run only after 2 minutes. A full store still ends a host with status 1.
+
+**Checked independently.** A host that fails only to write checkpoints is left out within seconds. One that could write but not list
+held up all commits, since its probe only wrote. It now lists too: `commits_go_on_without_a_host_that_cannot_list_the_store`.

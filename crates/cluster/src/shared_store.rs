@@ -61,11 +61,15 @@ where
     }
 }
 
-/// Returns once the store answers. One that fails counts as silent until it can be written to, so that the other hosts
-/// go on without this one if the fault is its alone.
+/// Returns once the store answers. One that fails counts as silent until it can be written to and listed, so that the
+/// other hosts go on without this one if the fault is its alone.
 pub(crate) async fn probe(context: &Context, store: &Store) {
     if context.store_health.is_failing.load(Relaxed) {
-        _ = context.check_write(persist(context, || store.probe_by_writing()).await);
+        let write_and_list = || async {
+            store.probe_by_writing().await?;
+            store.checkpoint_files().await.map(drop)
+        };
+        _ = context.check_write(persist(context, write_and_list).await);
         context.store_health.is_failing.store(false, Relaxed);
     }
     store.probe(warpsim_transport::random()).await;

@@ -130,6 +130,17 @@ fn commits_go_on_without_the_one_host_for_which_the_store_fails() {
 }
 
 #[test]
+fn commits_go_on_without_a_host_that_cannot_list_the_store() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // The first host looks for each checkpoint there, whichever leads.
+    start_with_store(&mut site, &[0], "list", "/store/");
+    site.await_commit();
+    site.survive(2, |site| fail(site, ALWAYS));
+    fs::remove_file(site.path(ALWAYS)).unwrap();
+    site.finish();
+}
+
+#[test]
 fn a_file_in_the_store_that_no_host_can_read_is_computed_again() {
     let mut site = Site::new(Wiring::loopback(3));
     start_with_store(&mut site, &[], "", "");
