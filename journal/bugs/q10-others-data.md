@@ -13,3 +13,6 @@ panic while a table is decoded is an error that names the file, with exit 2.
 `a_report_refuses_a_damaged_table_without_a_panic` in `crates/warpsim/tests/kernel/tables.rs`.
 
 **Cost.** Such text differs between the CSV and the Parquet files by its apostrophe.
+
+**Checked independently.** Random damage, and extreme values in each column. An impossible router or port in `links` still made
+`report` panic, and is now refused: `a_report_refuses_a_table_whose_damage_reads_as_an_impossible_router`.

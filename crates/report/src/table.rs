@@ -49,6 +49,11 @@ impl Table {
         Ok(self.column(name, words)?.into_iter().map(|place| place as usize).collect())
     }
 
+    /// The error for a table whose numbers no run can have written.
+    pub fn damaged(&self) -> Unreadable {
+        Unreadable::new(&self.path, damaged())
+    }
+
     fn column(&self, name: &str, words: &[&str]) -> Result<Vec<f64>, Unreadable> {
         let place = self.columns().iter().position(|&found| found == name);
         let Some((file, place)) = self.file.as_ref().zip(place) else {

@@ -18,6 +18,9 @@ pub fn read(links: &Table, outages: &Table) -> Result<Vec<Link>, Unreadable> {
     let outages = outages.numbers(["router", "port"])?;
     let failed: BTreeSet<_> = outages.iter().map(|port| port.map(|number| number as usize)).collect();
     let rows = links.numbers(["router", "port", "to", "utilisation", "stalls", "peak_queue_bytes"])?;
+    if rows.iter().flat_map(|row| &row[..3]).any(|&number| number > u32::MAX.into()) {
+        return Err(links.damaged());
+    }
     let link = |(kind, [router, port, to, utilisation, stalls, peak_queue_bytes]): (usize, [f64; 6])| {
         let [router, port, to] = [router, port, to].map(|number| number as usize);
         let (kind, failed) = (KINDS[kind], failed.contains(&[router, port]));

@@ -1,5 +1,9 @@
 //! Tables that are larger than what a worker may hold.
 
+use parquet::data_type::Int64Type;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+
 use crate::program::Program;
 
 #[test]
@@ -44,4 +48,22 @@ fn a_report_refuses_a_damaged_table_without_a_panic() {
         let has_panicked = String::from_utf8_lossy(&output.stderr).contains("panicked");
         assert!(matches!(output.status.code(), Some(0 | 2)) && !has_panicked, "byte {at}: {output:?}");
     }
+}
+
+#[test]
+fn a_report_refuses_a_table_whose_damage_reads_as_an_impossible_router() {
+    let run =
+        Program::warpsim("../../examples/torus.toml".as_ref()).run("--workers 1 --set traffic.0.messages=1");
+    let file = std::fs::File::create(run.folder().join("tables/links.parquet")).unwrap();
+    let schema = parse_message_type("message links { optional int64 router; }").unwrap();
+    let mut table = SerializedFileWriter::new(file, schema.into(), Default::default()).unwrap();
+    let mut rows = table.next_row_group().unwrap();
+    let mut column = rows.next_column().unwrap().unwrap();
+    column.typed::<Int64Type>().write_batch(&[-1], Some(&[1]), None).unwrap();
+    column.close().unwrap();
+    rows.close().unwrap();
+    table.close().unwrap();
+    let mut report = std::process::Command::new(env!("CARGO_BIN_EXE_warpsim"));
+    let output = report.arg("report").arg(run.folder()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
 }
