@@ -14,3 +14,7 @@ is not removed. `records.rs`, `Folder::all` and the moving of files pass their e
 
 **Cost.** The first unreadable file on a disk delays a recovery by 2.6 s, and each further one by 0.1 s. A file that is passed over
 is not tried again until its host restarts.
+
+**Checked independently.** On S3, one object that was refused, as an archived one is, held up its run and every new one until the host
+gave up. It is now passed over if listings work: `an_object_that_s3_refuses_is_unreadable_unless_it_refuses_listings_too`. One that
+fails otherwise is waited for.

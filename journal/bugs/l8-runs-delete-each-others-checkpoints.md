@@ -15,3 +15,7 @@ bounded all files in the store; it now demands that the lost machines' files sta
 **Cost.** The store's layout changed, and older stores are not read. `--run-name` now goes with `--store` too. One more sync for each host and
 epoch. Taking over another run's checkpoint copies it and its rows through the leader. Up to three checkpoints stay in the store for good when a
 leader's disk does not know their epoch, and so does the one that a what-if starts from.
+
+**Checked independently.** Runs that take over each other's checkpoints in turn, and moved and lost folders, held. But a what-if and
+`explain` read any user's part of a store, which could be forged. They now read only their user's and the run's owner's:
+`a_what_if_starts_from_no_part_of_a_store_but_its_users_and_its_parents_users`.

@@ -63,6 +63,11 @@ pub(crate) fn explain(file: String, error: Cause) -> Error {
     }
 }
 
+/// Whether S3 has refused a request, as it does for an object that has been archived. Its other errors may pass.
+pub(crate) fn is_refusal(error: &Cause) -> bool {
+    matches!(error.downcast_ref(), Some(object_store::Error::PermissionDenied { .. }))
+}
+
 fn io_cause(error: &Cause) -> Option<&io::Error> {
     let first: &dyn std::error::Error = &**error;
     std::iter::successors(Some(first), |error| error.source()).find_map(|cause| cause.downcast_ref())

@@ -1,6 +1,7 @@
 //! Reading, writing and listing. A host's own disk and a shared store go through the same code.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use warpsim_catalog::{
 };
 use warpsim_model::Time;
 
-use crate::error::explain;
+use crate::error::{explain, is_refusal};
 use crate::folder::{entries_of, make_folder_with};
 use crate::{Damaged, DataFile, Error, FileId, checksum, name};
 
@@ -93,6 +94,11 @@ impl Store {
     /// Whether this user made it. Who may write in a bucket is for its owner to say.
     pub fn is_own(&self) -> bool {
         self.folder.as_deref().is_none_or(|folder| crate::own::open_folder(folder).is_ok())
+    }
+
+    /// Whether it is a folder of that user's.
+    pub fn belongs_to(&self, user: u32) -> bool {
+        self.folder.iter().flat_map(fs::symlink_metadata).any(|folder| folder.uid() == user)
     }
 
     /// Whether a folder has been made a store.
@@ -331,7 +337,9 @@ impl Store {
         };
         let mut file = self.patiently(read).await;
         // The file is not to blame if its whole folder is out of reach, or was until just now.
-        if let (Err(Error::Other(..)), Some(_), Some(part)) = (&file, &self.folder, path.parts().next()) {
+        if let (Err(Error::Other(_, cause)), Some(part)) = (&file, path.parts().next())
+            && (self.folder.is_some() || is_refusal(cause))
+        {
             self.paths_in(part.as_ref()).await?;
             file = read().await.map_err(|error| match error {
                 Error::Other(file, cause) => Error::Unreadable(file, cause),
@@ -400,4 +408,38 @@ impl Store {
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(all(test, feature = "s3"))]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use object_store::aws::AmazonS3Builder;
+
+    use super::*;
+
+    /// A bucket that refuses every read, and answers listings with this status.
+    fn bucket(listing: u16) -> Store {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", server.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut client in server.incoming().flatten() {
+                let lines = BufReader::new(&client).lines().map_while(Result::ok);
+                let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
+                let status = if request.contains("list-type") { listing } else { 403 };
+                _ = write!(client, "HTTP/1.0 {status} \r\n\r\n<ListBucketResult/>");
+            }
+        });
+        let bucket = AmazonS3Builder::new().with_endpoint(url).with_bucket_name("bucket");
+        let bucket = bucket.with_allow_http(true).with_skip_signature(true).build().unwrap();
+        Store::new(bucket, None, "s3://bucket".into())
+    }
+
+    #[tokio::test]
+    async fn an_object_that_s3_refuses_is_unreadable_unless_it_refuses_listings_too() {
+        let checkpoint = CheckpointId { time: Time::ZERO, epoch: EpochId(1) };
+        assert!(matches!(bucket(200).commit(checkpoint).await, Err(Error::Unreadable(..))));
+        assert!(matches!(bucket(403).commit(checkpoint).await, Err(Error::Other(..))));
+    }
 }

@@ -1,6 +1,7 @@
 //! The commit records and checkpoints in a run's folder, as the launcher, `verify` and `report` read them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
@@ -79,12 +80,14 @@ impl Stores {
         Ok(Self { stores, runtime: runtime()? })
     }
 
-    /// Those in the run's folder, and those of all runs of the job in the `shared` store if there is one.
+    /// Those in the run's folder, and those of the job's runs in the `shared` store if there is one. Of the latter only
+    /// this user's and the folder's owner's count, since anyone else's could be forged.
     pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let mut all = Self::of_run(out, job, None)?;
         if let Some(url) = shared {
-            all.stores
-                .extend(all.runtime.block_on(open_store(url, job)?.runs()).while_("opening the store")?);
+            let owner = out.metadata().while_(OPENING)?.uid();
+            let runs = all.runtime.block_on(open_store(url, job)?.runs()).while_("opening the store")?;
+            all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }
         Ok(all)
     }

@@ -151,6 +151,20 @@ fn a_run_neither_writes_in_nor_resumes_from_another_users_part_of_a_store() {
 }
 
 #[test]
+fn a_what_if_starts_from_no_part_of_a_store_but_its_users_and_its_parents_users() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.run("--workers 1 --store scratch --out parent --until 10us");
+    let what_if = r#"--workers 1 --store scratch --from parent --until 11us --set faults=[{kind="link-down",at="20us",random=1}]"#;
+    desk.shell(&format!("chown -R {STRANGER} scratch/*/*/*"));
+    assert_eq!(desk.run(&format!("{what_if} --out first")).times("branched"), [0]);
+    desk.shell(&format!("chown -R {STRANGER} parent"));
+    assert_eq!(desk.run(&format!("{what_if} --out second")).times("branched"), [10]);
+}
+
+#[test]
 fn no_link_among_a_runs_files_is_written_through() {
     let (run, sweep) = ("run design.toml --workers 1", "sweep design.toml --seeds 1 --workers 1");
     let of_run = ["hosts/0/machine", "hosts/0/log", "hosts/0/probe", ".lock"];
