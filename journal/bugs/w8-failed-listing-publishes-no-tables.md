@@ -14,3 +14,8 @@ still say so and exit with 0, as does a model that can't sum up an unfinished ru
 `failing_calls::a_run_fails_if_its_partial_result_cannot_be_made_and_the_same_command_makes_it`.
 
 **Cost.** Exit status 1 where there was a warning.
+
+**Checked independently.** Two cases with `--store` broke. A launcher that had not mounted it failed at every `--until`, so three hosts
+now read each file there and send its part (`a_launcher_that_has_not_mounted_the_store_writes_the_partial_result`). Hosts started by
+hand wrote no `partial.json`, in silence, if the first was down, so the leader writes it too
+(`hosts_that_were_started_by_hand_write_the_partial_result_though_the_first_is_down`).

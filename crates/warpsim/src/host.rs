@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use miette::miette;
 use warpsim_catalog::{CheckpointId, Commit};
 use warpsim_cluster::{
-    Completion, Error, Folder, Host, Place, Publication, Settings, Status, StatusEvent, StopHandle,
+    Completion, Error, Folder, Host, Place, Publication, Settings, Source, Status, StatusEvent, StopHandle,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
 use warpsim_runtime::Simulation;
@@ -94,11 +94,14 @@ pub(crate) fn supervise(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<Ending, Failure> {
-    let mut preemption = Preemption::new(signals);
+    let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
-        if let Some(StatusEvent { status, .. }) = event
+        if let Some(StatusEvent { status, source }) = event
             && !preemption.withholds(&status)
         {
+            if let Status::Announcement(Announcement::Commit(_)) = status {
+                led_last_commit = source != Source::Follower;
+            }
             preemption.observe(&status);
             display.show(status);
         }
@@ -126,7 +129,7 @@ pub(crate) fn supervise(
     };
     claim.confirm()?;
     if let Ending::Reached(Commit { checkpoint, .. }) = ending
-        && (!has_peers || writes_partial_result(me, checkpoint, folder, &settings)?)
+        && (!has_peers || writes_partial_result(me, led_last_commit, checkpoint, folder, &settings)?)
     {
         let parts = (Parts::default(), has_peers && settings.store.is_none());
         partial::publish_checkpoint(checkpoint, parts, &settings, &*scenario.simulation, display)?;
@@ -136,15 +139,17 @@ pub(crate) fn supervise(
 }
 
 /// Whether this host should write `partial.json`. That means reading all of a checkpoint's files, so if many hosts
-/// share a folder, only those that hold its first file do it.
+/// share a folder, only those that hold its first file do it. With a store the first host does, and since that one may be
+/// down, so does the leader.
 fn writes_partial_result(
     me: HostId,
+    is_leader: bool,
     checkpoint: CheckpointId,
     folder: &Folder,
     settings: &Settings,
 ) -> Result<bool, Failure> {
     if settings.store.is_some() {
-        return Ok(me == HostId(0));
+        return Ok(me == HostId(0) || is_leader);
     }
     let files = Stores::of_host(folder, &settings.job)?.listing().while_("looking for the checkpoint")?;
     Ok(files.iter().any(|file| file.checkpoint == checkpoint && file.rank == 0))

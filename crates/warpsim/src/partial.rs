@@ -43,14 +43,17 @@ impl Part {
         Ok((Self { checkpoint: id.checkpoint, rank: id.rank, of: id.of, ledger: ledger.into() }, rows))
     }
 
-    /// The parts of a checkpoint whose files are in these stores.
+    /// The parts of a checkpoint whose files are in these stores, and have a rank that `is_wanted`.
     pub fn all_in(
         stores: &Stores,
         checkpoint: CheckpointId,
+        is_wanted: impl Fn(u32) -> bool,
         simulation: &dyn Simulation,
     ) -> Result<Vec<Result<Self, Failure>>, Failure> {
-        let part = |file: Result<_, _>| Ok(Self::new(&file.while_(READING)?, simulation).while_(READING)?.0);
-        Ok(stores.files_of(checkpoint).while_(READING)?.map(part).collect())
+        let mut ids = stores.listing().while_(READING)?;
+        ids.retain(|id| id.checkpoint == checkpoint && is_wanted(id.rank));
+        let files = ids.into_iter().map(|id| stores.get(FileId::Checkpoint(id)).while_(READING));
+        Ok(files.map(|file| Ok(Self::new(&file?, simulation).while_(READING)?.0)).collect())
     }
 }
 
@@ -103,7 +106,8 @@ pub(crate) fn publish_checkpoint(
 ) -> Result<(), Failure> {
     if parts.ledgers(checkpoint).is_none() {
         let stores = Stores::of_run(&settings.out, &settings.job, settings.own_store()?)?;
-        parts.extend(Result::<Vec<_>, _>::from_iter(Part::all_in(&stores, checkpoint, simulation)?)?);
+        let found = Part::all_in(&stores, checkpoint, |_| true, simulation)?;
+        parts.extend(Result::<Vec<_>, _>::from_iter(found)?);
     }
     if parts.ledgers(checkpoint).is_none() && !may_be_elsewhere {
         return Err("not all of its files have reached this machine").while_(READING);

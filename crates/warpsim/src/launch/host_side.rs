@@ -8,11 +8,12 @@ use std::time::Instant;
 
 use miette::miette;
 use rustix::process::{Signal, set_parent_process_death_signal};
+use warpsim_catalog::CheckpointId;
 use warpsim_cluster::{
     Error, Folder, Place, Settings, Source, Status, StatusEvent, StopHandle, build_hash, say_if_slow,
 };
 use warpsim_recovery::{Announcement, Ending, HostId};
-use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, on_out_of_memory};
+use warpsim_runtime::{CompiledFiles, OUT_OF_MEMORY_STATUS, Simulation, on_out_of_memory};
 use warpsim_transport::Secret;
 
 use super::control_socket::{Caller, ControlSocket, forward_stdio, stop_other_launches};
@@ -26,6 +27,9 @@ use crate::host;
 use crate::partial::Part;
 use crate::records::Stores;
 use crate::scenario::{self, ModelKind};
+
+/// How many hosts send the launcher each part of a partial result that is in a shared store.
+const SENDERS: u32 = 3;
 
 pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> {
     on_out_of_memory(|| OUT_OF_MEMORY_STATUS);
@@ -108,6 +112,7 @@ fn serve(
 
     // An earlier completion is ignored. A launcher needs the result's files, so if the hosts that had them are lost,
     // the run must compute them again.
+    let host_count = hosts.0.len() as u32;
     let place =
         Place { me, cluster: Some((hosts, secret.clone())), completion: None, launcher_floor: Some(floor) };
     let on_start = |stop_handle: StopHandle| {
@@ -125,17 +130,45 @@ fn serve(
             launchers.broadcast_status(status, &out);
         }
     };
-    let job = settings.job.clone();
-    let ending =
-        host::serve(settings, place, simulation.clone(), launch, (&claim, &folder), on_start, on_status)?;
+    let ending = host::serve(
+        settings.clone(),
+        place,
+        simulation.clone(),
+        launch,
+        (&claim, &folder),
+        on_start,
+        on_status,
+    )?;
     if let Ending::Reached(commit) = &ending
-        && let Ok(own) = Stores::of_host(&folder, &job)
-        && let Ok(parts) = Part::all_in(&own, commit.checkpoint, &*simulation)
+        && let Ok(parts) =
+            parts_to_send(commit.checkpoint, (me, host_count), &folder, &settings, &*simulation)
     {
         // Other hosts have copies of what can't be read here, and the launcher fails if none sends them.
         parts.into_iter().flatten().for_each(|part| launchers.broadcast(&HostMessage::Partial(part)));
     }
     Ok(ending)
+}
+
+/// This host's share of a partial result: the files on its disk, or some of those in a shared store, which the launcher's
+/// machine may not have mounted.
+fn parts_to_send(
+    checkpoint: CheckpointId,
+    (me, hosts): (HostId, u32),
+    folder: &Folder,
+    settings: &Settings,
+    simulation: &dyn Simulation,
+) -> Result<Vec<Result<Part, Failure>>, Failure> {
+    let Some(shared) = settings.own_store()? else {
+        return Part::all_in(&Stores::of_host(folder, &settings.job)?, checkpoint, |_| true, simulation);
+    };
+    // A file's senders are far apart in the hosts file, since neighbours often fail together.
+    let is_mine = |rank| (0..SENDERS).any(|turn| (rank + turn * hosts / SENDERS) % hosts == me.0);
+    Part::all_in(
+        &Stores::of_run(&settings.out, &settings.job, Some(shared))?,
+        checkpoint,
+        is_mine,
+        simulation,
+    )
 }
 
 /// A follower only repeats its leader, and a local launcher can see the files for itself.

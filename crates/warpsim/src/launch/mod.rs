@@ -188,10 +188,7 @@ impl<'a> Launcher<'a> {
             if let Some(ending) = self.handle_events()? {
                 self.claim.confirm()?;
                 if let Ending::Reached(Commit { checkpoint, .. }) = ending {
-                    // Hosts that keep their checkpoints in a shared store have no parts to send.
-                    let has_store = config.settings.store.is_some();
-                    let parts =
-                        if has_store { Parts::default() } else { self.await_partial_result(checkpoint) };
+                    let parts = self.await_partial_result(checkpoint);
                     partial::publish_checkpoint(
                         checkpoint,
                         (parts, false),

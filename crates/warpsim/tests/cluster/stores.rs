@@ -155,6 +155,33 @@ fn commits_are_in_the_store_though_one_machine_has_not_mounted_it() {
 }
 
 #[test]
+fn a_launcher_that_has_not_mounted_the_store_writes_the_partial_result() {
+    let mut site = Site::new(Wiring::loopback(4));
+    site.flags = "--store /proc/self/cwd/store --until 20us".into();
+    fs::create_dir(site.path("mounted")).unwrap();
+    let mut launcher = Command::new(WARPSIM);
+    launcher.args(["run", SCENARIO, "--workers", "4", "--hosts", "hosts", "--launch", "env -C mounted"]);
+    launcher.current_dir(site.path(""));
+    site.spawn(launcher, site.disk(0));
+    assert_eq!(site.await_exit(0), Some(0));
+    site.flags.clear();
+    run(&mut site, 1, "run --sequential --until 20us");
+    let partial = |machine| fs::read(site.disk(machine).join("partial.json")).unwrap();
+    assert_eq!(partial(0), partial(1));
+}
+
+#[test]
+fn hosts_that_were_started_by_hand_write_the_partial_result_though_the_first_is_down() {
+    let mut site = with_store(3);
+    site.flags += " --until 600us";
+    site.start_all();
+    site.kill(0);
+    site.unleash();
+    (1..3).for_each(|host| assert_eq!(site.await_exit(host), Some(0)));
+    assert!((0..3).any(|host| site.disk(host).join("partial.json").exists()));
+}
+
+#[test]
 fn commits_go_on_after_a_followers_piece_is_lost_from_the_store() {
     let mut site = with_store(2);
     site.overrides.push(r#"output.records=["events"]"#);
