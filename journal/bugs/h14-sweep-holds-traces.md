@@ -9,3 +9,5 @@
 **Test.** `a_sweep_holds_a_trace_once_for_all_its_runs` in `crates/warpsim/tests/queue/studies.rs`.
 
 **Cost.** None.
+
+**Checked independently.** By its script and by reading. Nothing broke.

@@ -12,3 +12,5 @@ and not computed again once its runs are over.
 the claim fail without a race.
 
 **Cost.** None.
+
+**Checked independently.** By its script and by reading. Nothing broke.

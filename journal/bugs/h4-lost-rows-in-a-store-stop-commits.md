@@ -9,3 +9,5 @@
 **Test.** `stores::commits_go_on_after_a_followers_piece_is_lost_from_the_store`, in the cluster suite.
 
 **Cost.** None: two hosts list the pieces at each checkpoint, where all did.
+
+**Checked independently.** By its script and by reading. Nothing broke.

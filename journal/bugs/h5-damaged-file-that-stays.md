@@ -11,3 +11,5 @@ follower that can't use a file there asks the leader to read it. If the leader c
 `a_file_in_the_store_that_no_host_can_read_is_computed_again`, in the cluster suite.
 
 **Cost.** A new request between hosts.
+
+**Checked independently.** By its script and by reading. Nothing broke.

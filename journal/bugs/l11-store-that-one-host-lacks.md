@@ -12,3 +12,6 @@ else's file. The host that is blamed most sits out, as with a firewall, and comm
 
 **Cost.** Two more listings for each checkpoint, and a new kind of failure in the protocol. A sound host may sit out once when only two work.
 A machine that works alone, as it may with the site's etcd, has nobody to compare its store with.
+
+**Checked independently.** By its script, and by reading for a spare that looks and for two machines without the mount. Nothing broke;
+see W8 for a launcher without it.

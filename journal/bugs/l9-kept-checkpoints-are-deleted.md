@@ -11,3 +11,5 @@ run. Pruning spares marked epochs, and does nothing if it can't list the marks.
 
 **Cost.** A new folder in each store, one sync for each kept epoch, and one listing for each pruning. Kept checkpoints go only when the user
 removes them.
+
+**Checked independently.** A kept checkpoint that was taken over from another run, fewer hosts later on, and a lost folder. All stayed.

@@ -13,3 +13,6 @@ answer is its output fails if that can't be written, unless its reader has gone.
 `crates/warpsim/tests/kernel/bad_input.rs`, and `a_range_with_countless_decimals_is_refused` in `sweep/axis.rs`.
 
 **Cost.** None.
+
+**Checked independently.** Long lines in scenarios, designs and `--set`, and odd ranges: none panicked. Commands whose answer is also
+in a file still exit with 0 if their output is lost.

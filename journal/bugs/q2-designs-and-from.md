@@ -13,3 +13,6 @@ defaults or no change. A new sweep checks `--from` before it starts.
 `a_sweep_from_a_folder_that_holds_no_run_is_refused` in `crates/warpsim/tests/queue/studies.rs`.
 
 **Cost.** None.
+
+**Checked independently.** Empty designs, and keys that a design and `--vary` both set. Nothing broke. A mistyped `--from` still goes
+unnoticed in a folder that already has a sweep, whose results are the same without it.

@@ -12,3 +12,5 @@ carry. A first try counted any failure at all: one message in 30,000 then halved
 
 **Cost.** The limit of a design that drops messages is lower. With lossy links or outages, one hot link's failures count
 only through the backlog.
+
+**Checked independently.** A sound design, and one with a dead router, have the limits that they had before.

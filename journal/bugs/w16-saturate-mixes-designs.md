@@ -12,3 +12,5 @@ is exit 2.
 `crates/warpsim/tests/queue/studies.rs`.
 
 **Cost.** None.
+
+**Checked independently.** A sweep whose scenario is edited between two runs fails the later ones, and pools nothing.

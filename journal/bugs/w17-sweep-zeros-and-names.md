@@ -12,3 +12,5 @@ report's chart and in Python.
 `a_designs_name_is_text_and_never_a_formula` in `crates/warpsim/tests/queue/studies.rs`.
 
 **Cost.** The format of `result.json` changes: `min`, `mean`, the percentiles and `max` of a latency may be null.
+
+**Checked independently.** Designs named "1e3", "1000", "true" and nothing at all, and a window after all traffic. Nothing broke.

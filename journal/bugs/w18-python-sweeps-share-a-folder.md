@@ -12,3 +12,5 @@ and `report` check that the folder still lists the table's runs, and raise an er
 
 **Cost.** The default folders are now `NAME-sweeps/HASH` and `NAME-saturations/HASH`. Two different sweeps share runs
 only if they are given one `out`.
+
+**Checked independently.** A report of part of a table, and summaries with no key or with the seed varied first. Nothing broke.

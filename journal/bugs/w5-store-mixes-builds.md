@@ -9,3 +9,5 @@
 **Test.** `stores::another_builds_checkpoints_are_neither_loaded_nor_pruned`, in the cluster suite.
 
 **Cost.** After any new build, runs start from zero, and the old build's folder stays until the user removes it.
+
+**Checked independently.** By its script and by reading. Nothing broke.

@@ -11,3 +11,5 @@ optional `.json` is there.
 **Test.** `a_what_if_notices_that_files_of_a_trace_have_come_or_gone` in `crates/warpsim/tests/traces.rs`.
 
 **Cost.** A what-if that adds late traffic with a file of its own now starts from zero too.
+
+**Checked independently.** By its script and by reading. Nothing broke.

@@ -10,3 +10,5 @@
 **Test.** `test_until_gives_its_own_time_although_the_scenario_has_been_further` in `python/tests`.
 
 **Cost.** With no `out`, a later `until` starts from zero. With one `out` it goes on, as before.
+
+**Checked independently.** `until` as an argument and in both forms of `flags`, in falling order and after a whole run. Nothing broke.

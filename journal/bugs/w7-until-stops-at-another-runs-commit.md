@@ -14,3 +14,6 @@ starts an epoch. A sequential run goes on to its folder's last commit, like a pa
 `a_sequential_run_goes_no_lower_than_its_folders_last_commit`, and `site_etcd::a_new_folder_is_refused_if_its_key_is_past_its_until`.
 
 **Cost.** A new ending in the protocol. A run that has lost every disk, and is given an `--until` before its last commit, is refused too.
+
+**Checked independently.** A moved folder with an earlier `--until`, and a run that goes on without its store. Both stopped at their
+own commits.
