@@ -12,3 +12,7 @@ the whole backlog for that destination fails. The destination is told of a messa
 **Cost.** An outage of over 0.2 s (by default) now fails messages that waited it out before. Runs that give nothing up, such as the kept
 ones, do not move. Giving a message up with its first packet at any `max_retries` was tried. With no retries and a short timeout, a
 network that dropped nothing then lost messages. So with fewer than 8 retries only the second rule applies.
+
+**Checked independently.** Varied transports, faults and retries, in both engines. One thing broke: on the defaults, a flood of 499 senders at 1 Gb/s, which
+drops nothing, lost every message, since its queues outlast the retries. So a sender that has had an answer later than its timeout also
+goes by the second rule alone (`a_flood_that_loses_nothing_is_delivered_although_its_queues_outlast_all_retries`).

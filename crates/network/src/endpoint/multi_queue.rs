@@ -295,7 +295,7 @@ impl AnyNic for MultiQueueNic {
     ) -> Result<Option<u32>, Impossible> {
         let place = self.queue_of({ ack.input }.index(), network.priorities.of_channel(ack.channel), network);
         let queue = &mut self.queues[place];
-        queue.outbox.note_answer(ack.source);
+        queue.outbox.note_answer(ack, cx.now(), &network.transport);
         let Some(piece) = queue.in_flight.acknowledge(ack.transmission)? else { return Ok(None) };
         queue.outbox.open_window(piece, &network.transport);
         if queue.outbox.awaits_room() {

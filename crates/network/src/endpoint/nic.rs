@@ -145,7 +145,7 @@ impl Nic {
         network: &Network,
         cx: &mut Context,
     ) -> Result<Option<u32>, Impossible> {
-        self.outbox.note_answer(ack.source);
+        self.outbox.note_answer(ack, cx.now(), &network.transport);
         let Some(piece) = self.in_flight.acknowledge(ack.transmission)? else { return Ok(None) };
         self.outbox.open_window(piece, &network.transport);
         if self.status == Status::Stalled || self.outbox.awaits_room() {

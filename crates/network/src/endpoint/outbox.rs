@@ -16,6 +16,7 @@ use super::windows::Windows;
 use crate::capacity::ReleaseSpare;
 use crate::event::{Event, Manifest};
 use crate::ids::EndpointId;
+use crate::packet::Packet;
 use crate::portable_map::PortableMap;
 use crate::report::{Message, Observation};
 use crate::{Context, Network};
@@ -51,6 +52,8 @@ pub struct Outbox {
     windows: Windows,
     /// It exists only while messages are in it.
     blocked: Option<Box<BlockedFlows>>,
+    /// Whether an answer has taken longer than the timeout, which then can't tell a lost packet from a late one.
+    has_had_late_answer: bool,
 }
 
 impl Outbox {
@@ -118,9 +121,10 @@ impl Outbox {
 
     /// Notes that a destination has answered, even if too late.
     #[inline]
-    pub fn note_answer(&mut self, destination: EndpointId) {
+    pub fn note_answer(&mut self, ack: &Packet, now: Time, transport: &Transport) {
+        self.has_had_late_answer |= now - ack.transmission > transport.retransmit_after;
         if let Some(blocked) = &mut self.blocked {
-            blocked.given_up.remove(destination);
+            blocked.given_up.remove(ack.source);
         }
     }
 
@@ -140,15 +144,15 @@ impl Outbox {
         }
     }
 
-    /// Gives back the room of a piece that has had all its retries, and sends no more of its message, unless
-    /// retries are so few that it may well be only late. If the destination is unreachable, all the messages that wait
-    /// for its window fail.
+    /// Gives back the room of a piece that has had all its retries, and sends no more of its message, unless it may
+    /// well be only late: retries are few, or others have been. If the destination is unreachable, all the messages
+    /// that wait for its window fail.
     #[cold]
     pub fn give_up(&mut self, piece: Piece, source: EndpointId, network: &Network, cx: &mut Context) {
         let (transport, destination) = (&network.transport, piece.destination);
+        let may_be_late = transport.has_few_retries() || self.has_had_late_answer;
         let has_failed = |message: &Outgoing| {
-            !transport.has_few_retries()
-                && piece.sequence.wrapping_sub(message.manifest.first) < message.packets_sent
+            !may_be_late && piece.sequence.wrapping_sub(message.manifest.first) < message.packets_sent
         };
         let mut drop_front = |queue: &mut Backlog, all: bool| {
             while queue.front().is_some_and(|message| all || has_failed(message))

@@ -86,3 +86,13 @@ fn with_few_retries_a_sender_goes_on_while_answers_come_however_late() {
     assert!(unanswered.count("messages/failed") == 10 && unanswered.count("packets/sent") == 32);
     assert_eq!(unanswered.rows("messages", ["created_ps"]).len(), 10);
 }
+
+#[test]
+fn a_flood_that_loses_nothing_is_delivered_although_its_queues_outlast_all_retries() {
+    let flood =
+        "kind = 'incast', endpoints.first = 1, to = [0], arrivals = 'together', messages = 1, size = '60kB'";
+    for nic in ["", PLANES] {
+        let outcome = switch(40).with(nic).with("transport.retransmit_after = '10ns'").traffic(flood).run();
+        assert!(outcome.count("packets/dropped") == 0 && outcome.delivered_everything(), "{nic}");
+    }
+}
