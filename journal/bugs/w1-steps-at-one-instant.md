@@ -14,3 +14,7 @@ the random scenarios of `CROWDED_SEEDS`.
 
 **Cost.** Results move where events tie, and the counts of events fall. Two streams that start together at one endpoint now queue one
 after the other, and not message by message. A zero-delay loop in a user's model leaves no `diagnostic.json`.
+
+**Checked independently.** Millions of messages at once in the parallel engine, and jobs, calls and schedules on links of no length. One cousin broke:
+GOAL ranks with no latency between them that finish each other's rendezvous sends in turn met the limit. Such a chain now takes a picosecond for
+each 4,000 (`ranks_with_no_latency_between_them_can_finish_any_number_of_sends_in_turn`).

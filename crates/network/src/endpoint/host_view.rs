@@ -85,6 +85,10 @@ impl<N: HostInterface> Host for HostView<'_, '_, N> {
         }
     }
 
+    fn must_let_time_pass(&self) -> bool {
+        self.cx.within_step_limit(Time::ZERO) > Time::ZERO
+    }
+
     fn record_activity(&mut self, rank: u32, activity: Activity, since: Time) {
         self.cx.observe(Observation::Activity {
             entry: self.entry,

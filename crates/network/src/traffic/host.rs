@@ -43,6 +43,11 @@ pub trait Host {
     /// Sets off the pattern's timer at another endpoint, sooner than any packet could get there. It takes no bandwidth.
     fn tell(&mut self, to: EndpointId, tag: u32);
 
+    /// Whether so many events in a row have taken no time that the next must take some.
+    fn must_let_time_pass(&self) -> bool {
+        false
+    }
+
     /// Records, for the [timeline](super::Workload::has_timeline), what a rank has been doing until now.
     fn record_activity(&mut self, rank: u32, activity: Activity, since: Time);
 

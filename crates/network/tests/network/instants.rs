@@ -50,6 +50,26 @@ fn any_number_of_messages_can_wait_behind_a_rendezvous() {
 }
 
 #[test]
+fn ranks_with_no_latency_between_them_can_finish_any_number_of_sends_in_turn() {
+    // All the messages have arrived before the first is received, and each receive waits for a send to finish.
+    let rank = |me: u64, first: &str| {
+        let steps = (1..=MANY).map(|step| {
+            let (peer, before) = (1 - me, step - 1 + me);
+            format!(
+                "s{step}: send 100b to {peer}\nr{step}: recv 100b from {peer}\nr{step} requires s{before}\n"
+            )
+        });
+        format!("rank {me} {{\n{first}{}}}\n", String::from_iter(steps))
+    };
+    let schedule = format!("num_ranks 2\n{}{}", rank(0, "s0: calc 1000000 cpu 1\n"), rank(1, ""));
+    let study = switch(2).traffic("kind = 'trace', file = 'run.goal', eager_limit = '1B'").file(&schedule);
+    let server = "servers = { endpoints = 2, scale_up = { bandwidth = '1Tbps', latency = '0ns' } }";
+    for no_latency in [server, "links.latency.endpoint = '0ns'\nrouter.delay = '0ns'"] {
+        assert_delivers(&study.with(no_latency), 2 * MANY);
+    }
+}
+
+#[test]
 fn a_packet_crosses_any_number_of_links_of_no_length() {
     let line =
         mesh("[9000]").with("links.latency = { endpoint = '0ns', local = '0ns' }\nrouter.delay = '0ns'");

@@ -331,4 +331,8 @@ impl Surroundings for Simulated<'_> {
     fn tell(&mut self, rank: u32, signal: Signal) {
         self.host.tell(self.trace.members.at(rank), signal.tag());
     }
+
+    fn must_let_time_pass(&self) -> bool {
+        self.host.must_let_time_pass()
+    }
 }

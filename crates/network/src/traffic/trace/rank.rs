@@ -42,6 +42,11 @@ pub trait Surroundings {
 
     /// Signals reach a rank in the order of their sending, and ahead of any message sent after them.
     fn tell(&mut self, rank: u32, signal: Signal);
+
+    /// Whether so many signals in a row have taken no time that the next must take some.
+    fn must_let_time_pass(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
@@ -107,6 +112,10 @@ impl Rank {
         match stimulus {
             Stimulus::Signal(Signal::Due) => turn.on_due(),
             Stimulus::Signal(Signal::Free(resource)) => turn.on_free(resource)?,
+            // Ranks with no latency between them can finish each other's sends in turn, any number of times.
+            Stimulus::Signal(finish @ Signal::Finish(_)) if turn.world.must_let_time_pass() => {
+                turn.world.set_timer(Time(1), finish)
+            }
             Stimulus::Signal(Signal::Finish(op)) => turn.reach(op, Milestone::Finished),
             Stimulus::Signal(Signal::Input(op)) => turn.give_input(op),
             Stimulus::Signal(Signal::Sent(send)) => turn.rank.matching.expect(send, schedule),
