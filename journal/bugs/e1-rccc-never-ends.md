@@ -14,3 +14,5 @@ answered gets on, and one that is not gives up. A flow that only waits for its t
 
 **Cost.** Asking from the first request was tried, and put `poisson_rccc` out of tolerance (it ended 12% early). With this fix and N3, that
 case ends 1.8% before the reference (it was 1.1% after), and all 134 figures are within tolerance.
+
+**Checked independently.** Varied grants, queues, planes, losses and outages, in both engines. Nothing broke. Grants of one byte end too, after an event for each.

@@ -14,3 +14,5 @@ as they had lasted, is dropped 500 µs after the last has closed.
 **Cost.** More timer events where a timeout is above 100 µs, as after any retry. In the kept results `end_time_ps`, the counts of events
 and the digest move: `corvane-1k` ends at 312 µs for 368, with 14% fewer maintenance events and the same packets and latencies.
 Dropping the line at once was tried, and failed the test of the line that uet-htsim has.
+
+**Checked independently.** Timeouts from 1 µs to 2 s under every transport, with faults, `--until`, what-ifs and `explain`. Nothing broke.

@@ -12,3 +12,5 @@ turn only seldom, does not ask in time.
 
 **Cost.** A timer for each incoming flow, and some more acknowledgements. Figures move under `uet`. With E1, the worst mean of the comparison
 with uet-htsim, that of the small flows of `poisson_rccc`, is 3.3% low, where it was 0.5%. All 134 figures are within tolerance.
+
+**Checked independently.** Varied windows, `ack_every` and timeouts, and lone flows in six topologies. Nothing broke.

@@ -12,3 +12,5 @@ default queue goes by the fastest endpoint link, and the default timeout by the 
 `ethernet_nics.rs`.
 
 **Cost.** Figures move only where endpoints' links differ, or under `rccc` with `ecmp` and planes.
+
+**Checked independently.** Lone flows in random graphs whose endpoints' links differ, each numbered in two ways, and over planes. Nothing broke.

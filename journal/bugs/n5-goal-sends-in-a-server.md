@@ -9,3 +9,5 @@
 **Test.** `a_schedules_sends_inside_a_server_wait_only_for_its_switch` in `crates/network/tests/network/servers.rs`.
 
 **Cost.** Schedules on servers with a scale-up switch finish sooner. Nothing else moves.
+
+**Checked independently.** The script, and schedules through a scale-up switch of no latency, which showed a cousin of W1. This fix held.

@@ -11,3 +11,5 @@ but may fall short in a large irregular graph.
 **Test.** `the_base_round_trip_is_that_of_the_longest_path` in `ethernet_nics.rs`.
 
 **Cost.** Default windows, queues and timeouts grow where the path was missed. Building a fabric takes a few searches more.
+
+**Checked independently.** Lone flows in six topologies and in small random graphs. Nothing broke. Large irregular graphs were not tried.

@@ -10,3 +10,5 @@
 **Test.** `running_out_of_sequence_numbers_is_no_verdict_on_the_design` in `crates/network/tests/network/instants.rs`.
 
 **Cost.** None. No figure moves.
+
+**Checked independently.** The script and the fuzzer's rule, which admits this one limit and no verdict. Nothing broke.
