@@ -10,3 +10,6 @@
 
 Each test of real processes now has a deadline (`crates/warpsim/tests/deadline`), and so has each step of `scripts/test`. Under `CI`, a cluster
 test that lacks root fails.
+
+**Checked independently.** Each demands what it did wherever its old assumption holds. They passed with a follower paused for 2 s,
+etcd's first member paused for 8 s, a host stopped for 0.9 s, and four tutorials on the same ports.
