@@ -17,7 +17,7 @@ use warpsim_transport::{Network, PendingLinks};
 use crate::keepers::Keepers;
 use crate::memory::Memory;
 use crate::outcome::{HostResult, Outcome};
-use crate::{Error, Publication, Settings};
+use crate::{Error, Publication, Settings, Tenancy};
 
 /// Something for the user to see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub simulation: Arc<dyn Simulation>,
     pub confirm_claim: Arc<ConfirmClaim>,
-    pub tenancy: Arc<crate::Tenancy>,
+    pub tenancy: Arc<Tenancy>,
     pub disk: Store,
     pub memory: Memory,
     /// This run's part of the shared store, and all runs' parts.

@@ -93,7 +93,7 @@ fn run_in_folder(
     }
     if is_over {
         if let Some(until) = common.until.filter(|_| arguments.check_handlers) {
-            sequential::check_prefix(&scenario, until, common.handler_limit, &display)?;
+            sequential::check_prefix((&scenario, models), until, common.handler_limit, &display)?;
         }
         display.found_finished();
         return display.verdict(&out);

@@ -127,13 +127,14 @@ pub(crate) fn run(
 
 /// `--check-handlers --until` in a folder whose run is over. It saves and announces nothing.
 pub(crate) fn check_prefix(
-    scenario: &Scenario,
+    (scenario, models): (&Scenario, &[ModelKind]),
     until: Time,
     handler_limit: Duration,
     display: &Display,
 ) -> Result<(), Failure> {
     watch_handlers(scenario.simulation.clone(), handler_limit)?;
-    let mut replay = scenario.simulation.replay(true);
+    let twin = scenario::rebuild(&scenario.job, models)?;
+    let mut replay = scenario.simulation.replay(Some(&*twin));
     loop {
         match replay.run(until, EVENTS_PER_UPDATE) {
             Ok(Pause::BudgetSpent(_)) => drop(replay.take_rows()),
