@@ -16,3 +16,9 @@ launches' hosts have gone.
 
 **Cost.** A host lists every folder's records as it starts, which is quadratic in a shared DIR. A folder that was linked keeps its
 last two checkpoints. A paused host on the machine delays another's start by 3 s.
+
+**Checked independently.** It held through relaunches in other orders, also with the launcher's disk lost. But one folder that could not
+be listed, or a file named like one, stopped the launcher and every host on that disk. Such a folder is now passed over, except at a
+host's first start under a hosts file with no launcher's record, when it may be the only one that knows the last commit
+(`floors::a_folder_that_cannot_be_listed_stops_neither_a_launcher_nor_the_other_hosts`,
+`floors::a_file_that_is_named_like_a_hosts_folder_stops_no_run`).

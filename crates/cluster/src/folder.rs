@@ -78,7 +78,7 @@ impl Folder {
     pub fn all(out: &Path) -> io::Result<Vec<(HostId, PathBuf)>> {
         Ok(entries_of(&out.join("hosts"))?
             .into_iter()
-            .filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_symlink()))
+            .filter(|entry| !entry.file_type().is_ok_and(|kind| !kind.is_dir()))
             .filter_map(|entry| Some((HostId(entry.file_name().to_str()?.parse().ok()?), entry.path())))
             .collect())
     }

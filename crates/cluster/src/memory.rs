@@ -129,13 +129,11 @@ fn persist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
     })
 }
 
-/// The last commit of the job that is recorded in any of these hosts' or launchers' folders.
-pub fn last_recorded(folders: impl IntoIterator<Item: AsRef<Path>>, job: &str) -> Result<Time, Error> {
-    folders.into_iter().try_fold(Time::ZERO, |last, folder| {
-        let store = folder.as_ref().join(job);
-        let failure = |error| Error::Other(format!("can't list {}: {error}", store.display()));
-        Ok(persist(|| Store::last_recorded(&store)).map_err(failure)?.max(last))
-    })
+/// The last commit of the job that is recorded in a host's or a launcher's folder.
+pub fn last_recorded(folder: &Path, job: &str) -> Result<Time, Error> {
+    let store = folder.join(job);
+    persist(|| Store::last_recorded(&store))
+        .map_err(|error| Error::Other(format!("can't list {}: {error}", store.display())))
 }
 
 impl Memory {
@@ -149,29 +147,37 @@ impl Memory {
     ) -> Result<Self, Error> {
         let (current, out) = (HostsFile::of(settings, place, config), &settings.out);
         let announced =
-            last_recorded([Folder::of_launcher(out)], job)?.max(place.launcher_floor.unwrap_or_default());
+            last_recorded(&Folder::of_launcher(out), job)?.max(place.launcher_floor.unwrap_or_default());
         let folders = persist(|| Folder::all(out))
             .map_err(|error| Error::Other(format!("can't list {}: {error}", out.display())))?;
-        let mut floor = last_recorded(folders.iter().map(|(_, folder)| folder), job)?.max(announced);
-        let (mut former_hosts, mut own) = (Vec::new(), Contents { job: job.into(), ..Contents::default() });
+        let mut own = Contents::read(&Folder::of(out, place.me), job, &notify);
+        let is_first_start = own.hosts_files.iter().all(|file| file.id != current.id);
+        let (mut floor, mut former_hosts) = (announced, Vec::new());
         for (host, folder) in folders {
-            let contents = Contents::read(&folder, job, &notify);
+            // One bad folder of a shared DIR must not stop every host. But under a new hosts file and with no launcher's
+            // record, it may be this machine's own, and the only one that knows the last commit.
+            let recorded = match last_recorded(&folder, job) {
+                Err(error) if host != place.me && (!is_first_start || announced > Time::ZERO) => {
+                    notify(format!("{error}; it is passed over"));
+                    None
+                }
+                recorded => Some(recorded?),
+            };
+            floor = floor.max(recorded.unwrap_or_default());
+            let contents = if host == place.me { own.clone() } else { Contents::read(&folder, job, &notify) };
             for file in &contents.hosts_files {
                 floor = floor.max(file.floor);
                 let is_covered = file.had_launcher && announced > Time::ZERO
                     || file.store.is_some() && file.store == current.store;
                 if file.id != current.id {
-                    note_former(&mut former_hosts, file, host, is_covered);
+                    note_former(&mut former_hosts, file, recorded.map(|_| host), is_covered);
                 }
-            }
-            if host == place.me {
-                own = contents;
             }
         }
         (config.floor, config.former_hosts) = (floor, former_hosts.into());
 
         let (folder, id) = (Folder::of(out, place.me), current.id);
-        if own.hosts_files.iter().all(|file| file.id != id) {
+        if is_first_start {
             own.add(current);
             // This machine is to count among these hosts even if it never hears of their etcd. A disk that can't be
             // written is found out by the first write that is needed.
@@ -200,14 +206,14 @@ impl Memory {
     }
 }
 
-/// Adds what the folder of `host` remembers of a hosts file.
-fn note_former(all: &mut Vec<FormerHosts>, file: &HostsFile, host: HostId, is_covered: bool) {
+/// Adds what a folder remembers of a hosts file. Its `host` is given if its records have been seen.
+fn note_former(all: &mut Vec<FormerHosts>, file: &HostsFile, host: Option<HostId>, is_covered: bool) {
     if all.iter().all(|former| former.id != file.id) {
         let (id, machines, had_store) = (file.id, file.machines.clone(), file.store.is_some());
         all.push(FormerHosts { id, generation: 0, machines, seen: BTreeSet::new(), had_store, is_covered });
     }
     for former in all.iter_mut().filter(|former| former.id == file.id) {
         former.generation = former.generation.max(file.generation);
-        former.seen.extend(file.machines.get(host.index()));
+        former.seen.extend(host.and_then(|host| file.machines.get(host.index())));
     }
 }

@@ -13,7 +13,7 @@ use warpsim_runtime::Job;
 use warpsim_store::Store;
 
 use crate::failure::{Failure, While};
-use crate::{directory, records};
+use crate::{directory, display, records};
 
 /// The pause after a write has failed.
 const RETRY: Duration = Duration::from_millis(500);
@@ -34,9 +34,15 @@ impl Recorder {
         let name = saved_name(job);
         let folder = directory::of_launcher(out).join(&name);
         let store = Store::folder(&folder).while_("preparing to record commits")?;
-        let synced = last_recorded([directory::of_launcher(out)], &name)?;
-        let hosts = Folder::all(out).while_("listing the hosts' folders")?;
-        let hosts_floor = last_recorded(hosts.into_iter().map(|(_, folder)| folder), &name)?;
+        let synced = last_recorded(&directory::of_launcher(out), &name)?;
+        let mut hosts_floor = Time::ZERO;
+        for (_, folder) in Folder::all(out).while_("listing the hosts' folders")? {
+            match last_recorded(&folder, &name) {
+                // With a record of its own, a launcher can do without any host's disk.
+                Err(error) if synced > Time::ZERO => display::warn(&format!("{error}; it is passed over")),
+                recorded => hosts_floor = hosts_floor.max(recorded?),
+            }
+        }
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
         let runtime = records::runtime()?;
         thread::spawn(move || {

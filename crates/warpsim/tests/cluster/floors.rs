@@ -211,3 +211,28 @@ fn a_damaged_etcd_json_is_named_and_moves_no_stop() {
     }
     assert!(site.stderr().contains("etcd.json is damaged"), "{}", site.stderr());
 }
+
+#[test]
+fn a_folder_that_cannot_be_listed_stops_neither_a_launcher_nor_the_other_hosts() {
+    let mut site = Site::new(Wiring::loopback(6));
+    launch(&mut site, "6", "");
+    site.await_commit();
+    let folder = site.disk(0).join("hosts/5");
+    let records =
+        site.wait_until("it has a record", |_| Some(records_in(&folder).pop()?.parent()?.to_owned()));
+    kill_launch(&mut site);
+    fs::remove_dir_all(&records).unwrap();
+    fs::write(&records, "").unwrap();
+    go_on(&mut site, |site| launch(site, "6", ""));
+    assert!(site.stderr().contains("it is passed over"), "{}", site.stderr());
+}
+
+#[test]
+fn a_file_that_is_named_like_a_hosts_folder_stops_no_run() {
+    let mut site = Site::new(Wiring::loopback(1));
+    for until in ["10us", "20us"] {
+        site.run(&["--workers", "2", "--until", until]);
+        assert_eq!(site.await_exit(0), Some(0));
+        fs::write(site.disk(0).join("hosts/7"), "").unwrap();
+    }
+}
