@@ -142,7 +142,7 @@ class Cluster:
 
     def _order(self, line, after_ps):
         """Notes which commit of other hosts a line is sure to have followed, though the streams are read in turn."""
-        if line["kind"] in ("commit", "resumed") and self.plan.mode == "by-hand" and not self.plan.site_etcd:
+        if line["kind"] in ("commit", "resumed") and self.plan.mode == "by-hand":
             line["after_ps"] = after_ps
         if line["kind"] == "commit":
             self.committed_ps = max(self.committed_ps, line["time_ps"])

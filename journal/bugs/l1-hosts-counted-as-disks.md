@@ -12,3 +12,5 @@ need everyone (L2). A run on one machine keeps the old count, since nothing outl
 `scripts/weakened-rules` shows that it catches "a new etcd counts hosts as disks".
 
 **Cost.** Crowded runs need more hosts to found an etcd: all of them, on five equal machines or fewer.
+
+**Checked independently.** It held with one old or empty disk of four hosts, and with two of two hosts each.

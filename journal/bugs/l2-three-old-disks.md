@@ -15,3 +15,5 @@ half of the disks; `floors::hosts_started_by_hand_wait_for_the_one_disk_that_kno
 **Cost.** By hand and with the run's own etcd, there is no `commit` line while a listed host stays away from a founding, and
 `--until` exits with status 1. Work, checkpoints and the result go on. Two cluster tests that expected such commits now expect the
 wait and then the commits, and a launcher's test demands what they did.
+
+**Checked independently.** It held with three old disks, and with three empty ones.

@@ -14,3 +14,7 @@ simulation; `floors::under_another_hosts_file_commits_wait_for_half_of_the_forme
 
 **Cost.** A run that keeps fewer than half of its hosts prints no `commit` line until more are listed or `etcd.json` is removed,
 and says so. `etcd.json` has more fields, `etcd.hosts` is gone, and a host's status lists its former hosts files.
+
+**Checked independently.** It held with added, replaced and wholly other machines. Adding `--etcd` broke it: hosts that had missed
+commits announced lower ones. The first commit there now waits for the former machines too
+(`floors::a_run_that_moves_to_the_sites_etcd_first_waits_for_half_of_the_former_machines`).

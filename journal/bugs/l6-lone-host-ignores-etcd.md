@@ -9,3 +9,5 @@
 **Test.** `site_etcd::a_lone_host_finds_the_last_commit_there_and_leaves_its_own` in the cluster suite.
 
 **Cost.** Such a run prints no `commit` line while the site's etcd is down. A build without the `etcd` feature refuses the flag.
+
+**Checked independently.** Its script and its test held. No other case was tried on real processes.

@@ -12,3 +12,5 @@ has a checksum too. Of the other small files, commit records had checksums, `joi
 **Test.** `floors::a_damaged_etcd_json_is_named_and_moves_no_stop` in the cluster suite; `no_flipped_bit_is_believed` for `completion`.
 
 **Cost.** The file's format has changed. One from an earlier build is named as damaged, once.
+
+**Checked independently.** It held with a bit flipped in the floor, and in a member's host.

@@ -94,6 +94,11 @@ impl Config {
         self.launcher_floor.is_none() && self.host_count() > 1
     }
 
+    /// Whether two groups of such hosts may both commit, so that only etcd can tell one of the other.
+    pub(crate) fn needs_etcd_lease(&self) -> bool {
+        self.needs_leases() && self.etcd == EtcdMode::Site
+    }
+
     pub(crate) fn is_majority(&self, hosts: usize) -> bool {
         hosts * 2 > self.host_count()
     }

@@ -31,13 +31,21 @@ pub(crate) struct Epoch {
     pub is_durable: bool,
     /// Whether it is sure not to begin before an announced commit: etcd says so, or every host was asked.
     pub is_up_to_date: bool,
+    /// Why its plan may have missed a commit that was made under another hosts file.
+    pub lacks_former_hosts: Option<String>,
     /// Whether every member has printed where it resumes. One that did so after a commit would seem to go back.
     have_all_resumed: bool,
+    /// Whether they have all printed the last commit too.
+    pub have_all_printed: bool,
     /// Whether no host can still print an earlier line than the next commit's.
     are_lines_out: bool,
     host_count: usize,
     /// The time by which its members' former followers have lost their leases, if they need any.
     pub leases_end: Option<Duration>,
+    /// Its number in etcd, which is another each time that it has been started there.
+    number: Option<u64>,
+    /// Whether it may print nothing until the site's etcd has been asked again.
+    pub lacks_etcd_lease: bool,
     /// The time of the last commit that another epoch has made. Only later commits are announced.
     pub floor: Time,
     /// When a checkpoint was last asked for.
@@ -83,10 +91,14 @@ impl Epoch {
             floor: plan.floor,
             is_durable: config.can_commit(plan.members.iter().map(|member| member.host)),
             is_up_to_date: plan.has_every_record(config),
+            lacks_former_hosts: None,
             have_all_resumed: false,
+            have_all_printed: false,
             are_lines_out: false,
             host_count: config.host_count(),
             leases_end: config.needs_leases().then_some(now),
+            number: None,
+            lacks_etcd_lease: config.needs_etcd_lease(),
             slowdown: SlowdownMeter::default(),
             slow_hosts: SlowHostDetector::default(),
             balancer: Balancer::new(now, placement, config.host_count(), plan.moves),
@@ -137,12 +149,12 @@ impl Epoch {
     pub fn advance(&mut self, now: Duration, works: &[&Work], followers: &Followers) -> Result<bool, String> {
         self.have_all_resumed = works.iter().all(|work| work.has_resumed);
         let committed = self.committed.as_ref().map(CommitDelta::time);
+        self.have_all_printed = self.have_all_resumed && works.iter().all(|work| work.announced >= committed);
         // Another leader's lease is over once half of the hosts no longer grant it.
         let free = works.iter().filter(|work| !work.is_bound).count();
         let is_sole_leader = free == works.len() || free * 2 >= self.host_count;
-        self.are_lines_out = self.leases_end.is_none_or(|end| {
-            now >= end && is_sole_leader && works.iter().all(|work| work.announced >= committed)
-        });
+        self.are_lines_out =
+            self.leases_end.is_none_or(|end| now >= end && is_sole_leader && self.have_all_printed);
         if self.roster.is_none() {
             let pids = self
                 .plan
@@ -209,6 +221,16 @@ impl Epoch {
         (is_news && self.committed.as_ref() != Some(commit)).then_some(commit)
     }
 
+    /// The epoch that the site's etcd has shut out for this one may be of the absent hosts, and may not know it yet.
+    pub fn note_granted(&mut self, number: u64, cx: &Context) {
+        if self.number.replace(number) != Some(number)
+            && self.plan.members.len() < self.host_count
+            && let Some(leases) = cx.out.lease.after_shutting_out(cx.config)
+        {
+            (self.leases_end, self.are_lines_out) = (Some(cx.now + leases), false);
+        }
+    }
+
     pub fn note_committed(&mut self, commit: Option<CommitDelta>, config: &Config) {
         // Earlier runs may have stopped at the same time. Their checkpoints go only now that no other epoch
         // can commit, or two that share a store might each remove the other's.
@@ -218,7 +240,7 @@ impl Epoch {
         {
             retention.from.0 = retention.from.0.saturating_add(1);
         }
-        self.committed = commit;
+        (self.committed, self.have_all_printed) = (commit, false);
     }
 
     /// What this epoch wants of an etcd that holds this state.
@@ -231,6 +253,9 @@ impl Epoch {
             let may_start = self.is_durable || config.is_majority(members.len());
             return may_start
                 .then(|| Proposal::StartEpoch(*epoch, [*leader].into_iter().chain(others).collect()));
+        }
+        if self.lacks_etcd_lease && !self.have_all_printed {
+            return Some(Proposal::Read);
         }
         let holders = |member: &Member| [&[member.host][..], &member.replicas].concat();
         let manifest = self.plan.working().filter(|_| !config.shared_store).map(holders);

@@ -79,7 +79,7 @@ impl Leader {
             Phase::Epoch(epoch) => Orders {
                 epoch: epoch.plan.epoch,
                 stage: if epoch.roster.is_some() { Stage::Running } else { Stage::Starting },
-                is_up_to_date: epoch.is_up_to_date,
+                is_up_to_date: epoch.is_up_to_date && !epoch.lacks_etcd_lease,
                 to_record: epoch.recording.clone(),
                 to_announce: epoch.committed.clone(),
                 ..common
@@ -265,7 +265,8 @@ impl Leader {
             ));
         }
         let mut epoch = Epoch::new(cx.now, plan, cx.config);
-        epoch.is_up_to_date &= !self.etcd.lacks_former_hosts(&self.followers);
+        epoch.lacks_former_hosts = self.etcd.lacks_former_hosts(&self.followers);
+        epoch.is_up_to_date &= epoch.lacks_former_hosts.is_none();
         if let Some(end) = epoch.leases_end.as_mut().filter(|_| members < all) {
             *end += cx.out.lease.until_last_line(cx.config);
         }
@@ -334,15 +335,27 @@ impl Leader {
     /// Acts on what etcd holds, and proposes what the epoch needs next. Returns whether there is a new commit.
     fn consult_etcd(&mut self, cx: &mut Context) -> bool {
         let Phase::Epoch(epoch) = &mut self.phase else { return false };
+        epoch.lacks_etcd_lease =
+            cx.config.needs_etcd_lease() && !self.etcd.grants_lease(epoch.plan.epoch, cx);
         let granted = self.etcd.state.clone().filter(|state| state.epoch == epoch.plan.epoch);
         if let Some(state) = granted {
+            // The site's etcd knows nothing of the commits that were made before the run was given it.
+            if let (EtcdMode::Site, None, Some(why)) =
+                (cx.config.etcd, &state.commit, &epoch.lacks_former_hosts)
+            {
+                self.etcd.note_outage(why.clone(), cx);
+                return false;
+            }
+            epoch.note_granted(state.number, cx);
             let (mine, others) = match state.commit {
                 Some(commit) if commit.checkpoint.epoch == epoch.plan.epoch => (Some(commit), Time::ZERO),
                 commit => (None, commit.map_or(Time::ZERO, |commit| commit.time())),
             };
             let floor = self.etcd.cluster.iter().map(|etcd| etcd.floor).fold(others, Time::max);
-            let has_passed_it =
-                epoch.is_up_to_date && epoch.recording.as_ref().is_some_and(|last| last.time() >= floor);
+            // A line that is still to be printed would be below the others' commit.
+            let has_passed_it = epoch.is_up_to_date
+                && (epoch.have_all_printed || !cx.config.needs_etcd_lease())
+                && epoch.recording.as_ref().is_some_and(|last| last.time() >= floor);
             if floor > epoch.floor && !has_passed_it {
                 let advice = match cx.config.etcd {
                     EtcdMode::Site => {

@@ -4,7 +4,7 @@
 //! Each message echoes what its receiver's clock read when the sender last heard from it, and so is later than that.
 //! A follower's lease runs from the echo in its leader's heartbeat. A leader's runs from those of most hosts, for as
 //! long as they would wait for it. This is the real clock, which goes on while a host is paused. No two clocks are
-//! compared.
+//! compared. With the site's etcd a leader needs that one's lease as well, which runs from its last answered request.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -61,6 +61,11 @@ impl Lease {
     /// The longest time from a leader's last heartbeat to a follower's line.
     pub fn until_last_line(&self, config: &Config) -> Duration {
         self.of_follower(config) + timeouts::printing(config.host_count())
+    }
+
+    /// The longest time from the site's etcd shutting an epoch out to that epoch's last line, if it prints under leases.
+    pub fn after_shutting_out(&self, config: &Config) -> Option<Duration> {
+        config.needs_etcd_lease().then(|| timeouts::ETCD_LEASE + self.until_last_line(config))
     }
 
     fn of_follower(&self, config: &Config) -> Duration {

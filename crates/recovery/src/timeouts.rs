@@ -85,6 +85,8 @@ pub const ETCD_REQUEST: Duration = millis(700);
 pub const ETCD_RETRY: Duration = millis(40);
 /// The user is told of an etcd that is silent for this long. A leader that it has refused waits as long.
 pub const ETCD_NOTICE: Duration = millis(3_000);
+/// For this long after it was asked, the site's etcd's answer lets an epoch of hosts started by hand print lines.
+pub const ETCD_LEASE: Duration = millis(1_000);
 /// An etcd member whose host is away for this long is replaced.
 pub const ETCD_MEMBER_AWAY: Duration = millis(4_000);
 /// The least and the most that a host waits before it offers an etcd member, once two have stopped on it.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use warpsim_catalog::EpochId;
+
 use super::{Membership, Term, former_hosts, founding};
 use crate::context::Context;
 use crate::eviction::Evictions;
@@ -22,10 +24,12 @@ pub(crate) struct Session {
     obstacle: Option<String>,
     /// What that etcd held when it last answered.
     pub state: Option<RunState>,
+    /// When it was asked for that answer, by the real clock.
+    asked_at: Duration,
     pub outage: Option<Outage>,
     membership: Membership,
-    /// The proposal that is under way, and the time before which no other is sent.
-    proposing: Option<u64>,
+    /// The proposal that is under way, with the real clock as it was sent; and the time before which no other is.
+    proposing: Option<(u64, Duration)>,
     next_proposal: Duration,
     /// Likewise for a change of members.
     changing: Option<(u64, EtcdCluster)>,
@@ -52,6 +56,12 @@ impl Session {
     pub fn term(&self, config: &Config) -> Option<Term> {
         let state = self.state.as_ref().filter(|state| state.members.first() == Some(&config.me))?;
         Some((self.cluster.as_ref().map_or(0, |etcd| etcd.generation), state.number))
+    }
+
+    /// Whether etcd has said, a moment ago, that no other epoch has been started since this one.
+    pub fn grants_lease(&self, epoch: EpochId, cx: &Context) -> bool {
+        self.state.as_ref().is_some_and(|state| state.epoch == epoch)
+            && cx.out.lease.clock - self.asked_at < timeouts::ETCD_LEASE
     }
 
     /// Adopts or founds the run's own etcd.
@@ -84,9 +94,9 @@ impl Session {
         }
     }
 
-    /// Whether hosts that are no longer listed may know of a later commit than any of these.
-    pub fn lacks_former_hosts(&self, followers: &Followers) -> bool {
-        former_hosts::check(self.cluster.as_ref(), followers).is_err()
+    /// What to tell the user, if former hosts may know of a later commit than any of these.
+    pub fn lacks_former_hosts(&self, followers: &Followers) -> Option<String> {
+        former_hosts::check(self.cluster.as_ref(), followers).err()
     }
 
     fn has_quorum(&self, followers: &Followers) -> bool {
@@ -106,7 +116,7 @@ impl Session {
             let timeout = timeouts::ETCD_REQUEST * (1 + failed / 4).min(8);
             let etcd = self.members_to_ask(followers);
             if etcd.is_some() || cx.config.etcd == EtcdMode::Site {
-                let request = *self.proposing.insert(cx.out.unique());
+                let (request, _) = *self.proposing.insert((cx.out.unique(), cx.out.lease.clock));
                 cx.out.act(Action::Propose(request, etcd, proposal, timeout));
             }
         }
@@ -122,16 +132,17 @@ impl Session {
     }
 
     pub fn hear_answer(&mut self, request: u64, answer: Result<RunState, String>, cx: &mut Context) {
+        let Some((_, asked_at)) = self.proposing.take_if(|(sent, _)| *sent == request) else { return };
         match answer {
-            _ if self.proposing.take_if(|sent| *sent == request).is_none() => {}
             Ok(state) => {
-                self.state = Some(state);
+                (self.state, self.asked_at) = (Some(state), asked_at);
                 if self.outage.take().is_some_and(|outage| outage.reported.is_some()) {
                     cx.out.notice("etcd answers again".into());
                 }
                 // Two leaders that reach etcd but not each other should each get some work done.
                 if self.term(cx.config).is_none() {
-                    self.next_proposal = cx.now + timeouts::ETCD_NOTICE;
+                    let leases = cx.out.lease.after_shutting_out(cx.config).unwrap_or_default();
+                    self.next_proposal = cx.now + leases + timeouts::ETCD_NOTICE;
                 }
             }
             Err(why) => {
@@ -142,7 +153,7 @@ impl Session {
     }
 
     /// Tells the user once an outage has lasted, and again if it turns out to have a new reason.
-    fn note_outage(&mut self, why: String, cx: &mut Context) -> &mut Outage {
+    pub fn note_outage(&mut self, why: String, cx: &mut Context) -> &mut Outage {
         let outage = self.outage.get_or_insert(Outage { since: cx.now, ..Outage::default() });
         outage.why = self.obstacle.clone().unwrap_or(why);
         let is_due = match outage.reported {

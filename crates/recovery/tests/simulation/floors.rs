@@ -194,3 +194,20 @@ fn hosts_that_lack_the_former_machines_say_so_and_reach_the_result() {
         assert!(world.publishes_within(30 * SECOND, HostId(0)));
     }
 }
+
+#[test]
+fn a_run_that_moves_to_the_sites_etcd_first_waits_for_half_of_the_former_machines() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(7) });
+    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..7).collect() };
+    let witnesses = site.leave_some_behind(&mut world);
+    site.list(&mut world, site.lines.clone());
+    (world.setup.has_site_etcd, world.site_etcd) = (true, Some(Default::default()));
+    site.boot_without(&mut world, &witnesses);
+    assert!(!world.commits_within(60 * SECOND) && world.has_said("only 3 of the former 7 machines"));
+    commit_with_every_host(&mut world);
+
+    // From then on that etcd knows of every commit.
+    world.cut_power();
+    site.boot_without(&mut world, &witnesses);
+    assert!(world.commits_within(60 * SECOND));
+}

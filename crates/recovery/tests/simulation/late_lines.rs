@@ -1,9 +1,11 @@
 //! Runs drawn from seeds, in which hosts that were started by hand are paused just before they would print. Each line
 //! is held against all hosts' earlier lines.
 
+use warpsim_model::Time;
+
 use crate::SECOND;
 use crate::random::{for_each_seed, keep_running};
-use crate::world::{STEP, Starter, World};
+use crate::world::{STEP, Setup, Starter, World};
 
 #[test]
 fn no_host_that_was_paused_prints_a_line_below_another_hosts_commit() {
@@ -53,8 +55,35 @@ fn no_host_that_is_cut_off_as_it_prints_is_overtaken_by_the_next_epoch() {
     });
 }
 
+/// Each group has its own leader and grants it a lease, so only etcd can tell it of the other.
+#[test]
+fn no_group_that_the_sites_etcd_has_shut_out_prints_a_line_below_the_others_commit() {
+    for_each_seed(|world| {
+        let (checkpoint_every, hosts) = (Some(STEP * 5), 2 + world.random.below(4) as usize);
+        let (has_store, has_site_etcd, starter, end) = (true, true, Starter::Hand, Time::MAX);
+        let setup = Setup { has_store, has_site_etcd, starter, checkpoint_every, end, ..Setup::of(hosts) };
+        *world = World::new(world.random.bits(), setup);
+        world.boot_all();
+        assert!(world.commits_within(5 * SECOND));
+        let hosts = Vec::from_iter(world.hosts());
+        let side = 1 + world.random.below(hosts.len() as u64 - 1) as usize;
+        world.cut_off(&hosts[..side]);
+        world.run_for(12 * SECOND);
+        world.late_lines = [0.0, 0.3][world.random.below(2) as usize];
+        for _ in 0..6 {
+            assert!(world.commits_within(20 * SECOND), "the groups keep each other from committing");
+            let wait = STEP * world.random.below(10) as u32;
+            world.run_for(wait);
+            let span = STEP * world.random.below(300) as u32;
+            let group = if world.random.chance(0.5) { &hosts[..side] } else { &hosts[side..] };
+            group.iter().for_each(|&host| world.pause(host, span));
+            world.run_for(span + SECOND);
+        }
+    });
+}
+
 fn start_by_hand(world: &mut World) {
     world.cut_power();
     world.run_for(3 * SECOND);
-    (world.setup.starter, world.promises.may_be_late) = (Starter::Hand, false);
+    world.setup.starter = Starter::Hand;
 }

@@ -23,8 +23,6 @@ pub struct Promises {
     pub records: BTreeMap<CheckpointId, BTreeSet<Option<HostId>>>,
     /// Whether the run has ended at the time that it was to stop at.
     pub has_stopped: bool,
-    /// Whether two groups that can't reach each other may both commit, as they can in the site's etcd.
-    pub may_be_late: bool,
     /// The checkpoints that etcd has accepted, each with its manifest.
     accepted: BTreeMap<CheckpointId, Vec<Vec<HostId>>>,
     by_host: BTreeMap<HostId, Time>,
@@ -84,7 +82,7 @@ impl Promises {
             Announcement::Resumed(time) => *time,
             _ => return,
         };
-        assert!(time >= self.announced || self.may_be_late, "{host} printed {time} after {}", self.announced);
+        assert!(time >= self.announced, "{host} printed {time} after {}", self.announced);
     }
 
     /// Takes any other announcement, from a host that may be working in an epoch.

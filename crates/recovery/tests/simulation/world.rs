@@ -121,7 +121,7 @@ impl World {
     pub fn new(seed: u64, setup: Setup) -> Self {
         let mut promises = Promises::default();
         promises.locations = setup.locations();
-        (promises.has_store, promises.may_be_late) = (setup.has_store, setup.has_site_etcd);
+        promises.has_store = setup.has_store;
         Self {
             now: Duration::ZERO,
             random: Random::new(seed, 0),
