@@ -136,6 +136,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [W10: a panic in `finish` named another LP in parallel](bugs/w10-finish-names-another-lp.md)
 - [W11: credits that were counted early could change a result](bugs/w11-early-credits-change-the-result.md)
 - [W12: the check missed some of what saving loses](bugs/w12-losses-that-the-check-missed.md)
+- [W12, cousins: what a model kept outside its LPs passed the check](bugs/w12-shared-state-passes-the-check.md)
 - [W13: two planned events could have one key](bugs/w13-two-planned-events-with-one-key.md)
 - [W14: `Series` and `Max` depended on the order of events](bugs/w14-statistics-depend-on-order.md)
 - [W15: `saturate` took failed messages for carried load](bugs/w15-saturate-counts-failed-messages.md)

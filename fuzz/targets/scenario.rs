@@ -77,7 +77,8 @@ fn run(input: &[u8]) {
         Ok(_) => {}
         Err(Failure::Hook(panic)) => panic!("{panic}"),
         // That is status 1, and no verdict. A scenario can ask for so many packets, but must meet no other limit.
-        Err(Failure::Impossible(bug)) if bug.is_limit() && bug.reason.ends_with("packets from one endpoint") => {}
+        Err(Failure::Impossible(bug))
+            if bug.is_limit() && bug.reason.ends_with("packets from one endpoint") => {}
         Err(Failure::Impossible(bug) | Failure::Handler(bug)) => {
             let is_planted = ["duplicate-", "stale-hello"].iter().any(|kind| text.contains(kind));
             assert!(is_planted && !bug.reason.contains("panicked"), "a sound design halted: {bug:?}");

@@ -23,7 +23,8 @@ const STEM: &str = "00000000000000000005-7";
 const TAG: usize = 8;
 const HEADER: usize = TAG + blake3::OUT_LEN;
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
 
 libfuzzer_sys::fuzz_target!(init: sow(seeds()), |input: &[u8]| RUNTIME.block_on(run(input)));
 

@@ -3,13 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use warpsim_recovery::{Failure, HostId};
+use tokio::time::sleep;
+use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::DataFile;
 use warpsim_transport::Link;
 
 use crate::bulk::Request;
 use crate::context::{Context, Event, offload};
-use crate::{keepers, replication, transfer};
+use crate::{replication, transfer};
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
     let garbled = |error: &dyn ToString| {
@@ -20,7 +21,7 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
             let sent = transfer::send(link, &context, || context.keepers.note_progress(from));
             return sent.await.inspect_err(|_| context.keepers.note_failure(from));
         }
-        Request::Verdict => return keepers::give_verdict(&context, from, link).await,
+        Request::Verdict => return give_verdict(&context, from, link).await,
         request => (request, link.receive().await?),
     };
     let answer = async {
@@ -55,4 +56,16 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
     let answer: Result<Option<DataFile>, _> = answer.await;
     link.send_value(&answer.as_ref().map(drop)).await?;
     link.send(answer.iter().flatten().next().map_or(&[], |file| file.bytes())).await
+}
+
+/// Answers [`Request::Verdict`]. Until there is one it says so, again and again, to show that this host is still there.
+async fn give_verdict(context: &Context, host: HostId, mut link: Link) -> io::Result<()> {
+    loop {
+        let verdict = context.keepers.verdict(host, &context.config)?;
+        link.send_value(&verdict).await?;
+        if verdict.is_some() {
+            return Ok(());
+        }
+        sleep(timeouts::heartbeat(context.config.locations.len())).await;
+    }
 }

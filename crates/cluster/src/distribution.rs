@@ -12,7 +12,7 @@ use warpsim_recovery::{HostId, Input, Plan, timeouts};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
-use crate::keepers::{self, Verdict};
+use crate::keepers::Verdict;
 use crate::transfer::{self, Failure};
 use crate::{Completion, Error, Publication, PublicationWriter, Status};
 
@@ -99,7 +99,7 @@ impl Completion {
             if has_files || context.config.is_spread_out(self.keepers.iter().copied()) {
                 return Ok(());
             }
-            let verdict = keepers::await_verdict(context, *sources.first().ok_or(Failure::Sender)?);
+            let verdict = await_verdict(context, *sources.first().ok_or(Failure::Sender)?);
             match context.say_if_slow("other hosts to copy the run's files".into(), verdict).await {
                 Some(Verdict::Leave(keepers)) => {
                     self.keepers = keepers;
@@ -143,5 +143,15 @@ impl Completion {
             }
         }
         Err(Failure::Sender)
+    }
+}
+
+/// Waits for a keeper's verdict on this host. There is none if the keeper is lost, or fails to get the files.
+async fn await_verdict(context: &Context, keeper: HostId) -> Option<Verdict> {
+    let mut link = bulk::open(context, keeper, Request::Verdict).await.ok()?;
+    loop {
+        if let Some(verdict) = timeout(timeouts::TABLE_CHUNK, link.receive_value()).await.ok()?.ok()? {
+            return Some(verdict);
+        }
     }
 }

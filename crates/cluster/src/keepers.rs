@@ -9,12 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
 use warpsim_recovery::{Config, HostId, timeouts};
-use warpsim_transport::Link;
-
-use crate::bulk::{self, Request};
-use crate::context::Context;
 
 /// What this host knows of the copies of the run's files.
 #[derive(Default)]
@@ -55,7 +50,7 @@ impl Keepers {
     }
 
     /// What a host is to do, or nothing while it must wait. It fails if this host neither has the files nor is fetching them.
-    fn verdict(&self, host: HostId, config: &Config) -> io::Result<Option<Verdict>> {
+    pub fn verdict(&self, host: HostId, config: &Config) -> io::Result<Option<Verdict>> {
         let Copies { synced, under_way } = &mut *self.copies();
         if !synced.contains(&config.me) {
             return under_way.contains_key(&config.me).then_some(None).ok_or(io::ErrorKind::NotFound.into());
@@ -73,27 +68,5 @@ impl Keepers {
                 is_settled.then(|| Verdict::Leave(synced.iter().copied().collect()))
             },
         )
-    }
-}
-
-/// Answers [`Request::Verdict`]. Until there is one it says so, again and again, to show that this host is still there.
-pub(crate) async fn give_verdict(context: &Context, host: HostId, mut link: Link) -> io::Result<()> {
-    loop {
-        let verdict = context.keepers.verdict(host, &context.config)?;
-        link.send_value(&verdict).await?;
-        if verdict.is_some() {
-            return Ok(());
-        }
-        sleep(timeouts::heartbeat(context.config.locations.len())).await;
-    }
-}
-
-/// Waits for a keeper's verdict on this host. There is none if the keeper is lost, or fails to get the files.
-pub(crate) async fn await_verdict(context: &Context, keeper: HostId) -> Option<Verdict> {
-    let mut link = bulk::open(context, keeper, Request::Verdict).await.ok()?;
-    loop {
-        if let Some(verdict) = timeout(timeouts::TABLE_CHUNK, link.receive_value()).await.ok()?.ok()? {
-            return Some(verdict);
-        }
     }
 }
