@@ -10,4 +10,5 @@
 
 **Cost.** None: two hosts list the pieces at each checkpoint, where all did.
 
-**Checked independently.** By its script and by reading. Nothing broke.
+**Checked independently.** The whole store removed under a run, and then every piece damaged. Commits went on, and the tables were
+right.

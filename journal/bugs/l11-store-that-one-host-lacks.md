@@ -13,5 +13,5 @@ else's file. The host that is blamed most sits out, as with a firewall, and comm
 **Cost.** Two more listings for each checkpoint, and a new kind of failure in the protocol. A sound host may sit out once when only two work.
 A machine that works alone, as it may with the site's etcd, has nobody to compare its store with.
 
-**Checked independently.** By its script, and by reading for a spare that looks and for two machines without the mount. Nothing broke;
-see W8 for a launcher without it.
+**Checked independently.** Two machines of five without the mount, the leader's among them: both were left out, and commits were in the
+store. See W8 for a launcher without it.
