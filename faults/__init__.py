@@ -1,4 +1,4 @@
-"""A black-box fault harness for warpsim, written from its documents without sight of its source.
+"""A black-box fault harness for warpsim, first written from its documents without sight of its source.
 
     plan        a seed becomes a cluster, a load, and faults aimed at moments
     trial       carries out one plan and keeps a record of it, with the help of
@@ -12,4 +12,5 @@
     promises    checks a record against the sequential reference
     campaign    many trials side by side
     sweeps      stops and resumes `warpsim sweep`, and checks its table
+    known       scripts that show open bugs, for scripts/known-issues
 """

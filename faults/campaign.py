@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import os
 import shutil
 import subprocess
 import tempfile
@@ -89,7 +90,7 @@ def judge_one(tools, plan, scratch):
 
 
 def run(tools, plans, jobs):
-    """Returns whether every promise was kept."""
+    """Returns whether every promise was kept. In CI, no plan may be skipped either."""
     skipped = [plan for plan in plans if plan.needs_root and not tools.can_isolate]
     for plan in skipped:
         print(f"skipped, for want of root: {plan}")
@@ -102,6 +103,9 @@ def run(tools, plans, jobs):
     summarise(outcomes)
     failed = sum(bool(outcome["breaches"]) for outcome in outcomes)
     print(f"faults: {len(outcomes) - failed} passed, {failed} failed, {len(skipped)} skipped")
+    if skipped and "CI" in os.environ:
+        print("FAILED: some plans need root, and CI may skip no test")
+        return False
     return not failed
 
 

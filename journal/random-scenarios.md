@@ -19,7 +19,7 @@ that events tie. `crates/warpsim/tests/random` then runs the program.
 ```sh
 cargo test -p warpsim --test random                            # 400 seeds: 30 s on 24 shared cores
 WARPSIM_SEEDS=400..10000 cargo test -p warpsim --test random   # more; 17..18 repeats one
-WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --nocapture
+WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --ignored --nocapture
 ```
 
 The generator is written by hand. Drawing values from the schema would cover new keys by itself, but most such scenarios are refused or never end, and it could not predict a count of messages.

@@ -17,3 +17,6 @@ was rejected, since flows that share a link can all finish late together.
 **Cost.** Only warnings change. A saturated run whose window begins within the first crossing now gets `not_steady` too.
 A first version took a host's rendezvous for a queue. An overload that ends before its first messages have crossed the
 network is now `not_steady` only.
+
+**Still open:** 20 messages from each source at 1.2 times a link's rate get no warning, though 100 do. `so_is_a_very_short_and_mild_one` is
+expected to fail.

@@ -13,3 +13,5 @@ gives none, and endpoints are left over, there is a warning that names the file 
 **Test.** `chakra::a_trace_with_no_groups_must_have_a_file_for_each_endpoint`, in the network suite.
 
 **Cost.** A scenario that counted out more endpoints than such a trace has ranks is now refused, and must select fewer.
+
+**Still open** where the scenario gives no number: `a_trace_with_no_groups_that_lacks_its_last_file_is_refused` is expected to fail.

@@ -15,5 +15,6 @@ poisoned lock after an earlier panic ends its process. As after any abort, new w
 **Cost.** None for other models. Poison is known by the panic's words, so a handler that turns it into an `Impossible` of its
 own, or a model that speculation changes in another way, is not helped.
 
-**Checked independently.** Both tests hold. By reading, a real panic under a lock that `finish` or `name` also takes ends with
-status 1 in parallel, and not with its diagnostic.
+**Checked independently.** Both tests hold. A real panic under a lock that `name` also takes ends with status 1 in parallel, and
+not with its diagnostic. That is **open**: `a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic` is expected to fail. A lock
+that `finish` takes was tried too, and does no harm.

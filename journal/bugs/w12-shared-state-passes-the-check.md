@@ -15,4 +15,5 @@ time zero before and after the run. It calls the two hints, and checks the form.
 
 **Cost.** The check holds the model twice and a few hundred saved states, and is a little slower. Other runs are not touched.
 **Still open:** one process can't show an input that is constant within it, such as a hash map in a `static`; and a sample can miss a
-flag that few events read. `a_flag_that_only_one_event_reads_is_named` is expected to fail. `warpsim verify` finds most of those.
+flag that few events read. `the_order_of_a_hash_map_in_a_static_is_named` and `a_flag_that_only_one_event_reads_is_named` are
+expected to fail. `warpsim verify` finds most of those.

@@ -1,8 +1,8 @@
 //! What a model keeps outside its LPs, and code of its that only a parallel run calls.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{LazyLock, Mutex};
 
 use serde::{Deserialize, Serialize};
 use warpsim_engine::check::{self, Failure};
@@ -32,6 +32,8 @@ enum Habit {
     HashesInStart,
     HashesInHandler,
     HashesInConclude,
+    /// The handler goes by the order of a map that each process makes once.
+    HashesInStatic,
     PacksWithLargeForm,
     PanicsInLane,
     PanicsInWarmUp,
@@ -68,7 +70,9 @@ impl Clocks {
 
     /// With this habit, a number that depends on the map's order.
     fn order(&self, habit: Habit) -> u64 {
-        let keys = self.map.keys().filter(|_| self.habit == habit);
+        static MAP: LazyLock<HashMap<u64, u64>> = LazyLock::new(|| Clocks::new(Habit::Harmless).map);
+        let map = if habit == Habit::HashesInStatic { &MAP } else { &self.map };
+        let keys = map.keys().filter(|_| self.habit == habit);
         keys.fold(0, |hash: u64, key| hash.wrapping_mul(37).wrapping_add(*key))
     }
 
@@ -119,7 +123,9 @@ impl Model for Clocks {
         }
         ensure!(cx.me() == LpId(0) || self.shared(Habit::SignalsAndFails) == 0, "the flag is up");
         *sum += *self.squares.lock().unwrap().entry(number).or_insert(u64::from(number * number));
-        *sum ^= self.shared(Habit::Signals) ^ self.order(Habit::HashesInHandler);
+        *sum ^= self.shared(Habit::Signals)
+            ^ self.order(Habit::HashesInHandler)
+            ^ self.order(Habit::HashesInStatic);
         if (cx.me(), number) == (LpId(LPS - 1), 80) {
             *sum += self.shared(Habit::SignalsOnce);
         }
@@ -211,6 +217,13 @@ fn the_order_of_a_hash_map_in_the_model_is_named() {
     [Habit::HashesInStart, Habit::HashesInHandler, Habit::HashesInConclude]
         .into_iter()
         .for_each(|habit| assert_named(habit, "hash map"));
+}
+
+/// This is still open. The order differs between processes, and the check has only one.
+#[test]
+#[should_panic(expected = "was not named")]
+fn the_order_of_a_hash_map_in_a_static_is_named() {
+    assert_named(Habit::HashesInStatic, "");
 }
 
 #[test]

@@ -86,6 +86,15 @@ fn an_incomplete_trace_is_refused_with_what_is_missing() {
 }
 
 #[test]
+fn a_trace_from_pytorch_is_refused_with_advice_that_can_be_followed() {
+    for node in [Node::compute(1, 0).after(8), Node::collective(ALLREDUCE, 8, "0")] {
+        let advice = |node: Node| trace(&[&[node]]).build().err().expect("it is refused").fix;
+        assert!(advice(node.clone()).contains("export the whole trace again"));
+        assert!(advice(node.with_number("rf_id", 1)).contains("PyTorch converter must be mended"));
+    }
+}
+
+#[test]
 fn a_cycle_is_refused_within_a_rank_or_through_others() {
     let looped = [Node::compute(1, 0).after(2), Node::compute(1, 0).after(2), Node::compute(1, 0).after(1)];
     assert_refused(trace(&[&looped]), "x.0.et, node 2: it waits for itself, in a cycle of 2 nodes");
@@ -116,4 +125,12 @@ fn a_trace_with_no_groups_must_have_a_file_for_each_endpoint() {
             warnings
         );
     }
+}
+
+/// This is still open. Three files of four look just like a whole trace of three ranks.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn a_trace_with_no_groups_that_lacks_its_last_file_is_refused() {
+    let sum = [Node::collective(ALLREDUCE, 8, "")];
+    assert_refused(trace(&[&sum, &sum, &sum]), "x.3.et");
 }

@@ -29,7 +29,7 @@ fn nested(field: u64, bytes: &[u8]) -> Vec<u8> {
 
 impl Node {
     pub fn compute(microseconds: u64, operations: u64) -> Self {
-        Self { kind: 4, fields: number(7, microseconds) }.with("num_ops", number(9, operations))
+        Self { kind: 4, fields: number(7, microseconds) }.with_number("num_ops", operations)
     }
 
     pub fn send(to: u64, size: u64) -> Self {
@@ -55,6 +55,11 @@ impl Node {
     pub fn after(mut self, node: u64) -> Self {
         self.fields.extend(number(4 + node % 2, node));
         self
+    }
+
+    /// It has an attribute that is a whole number.
+    pub fn with_number(self, name: &str, value: u64) -> Self {
+        self.with(name, number(9, value))
     }
 
     fn with(mut self, name: &str, value: Vec<u8>) -> Self {

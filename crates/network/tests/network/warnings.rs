@@ -301,6 +301,20 @@ fn a_short_overload_over_long_links_is_still_saturation() {
     }
 }
 
+/// This is still open. The queues of so short a stream look like chance, or like wires that fill.
+#[test]
+#[should_panic(expected = "the overload has no warning")]
+fn so_is_a_very_short_and_mild_one() {
+    // Eight endpoints share each global link.
+    let study =
+        Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '2us'\nrouter.buffer = '1MiB'");
+    let with = |messages: u32| {
+        study.traffic(&format!("kind = 'shift', by = 8, size = '1200B', messages = {messages}, load = 0.15"))
+    };
+    assert_eq!(codes(&with(100)), ["saturated"]);
+    assert_ne!(codes(&with(20)), NONE, "the overload has no warning");
+}
+
 #[test]
 fn a_fault_is_late_only_once_nothing_more_is_sent() {
     let study = mesh("[2]").with("links.latency.endpoint = '500ns'");

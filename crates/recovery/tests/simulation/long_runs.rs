@@ -40,3 +40,25 @@ fn neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs() {
         }
     }
 }
+
+/// This is still open. The notice carries the commit's whole record, which has a range of rows for each host and epoch.
+#[test]
+#[should_panic(expected = "the notice has grown")]
+fn nor_does_the_notice_that_ends_a_run_at_until() {
+    let setup =
+        Setup { has_site_etcd: true, checkpoint_every: Some(SECOND / 5), end: Time::MAX, ..Setup::of(7) };
+    let mut world = World::new(1, setup);
+    world.has_tables = true;
+    world.boot_all();
+    for epoch in 0..300 {
+        assert!(world.commits_within(100 * SECOND) && world.commits_within(100 * SECOND));
+        world.kill_worker(HostId(epoch % 7));
+    }
+    world.cut_power();
+    world.setup.until = Some(world.promises.announced + Time(100));
+    world.boot_all();
+    assert!(world.largest_message < 10_000);
+    world.run_for(60 * SECOND);
+    assert!(world.promises.has_stopped);
+    assert!(world.largest_message < 10_000, "the notice has grown to {} bytes", world.largest_message);
+}

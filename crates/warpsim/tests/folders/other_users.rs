@@ -18,6 +18,7 @@ const PRIVATE: &str = "b6f1c07a9d3e45e2a8c4917f0b5d62e3";
 /// If not, it says so where the harness does not hide it.
 fn has_root() -> bool {
     if !geteuid().is_root() {
+        assert!(std::env::var_os("CI").is_none(), "it needs root, and CI may skip no test");
         _ = writeln!(std::io::stderr(), "SKIPPED, for it needs root: {}", thread::current().name().unwrap());
     }
     geteuid().is_root()

@@ -27,3 +27,12 @@ fn workers_add_little_memory_to_a_run_whose_load_moves_on() {
         .map(|flags| Program::warpsim(&path).run(flags).count("total_worker_rss_bytes"));
     assert!(parallel <= sequential + 2 * 10 * MIB, "each block keeps its peak: {parallel} for {sequential}");
 }
+
+/// The worker panics again as it names the LP, and takes the poison for the doing of speculation.
+#[test]
+#[should_panic(expected = "there is no diagnostic")]
+fn a_panic_under_a_lock_that_name_takes_too_gets_its_diagnostic() {
+    let race = Program::relay_race("--set bug=poison-for-name");
+    assert_eq!(race.run("--sequential").status, Some(3));
+    assert_eq!(race.run("--workers 1 --optimism none").status, Some(3), "there is no diagnostic");
+}

@@ -4,7 +4,7 @@
 //! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 12 crowded
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
-//! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --nocapture
+//! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --ignored --nocapture
 //! ```
 //!
 //! The folder of a seed that fails is kept, with the scenario and a `commands` file that repeats its runs.
@@ -116,8 +116,9 @@ fn a_what_if_equals_its_run_from_zero() {
 
 /// For work that is meant to change how the simulator computes, but not what.
 #[test]
+#[ignore = "it needs another build, in WARPSIM_OTHER_BUILD"]
 fn packets_do_what_they_do_in_another_build() {
-    let Some(program) = env::var_os("WARPSIM_OTHER_BUILD") else { return };
+    let program = env::var_os("WARPSIM_OTHER_BUILD").expect("WARPSIM_OTHER_BUILD names the other program");
     let verdicts = for_each_seed(|trial| other_build::compare(trial, Path::new(&program)).into());
     assert!(verdicts.contains_key(other_build::SAME), "no scenario could be compared");
 }

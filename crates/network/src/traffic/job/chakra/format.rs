@@ -90,6 +90,11 @@ impl Node {
         self.number(name)?.ok_or_else(|| format!("it has no `{name}`"))
     }
 
+    /// Whether Chakra's converter made it from a PyTorch trace. That gives every node PyTorch's own id.
+    pub fn is_from_pytorch(&self) -> bool {
+        self.attribute("rf_id").is_some()
+    }
+
     /// The name of its process group, unless all ranks take part.
     pub fn group(&self) -> Option<String> {
         let text = self.attribute("pg_name")?.text.clone();

@@ -19,6 +19,9 @@ use crate::traffic::job::program::{Group, Task};
 
 /// How many nodes of a cycle a refusal names.
 const NAMED_IN_CYCLE: usize = 6;
+/// To export such a trace again would give the same files.
+const MEND_PYTORCH: &str = "a trace from Chakra's PyTorch converter must be mended first: drop each dependency on a node \
+    that it lacks, list each `pg_name`'s ranks in a `.json` file beside it, and give sends a `comm_dst` and receives a `comm_src`";
 
 /// Ranks that list the same collectives, or the two ends of the same messages.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,7 +64,14 @@ struct Linker<'a> {
 
 pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<Graph, Invalid> {
     let keys = entry.keys;
-    let refuse = |problem: String| keys.invalid("file", problem, "export the whole trace again");
+    let refuse = |problem: String, is_from_pytorch: bool| {
+        keys.invalid(
+            "file",
+            problem,
+            if is_from_pytorch { MEND_PYTORCH } else { "export the whole trace again" },
+        )
+    };
+    let mut is_from_pytorch = false;
     let mut linker = Linker {
         files,
         element: keys.within("element", given.element.unwrap_or(Bytes(1)), Bytes(1)..=Bytes(1 << 20))?,
@@ -78,12 +88,16 @@ pub fn link(files: &Files, given: &ChakraKeys, entry: &mut Blueprint) -> Result<
     files.groups.iter().for_each(|(name, ranks)| linker.add_group(Some(name.clone()), ranks, entry));
     for rank in 0..files.ranks {
         let nodes = files.nodes(rank, entry)?;
+        is_from_pytorch |= nodes.iter().any(Node::is_from_pytorch);
         linker.add_rank(rank, &nodes, entry).map_err(|(node, problem)| {
             let name = if node.name.is_empty() { String::new() } else { format!(" ({})", node.name) };
-            refuse(format!("{}, node {}{name}: {problem}", files.path(rank), node.id))
+            refuse(format!("{}, node {}{name}: {problem}", files.path(rank), node.id), is_from_pytorch)
         })?;
     }
-    linker.check_meetings().and_then(|()| linker.check_cycles()).map_err(refuse)?;
+    linker
+        .check_meetings()
+        .and_then(|()| linker.check_cycles())
+        .map_err(|problem| refuse(problem, is_from_pytorch))?;
     if linker.needs_flops {
         entry.warn_without_flops();
     }
