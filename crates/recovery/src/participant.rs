@@ -46,8 +46,9 @@ pub(crate) struct Participant {
     floor: Option<Time>,
     /// The checkpoint that this host has begun to store, and when, until it is to be recorded.
     pub storing: Option<(CheckpointId, Duration)>,
-    /// The last record that was ordered in this epoch, and the last retention.
+    /// The last record that was ordered in this epoch, when that was, and the last retention.
     recording: Option<CheckpointId>,
+    recording_since: Duration,
     retention: Option<Retention>,
     resumption: Resumption,
     announced: Option<Time>,
@@ -95,12 +96,16 @@ impl Participant {
             measurements.copy_times.extend(targets.iter().filter(is_pending).map(|&to| (to, now - since)));
         }
         let (activity, etcd) = (self.activity.clone(), self.etcd.status.clone());
-        let listing = self.listings.first().map_or(Duration::ZERO, |&(_, since)| now - since);
+        // One file may hang on a disk that answers probes, and no commit is made without every member's record.
+        let task_since = match &activity {
+            Activity::Working(_, work) if work.recorded != self.recording => self.recording_since,
+            _ => self.listings.first().map_or(now, |&(_, since)| since),
+        };
         Status {
             activity,
             etcd,
             floor: self.floor,
-            disk_silence: self.disk_silence.max(listing / timeouts::LISTING_FACTOR),
+            disk_silence: self.disk_silence.max((now - task_since) / timeouts::DISK_TASK_FACTOR),
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,
@@ -156,7 +161,7 @@ impl Participant {
         }
         match &self.activity {
             Activity::Working(epoch, _) if *epoch == orders.epoch => {
-                self.follow_epoch(heartbeat, config, out)
+                self.follow_epoch(now, heartbeat, config, out)
             }
             Activity::Listed(epoch, ..) if *epoch == orders.epoch => {
                 heartbeat.plan.iter().for_each(|part| self.next_plan.add(part));
@@ -197,13 +202,13 @@ impl Participant {
         (self.recording, self.retention, self.resumption, self.blocked_since) = Default::default();
     }
 
-    fn follow_epoch(&mut self, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
+    fn follow_epoch(&mut self, now: Duration, heartbeat: &Heartbeat, config: &Config, out: &mut Outbox) {
         let (Activity::Working(_, work), Some(plan)) = (&mut self.activity, &self.plan) else { return };
         let orders = &heartbeat.orders;
         if let Some(commit) = &orders.to_record
             && self.recording.replace(commit.checkpoint) != self.recording
         {
-            self.floor = self.floor.max(Some(commit.time()));
+            (self.floor, self.recording_since) = (self.floor.max(Some(commit.time())), now);
             work.stored.retain(|&time, _| time > commit.time());
             if self.storing.take_if(|(id, _)| *id == commit.checkpoint).is_some() {
                 self.measurements.copy_times.clear();

@@ -29,6 +29,8 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// How much longer again it takes to list its files.
     pub listing_delay: Duration,
+    /// Whether its disk gets no further once it comes to a record, though it answers probes.
+    pub hangs_on_records: bool,
     pub sickness: Option<Sickness>,
 }
 

@@ -144,6 +144,19 @@ fn a_listing_that_never_ends_does_not_keep_the_others_from_the_result() {
 }
 
 #[test]
+fn a_record_that_is_never_written_does_not_stop_the_commits_of_the_others() {
+    for stuck in [3, 0] {
+        let mut world = under_way(Setup { has_site_etcd: true, ..endless(5) });
+        world.machines[stuck].hangs_on_records = true;
+        assert!(world.keeps_committing(&[], 100 * SECOND), "host {stuck}");
+        for _ in 0..20 {
+            world.run_for(10 * SECOND);
+            assert!(world.commits_within(20 * SECOND), "host {stuck}");
+        }
+    }
+}
+
+#[test]
 fn a_disk_that_takes_seconds_over_every_sync_is_put_up_with_if_commits_need_it() {
     let mut world = under_way(Setup { has_site_etcd: true, ..endless(3) });
     world.machines[2].disk_delay = 6 * SECOND;

@@ -325,11 +325,14 @@ impl World {
         if self.suffers(host, Sickness::DiskHangs) {
             return;
         }
-        let Machine { process: Some(process), disk, disk_delay, listing_delay, .. } =
+        let Machine { process: Some(process), disk, disk_delay, listing_delay, hangs_on_records, .. } =
             &mut self.machines[host.index()]
         else {
             return;
         };
+        if *hangs_on_records && matches!(process.disk_queue.front(), Some(DiskTask::Record(..))) {
+            return;
+        }
         let is_listing = matches!(process.disk_queue.front(), Some(DiskTask::List(..)));
         let delay = *disk_delay + *listing_delay * u32::from(is_listing);
         let is_due = self.now - process.disk_idle_since >= delay && self.random.chance(0.8);
@@ -466,6 +469,7 @@ impl World {
             Action::Exit => {
                 self.machines[host.index()].disk_delay = Duration::ZERO;
                 self.machines[host.index()].listing_delay = Duration::ZERO;
+                self.machines[host.index()].hangs_on_records = false;
                 while has_disk && !self.process(host).unwrap().disk_queue.is_empty() {
                     self.use_disk(host);
                 }
