@@ -101,11 +101,13 @@ impl Participant {
             Activity::Working(_, work) if work.recorded != self.recording => self.recording_since,
             _ => self.listings.first().map_or(now, |&(_, since)| since),
         };
+        // It stretches, since a store that is merely slow holds up each leader's disk in turn.
+        let patience = timeouts::DISK_TASK_FACTOR * self.stretch();
         Status {
             activity,
             etcd,
             floor: self.floor,
-            disk_silence: self.disk_silence.max((now - task_since) / timeouts::DISK_TASK_FACTOR),
+            disk_silence: self.disk_silence.max((now - task_since) / patience),
             interruptions: self.interruptions,
             is_listing: !self.listings.is_empty(),
             listing_time: self.listing_time,

@@ -36,7 +36,7 @@ pub const SUCCESSION: Duration = millis(40);
 pub const INVENTORY: Duration = millis(3_000);
 /// A disk that is silent for this long hangs, and its host is left out until it answers.
 pub const DISK_HANG: Duration = millis(5_000);
-/// So does a disk that answers probes, and has not made a listing or a record in this many times as long.
+/// So does a disk that answers probes, and has not made a listing or a record in this many times as long. That stretches.
 pub const DISK_TASK_FACTOR: u32 = 12;
 /// The time between two probes of a host's disk.
 pub const DISK_PROBE: Duration = millis(1_000);

@@ -144,6 +144,16 @@ fn a_listing_that_never_ends_does_not_keep_the_others_from_the_result() {
 }
 
 #[test]
+fn listings_that_take_every_leader_over_a_minute_are_put_up_with() {
+    for has_store in [true, false] {
+        let mut world = World::new(1, Setup { has_store, has_site_etcd: true, ..endless(5) });
+        world.machines.iter_mut().for_each(|machine| machine.listing_delay = 70 * SECOND);
+        world.boot_all();
+        assert!(world.commits_within(1500 * SECOND), "{has_store}");
+    }
+}
+
+#[test]
 fn a_record_that_is_never_written_does_not_stop_the_commits_of_the_others() {
     for stuck in [3, 0] {
         let mut world = under_way(Setup { has_site_etcd: true, ..endless(5) });
