@@ -48,6 +48,14 @@ fn tables_are_whole_after_crashes_and_changes_in_the_number_of_workers() {
 }
 
 #[test]
+fn a_log_does_not_list_all_the_rows_at_each_commit() {
+    let mut site = under_way(1);
+    site.finish();
+    let log = fs::read_to_string(site.disk(0).join("hosts/0/log")).unwrap();
+    assert!(log.contains("INFO Commit") && !log.contains("PieceRange"), "{log}");
+}
+
+#[test]
 fn checkpoints_do_not_hold_rows() {
     let largest_file = |mut site: Site| {
         site.unleash();
