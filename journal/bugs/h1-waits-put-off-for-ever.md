@@ -16,3 +16,6 @@ They also found that hosts which restart every second can end every epoch, so th
 
 **Cost.** After a run of failures, and while nothing can be committed, a dead host is noticed later: in 6 s at most, up to 50 hosts. Statuses and heartbeats have more fields.
 A run gives up its commit at `--until` after 5 minutes in all.
+
+**Checked independently.** Commits went on while five hosts of seven paused for 3 s in every 4. One wait had no end: a record that hung on a disk that answered probes
+stopped all commits. It now counts like a listing that hangs (`a_record_that_is_never_written_does_not_stop_the_commits_of_the_others`).

@@ -13,3 +13,6 @@ Inventories and plans travel in parts of 8 KiB, each asked for by its receiver (
 **Cost.** The messages and etcd's value have changed. A view change takes a round trip for each part, and in all still moves, once, some bytes
 for each range and host. Records on disk still list every range, and so do the notice that ends a run at `--until` and a commit on its way to the launcher.
 A commit that only etcd knows of is no longer copied to the hosts' disks before it has been computed again.
+
+**Checked independently.** Tables were the sequential ones after 65 recoveries of nine hosts, with plans in several parts, wiped disks and power cuts. But each host still
+logged every range at every commit. It no longer does (`a_log_does_not_list_all_the_rows_at_each_commit`).

@@ -13,3 +13,6 @@ A leader whose own listing takes a minute resigns, as if its disk hung. No more 
 and `no_short_pauses_or_slow_listings_stop_the_commits`, in the recovery simulation.
 
 **Cost.** No work is done while such a listing is waited for. Statuses have two more fields.
+
+**Checked independently.** The fix had a bug of its own: with a store that took over a minute to list, each leader resigned in turn, and nothing ever began. That minute now
+stretches, to 12 at most (`listings_that_take_every_leader_over_a_minute_are_put_up_with`).

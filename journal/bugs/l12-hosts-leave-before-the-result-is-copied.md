@@ -14,3 +14,6 @@ one in its place. If the leader is lost and nobody has the files, all go on from
 
 **Cost.** Such hosts stay until the copies are made. More than three hosts may get the files. There are two new requests between hosts, and
 `hosts/N/completion` has another field.
+
+**Checked independently.** While tables were copied, the leader was cut off, paused and restarted, a fetching host was stopped and cut off, and a waiting host was cut off.
+Nothing was lost, and no host waited for ever. A waiting host that stays cut off until the others have left computes the run again, as a fetching one does.
