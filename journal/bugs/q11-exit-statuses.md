@@ -16,3 +16,4 @@ answer is its output fails if that can't be written, unless its reader has gone.
 
 **Checked independently.** Long lines in scenarios, designs and `--set`, and odd ranges: none panicked. Commands whose answer is also
 in a file still exit with 0 if their output is lost.
+That found that `explain`, `--help` and others still exited with 0, so the rule now holds for every command but `run` and `host`.

@@ -16,3 +16,4 @@ defaults or no change. A new sweep checks `--from` before it starts.
 
 **Checked independently.** Empty designs, and keys that a design and `--vary` both set. Nothing broke. A mistyped `--from` still goes
 unnoticed in a folder that already has a sweep, whose results are the same without it.
+That now gets a warning.

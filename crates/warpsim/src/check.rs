@@ -30,8 +30,8 @@ pub(crate) fn command(Arguments { source, json }: &Arguments, models: &[ModelKin
     let read = if *json { Scenario::read } else { Scenario::load };
     let checked = read(source, models).and_then(|scenario| scenario.require_memory(1).map(|()| scenario));
     match (&checked, json) {
-        (Ok(scenario), false) => display::answer(&as_text(scenario))?,
-        (Ok(scenario), true) => display::answer(&as_json(scenario).to_string())?,
+        (Ok(scenario), false) => display::print(&as_text(scenario)),
+        (Ok(scenario), true) => display::print(&as_json(scenario).to_string()),
         (Err(failure), true) => display::print(&refusal_as_json(source, failure).to_string()),
         (Err(_), false) => {}
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
@@ -24,17 +25,24 @@ use crate::publish::RunMetrics;
 const JSON_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const BAR_STEPS: u64 = 1000;
 
-/// Prints a line. A closed pipe is no reason to lose a run, so errors are ignored.
+/// Why some of standard output could not be written.
+static LOST_OUTPUT: OnceLock<io::Error> = OnceLock::new();
+
+/// Prints a line. An error is no reason to lose a run, so it is only [noted](check_output).
 pub(crate) fn print(line: &str) {
-    let _ = writeln!(io::stdout(), "{line}");
+    note_written(writeln!(io::stdout(), "{line}"));
 }
 
-/// Prints what a command was asked for, which it leaves nowhere else. A reader that has gone wanted no more of it.
-pub(crate) fn answer(text: &str) -> Result<(), Failure> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        written => written.while_("writing to standard output"),
+/// Takes the outcome of a write to standard output. A reader that has gone wanted no more of it.
+pub(crate) fn note_written(outcome: io::Result<()>) {
+    if let Some(error) = outcome.err().filter(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        _ = LOST_OUTPUT.set(error);
     }
+}
+
+/// Fails if any of standard output was lost.
+pub(crate) fn check_output() -> Result<(), Failure> {
+    LOST_OUTPUT.get().map_or(Ok(()), Err).while_("writing to standard output")
 }
 
 /// Prints a line on standard error, and ignores errors.

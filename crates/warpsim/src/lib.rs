@@ -58,7 +58,15 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
     // A launcher has three pipes for each host, and a host has files for each worker and for each other host.
     let files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    match Arguments::parse().command {
+    let command = match Arguments::try_parse() {
+        Ok(arguments) => arguments.command,
+        Err(mistake) if mistake.use_stderr() => mistake.exit(),
+        Err(help) => {
+            display::note_written(help.print());
+            return exit_code(display::check_output());
+        }
+    };
+    match command {
         // The parent of a host or a worker recognises a panic by Rust's own exit status, so it is not caught here.
         command @ (Command::Host(_) | Command::Worker) => execute(command, models),
         command => catch_unwind(AssertUnwindSafe(|| execute(command, models))).unwrap_or(ExitCode::FAILURE),
@@ -66,6 +74,8 @@ pub fn main(models: &[ModelKind]) -> ExitCode {
 }
 
 fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
+    // A run's status says whether its folder has what was asked for, even if its terminal has long been closed.
+    let is_run = matches!(command, Command::Run(_) | Command::Host(_));
     let outcome = match command {
         Command::Run(arguments) => run::run(&arguments, models),
         Command::Host(arguments) if launch::has_launched(&arguments) => {
@@ -83,6 +93,10 @@ fn execute(command: Command, models: &[ModelKind]) -> ExitCode {
         Command::Report { folders } => report::report(&folders, models),
         Command::Worker => work(models),
     };
+    exit_code(outcome.and_then(|()| if is_run { Ok(()) } else { display::check_output() }))
+}
+
+fn exit_code(outcome: Result<(), Failure>) -> ExitCode {
     outcome.map_or_else(display::report, |()| 0).into()
 }
 

@@ -25,11 +25,12 @@ pub(crate) fn print(Arguments { model, markdown }: &Arguments, models: &[ModelKi
         let help = "derive `JsonSchema` for its scenario, and implement `FromScenario::schema`";
         Failure::BadInput(miette!(help = help, "the {} model offers no schema", kind.name))
     })?;
-    display::answer(&match (markdown, model) {
+    display::print(&match (markdown, model) {
         (false, _) => format!("{chosen:#}"),
         (true, Some(_)) => reference::page(&[chosen]),
         (true, None) => reference::page(&Vec::from_iter(models.iter().filter_map(offered))),
-    })
+    });
+    Ok(())
 }
 
 /// The model's own schema, with the `model` key that selects it.

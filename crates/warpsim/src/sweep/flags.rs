@@ -12,7 +12,7 @@ use super::axis::Axis;
 use crate::arguments::Run;
 use crate::failure::Failure;
 use crate::scenario::Source;
-use crate::{claim, directory};
+use crate::{claim, directory, display};
 
 #[derive(Args)]
 pub(crate) struct Flags {
@@ -87,11 +87,12 @@ impl Flags {
                     && run.common.until.is_none()
                     && run.hosts.is_none() =>
             {
-                // The runs would do without it in silence, as they must if it is removed after the sweep has begun.
-                if let Some(parent) =
-                    run.from.as_deref().filter(|_| !self.out().join(directory::SWEEP).exists())
-                {
-                    claim::require_job(parent)?;
+                // The runs would do without it in silence. A sweep that has begun may, since it may have been removed.
+                match run.from.as_deref().map(claim::require_job) {
+                    Some(Err(failure)) if self.out().join(directory::SWEEP).exists() => {
+                        display::warn(&format!("The runs that have not begun start from zero: {failure}"));
+                    }
+                    parent => _ = parent.transpose()?,
                 }
                 // In a store or an etcd, a beginning would be taken for the run that it is the first part of.
                 let is_apart = run.common.store.is_none() && run.common.etcd.is_empty();

@@ -120,7 +120,15 @@ fn a_mistake_far_along_a_line_is_refused_like_any_other() {
 #[test]
 fn a_command_whose_answer_cannot_be_written_fails() {
     let scenario = "../../examples/torus.toml";
-    for words in [&["schema"][..], &["check", scenario], &["check", scenario, "--json"]] {
+    let run = Program::warpsim(scenario.as_ref()).run("--sequential --set traffic.0.messages=1");
+    let folder = run.folder().to_str().unwrap();
+    for words in [
+        &["schema"][..],
+        &["check", scenario],
+        &["check", scenario, "--json"],
+        &["explain", folder],
+        &["--help"],
+    ] {
         let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_warpsim"));
         let output =
             command.args(words).stdout(std::fs::File::create("/dev/full").unwrap()).output().unwrap();

@@ -148,6 +148,9 @@ fn a_sweep_from_a_folder_that_holds_no_run_is_refused() {
     let workdir = study_of(SMALL);
     expect(2, &workdir, "sweep", "--seeds 2 -- --from typo");
     assert!(!workdir.path("out").exists());
+    expect(0, &workdir, "sweep", "--seeds 1");
+    let said = expect(0, &workdir, "sweep", "--seeds 2 -- --from typo").stderr;
+    assert!(String::from_utf8(said).unwrap().contains("typo holds no run"));
 }
 
 #[test]
