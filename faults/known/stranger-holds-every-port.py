@@ -20,8 +20,13 @@ PORTS = range(7411, 7426 if os.getenv("CONTROL") else 7427)
 # Addresses of its own, so that no other run's ports are held.
 NAMES = [f"127.{os.getpid() % 200 + 20}.{os.getpid() // 200 % 250}.{last}" for last in (2, 3, 4)]
 
-held = [socket.create_server((NAMES[2], port)) for port in PORTS]
 seen = {"started": threading.Event(), "commit": threading.Event()}
+
+
+def hang_up(server):
+    """Silence would slow the search for a free port, which is not what this shows."""
+    while True:
+        server.accept()[0].close()
 
 
 def listen(run):
@@ -29,6 +34,8 @@ def listen(run):
         seen.get(json.loads(line)["type"], threading.Event()).set()
 
 
+for port in PORTS:
+    threading.Thread(target=hang_up, args=[socket.create_server((NAMES[2], port))], daemon=True).start()
 with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
     Path(folder, "hosts").write_text("\n".join(NAMES))
     Path(folder, "job.toml").write_text(JOB)
