@@ -7,9 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
@@ -19,19 +17,17 @@ use std::time::{Duration, Instant};
 use warpsim_recovery::{EtcdCluster, EtcdMember, HostId, Input, Ports, timeouts};
 use warpsim_transport::{Credentials, Hosts, Relay};
 
+use super::sockets::{CLIENT_SOCKET, PEER_SOCKET, Sockets};
 use crate::context::Context;
 use crate::{Error, Folder, die_with_parent};
 
 /// Members take free ports from here: below those of outgoing connections, and above the hosts' own.
 const PORTS: Range<u16> = 12_000..16_000;
-/// The member's sockets. etcd wants their names to look like addresses.
-const CLIENT_SOCKET: &str = "client:0";
-const PEER_SOCKET: &str = "peer:0";
 /// A founding member waits a second for each peer that listens but does not answer yet, so they start in turn.
 const STAGGER: Duration = Duration::from_millis(80);
 /// The least time between two notices that etcd can't run here.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(600);
-const FLAGS: &str = "--data-dir=data --pre-vote --heartbeat-interval=50 --election-timeout=400 \
+const FLAGS: &str = "--pre-vote --heartbeat-interval=50 --election-timeout=400 \
     --strict-reconfig-check=false --auto-compaction-mode=revision --auto-compaction-retention=100";
 
 /// Fails, with what to install, if there is no `etcd` on the path.
@@ -57,13 +53,6 @@ pub fn peer_url(hosts: &Hosts, member: &EtcdMember) -> String {
     url(hosts, member, member.ports.peer)
 }
 
-/// Connects to one of a member's sockets. It is named through a file descriptor, since a socket's path may have about
-/// 100 bytes at most.
-fn connect(folder: &Path, socket: &str) -> io::Result<UnixStream> {
-    let folder = File::open(folder)?;
-    UnixStream::connect(format!("/proc/self/fd/{}/{socket}", folder.as_raw_fd()))
-}
-
 /// The member to run in place of the last, if any, and whom to tell if it stops.
 type Order = (Option<(EtcdCluster, EtcdMember)>, Arc<Context>);
 
@@ -80,6 +69,7 @@ struct Launcher {
     hosts: Hosts,
     credentials: Credentials,
     folder: PathBuf,
+    sockets: Arc<Sockets>,
 }
 
 impl MemberRunner {
@@ -98,14 +88,14 @@ impl MemberRunner {
         let Some(((client, one), (peer, other))) = free.next().zip(free.next()) else {
             return Err(Error::Other(format!("there are no two free ports for etcd in {PORTS:?}")));
         };
+        let sockets = Arc::new(Sockets::new(folder.clone()));
         for (relay, socket, protocols) in [(one, CLIENT_SOCKET, &["h2"][..]), (other, PEER_SOCKET, &[])] {
-            let folder = folder.clone();
-            relay.spawn(&credentials, &hosts[me].name.to_string(), protocols, move || {
-                connect(&folder, socket)
-            });
+            let sockets = sockets.clone();
+            relay
+                .spawn(&credentials, &hosts[me].name.to_string(), protocols, move || sockets.connect(socket));
         }
         let (launcher, (orders, queue)) =
-            (Launcher { hosts: hosts.clone(), credentials, folder }, mpsc::channel());
+            (Launcher { hosts: hosts.clone(), credentials, folder, sockets }, mpsc::channel());
         let (running, has_ended) = mpsc::channel();
         thread::spawn(move || {
             launcher.serve(&queue);
@@ -154,6 +144,7 @@ impl Launcher {
             }
             running.take().into_iter().for_each(|(mut etcd, ..)| drop(etcd.kill().and(etcd.wait())));
             _ = fs::remove_dir_all(&self.folder);
+            self.sockets.remove_spare();
             match order {
                 Ok((Some((cluster, member)), context)) => match self.start(&cluster, &member) {
                     Ok(etcd) => running = Some((etcd, member, context)),
@@ -189,16 +180,22 @@ impl Launcher {
                 .write_all(text.as_bytes())?;
         }
         let log = warpsim_store::own::create(&self.folder.with_extension("log"))?;
-        die_with_parent(self.command(cluster, member).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log))
+        // etcd makes its sockets where it works, and is told from there where its files are.
+        let (place, files) = match self.sockets.spare_if_needed()? {
+            Some(spare) => (spare, std::path::absolute(&self.folder)?),
+            None => (self.folder.clone(), PathBuf::new()),
+        };
+        let mut etcd = self.command(cluster, member, &files);
+        die_with_parent(etcd.current_dir(place).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log))
             .spawn()
     }
 
-    fn command(&self, cluster: &EtcdCluster, member: &EtcdMember) -> Command {
+    fn command(&self, cluster: &EtcdCluster, member: &EtcdMember, files: &Path) -> Command {
         let members = Vec::from_iter(
             cluster.members().map(|it| format!("{}={}", name_of(it), peer_url(&self.hosts, it))),
         );
         let mut etcd = Command::new("etcd");
-        etcd.current_dir(&self.folder).env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        etcd.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         etcd.args(FLAGS.split_whitespace()).args([
             format!("--name={}", name_of(member)),
             format!("--initial-cluster={}", members.join(",")),
@@ -209,8 +206,11 @@ impl Launcher {
             format!("--listen-peer-urls=unix://{PEER_SOCKET}"),
             format!("--listen-client-urls=unix://{CLIENT_SOCKET}"),
         ]);
+        etcd.arg("--data-dir").arg(files.join("data"));
         // These are for the connections that it opens.
-        etcd.args(["--peer-trusted-ca-file=ca.pem", "--peer-cert-file=cert.pem", "--peer-key-file=key.pem"]);
+        etcd.arg("--peer-trusted-ca-file").arg(files.join("ca.pem"));
+        etcd.arg("--peer-cert-file").arg(files.join("cert.pem"));
+        etcd.arg("--peer-key-file").arg(files.join("key.pem"));
         etcd.envs(cfg!(target_arch = "aarch64").then_some(("ETCD_UNSUPPORTED_ARCH", "arm64")));
         etcd
     }

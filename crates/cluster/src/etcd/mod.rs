@@ -5,6 +5,7 @@ mod client;
 mod grpc;
 mod member;
 mod site;
+mod sockets;
 
 use std::fs;
 use std::path::Path;

@@ -26,6 +26,7 @@ mod rows;
 mod sick_hosts;
 mod site;
 mod site_etcd;
+mod sockets;
 mod spares;
 mod stores;
 mod strangers;
