@@ -4,9 +4,12 @@
 
 **Cause.** A dial that timed out did not try the peer's other ports. A host held only the UDP ports of etcd's numbers, and never chose others.
 
-**Fix.** A control link tries the other ports after a timeout too, every 5 s. A host now listens on etcd's ports itself for as long as it runs, and relays them to Unix sockets in the member's private folder.
+**Fix.** A control link tries the other ports after a timeout too, every 5 s, and other links try them while they wait. A host now listens on etcd's ports itself for as long as it runs, and relays them to Unix sockets in the member's private folder.
 
-**Test.** `a_port_that_a_stranger_keeps_silent_does_not_hide_the_host`, `the_ports_of_etcd_are_held_while_no_member_runs`.
+**Test.** `a_port_that_a_stranger_keeps_silent_does_not_hide_the_host`, `the_ports_of_etcd_are_held_while_no_member_runs`, `a_run_commits_in_a_folder_that_can_hold_no_sockets`.
 
-**Cost.** A dial to a silent machine takes twice as long now and then. DIR's file system must allow socket files, unless the site runs etcd. A member is out of reach while its host is paused.
+**Cost.** A dial to a silent machine takes twice as long now and then. Where DIR can hold no socket files they go in a temporary folder, which a host that is killed leaves behind. A member is out of reach while its host is paused.
 Someone who takes all 16 of a host's ports before it starts still keeps it waiting, as it says; a port in the hosts file gets round that.
+
+**Checked independently.** Two things broke, and are mended. One silent port of a follower still stopped every commit, since only control links looked further, and followers have none between them.
+And nothing committed where DIR can hold no sockets. Two paused hosts of five, and 15 silent ports, did no harm.

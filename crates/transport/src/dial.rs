@@ -60,30 +60,46 @@ impl Network {
         let was_scanned = |interval| failed_scan().is_some_and(|at| at.elapsed() < interval);
         let attempt =
             async |choice: usize| (choice, self.dial_port(peer, ports[choice], channel, limit).await);
-        let (expected, mut error) = match attempt(location.choice.load(Relaxed)).await {
-            (_, Err(DialError::NotRunning)) if was_scanned(SCAN_INTERVAL) => {
-                return Err(DialError::NotRunning);
+        let expected = location.choice.load(Relaxed);
+        let scan = || FuturesUnordered::from_iter((0..ports.len()).filter(|&at| at != expected).map(attempt));
+        let found = |choice, link| {
+            location.choice.store(choice, Relaxed);
+            Ok(link)
+        };
+        // A port may be silent because a stranger holds it. Links for events and bulk go to hosts that are known to be
+        // up, and must not be slow to fail, so they try the other ports meanwhile.
+        let early_scan = async {
+            tokio::time::sleep(limit / 4).await;
+            let mut others = scan();
+            while let Some((choice, outcome)) = others.next().await {
+                if let Ok(link) = outcome {
+                    return Some((choice, link));
+                }
             }
-            // A port may be silent because a stranger holds it. Control links are opened first, and find the
-            // port for the others, which must not be slow to fail.
-            (expected, Err(DialError::Unreachable(error)))
+            None
+        };
+        let outcome = tokio::select! {
+            biased;
+            (_, outcome) = attempt(expected) => outcome,
+            Some((choice, link)) = early_scan, if channel != Channel::Control => return found(choice, link),
+        };
+        let mut error = match outcome {
+            Err(DialError::NotRunning) if was_scanned(SCAN_INTERVAL) => return outcome,
+            // Control links also go to machines that are off, so they try the other ports only now and then.
+            Err(DialError::Unreachable(error))
                 if error.kind() == io::ErrorKind::TimedOut
                     && channel == Channel::Control
                     && !was_scanned(SILENT_SCAN_INTERVAL) =>
             {
-                (expected, DialError::Unreachable(error))
+                DialError::Unreachable(error)
             }
-            (_, outcome @ (Ok(_) | Err(DialError::Unreachable(_)))) => return outcome,
-            (expected, Err(error)) => (expected, error),
+            Ok(_) | Err(DialError::Unreachable(_)) => return outcome,
+            Err(error) => error,
         };
-        let mut others =
-            FuturesUnordered::from_iter((0..ports.len()).filter(|&at| at != expected).map(attempt));
+        let mut others = scan();
         while let Some((choice, outcome)) = others.next().await {
             match (outcome, &error) {
-                (Ok(link), _) => {
-                    location.choice.store(choice, Relaxed);
-                    return Ok(link);
-                }
+                (Ok(link), _) => return found(choice, link),
                 // A port that does not answer may be the peer's, so the peer is not reported as not running.
                 (Err(other @ DialError::Other(_)), DialError::NotRunning | DialError::Stranger { .. })
                 | (Err(other @ DialError::Stranger { .. }), DialError::NotRunning) => error = other,

@@ -158,6 +158,13 @@ async fn a_port_that_a_stranger_keeps_silent_does_not_hide_the_host() {
     while network.dial(HostId(1), Channel::Control, Duration::from_secs(1)).await.is_err() {
         assert!(began.elapsed() < 3 * TIMEOUT, "the host is never found");
     }
+    // Two followers have no control link, so any other must find the port by itself.
+    for channel in [Channel::Events(1), Channel::Bulk] {
+        let (network, began) = (pair.mesh(0, "a").network, std::time::Instant::now());
+        while network.dial(HostId(1), channel, Duration::from_secs(2)).await.is_err() {
+            assert!(began.elapsed() < 3 * TIMEOUT, "the host is never found for {channel:?}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
