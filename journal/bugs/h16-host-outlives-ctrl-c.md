@@ -10,3 +10,6 @@ the template's words, so tries alternate between the quoted path and the plain o
 **Test.** `ctrl_c_also_stops_a_host_whose_connection_hangs`, `the_program_may_have_a_space_in_its_path_and_be_installed_again`.
 
 **Cost.** A stop takes up to 8 s longer if a machine does not answer. A host that no login reaches is only named. The hosts' configuration has a new field.
+
+**Checked independently.** One thing broke, and is mended: a host that had outlived an earlier launcher also outlived Ctrl-C, if the new one had not reached it yet. A relaunch that is stopped now logs in
+to those too (`ctrl_c_also_stops_a_host_that_outlived_an_earlier_launcher_and_has_not_been_reached_yet`).

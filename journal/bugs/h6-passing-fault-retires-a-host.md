@@ -12,3 +12,6 @@ forgiven is no reason to wait. Only an error of the path itself is bad input. A 
 
 **Cost.** A lasting error on most hosts, such as a missing etcd, is shown at once but ends the launch only after a minute, or after 15 minutes once work has begun. A host that
 keeps failing may cost the others an epoch every 30 s. The launcher's protocol has a new error, `Busy`.
+
+**Checked independently.** One thing broke, and is mended: three minutes of running wiped out a host's crashes, so one that ran out of memory later than that was restarted for ever
+(`a_host_that_runs_out_of_memory_only_after_minutes_is_not_restarted_for_ever_either`). A launcher whose disk stayed full gave up after 15 minutes. Work got on beside a host that died every 3 s.

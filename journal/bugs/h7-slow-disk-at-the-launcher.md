@@ -9,3 +9,5 @@
 **Test.** `a_wait_for_the_launchers_disk_is_not_the_hosts_silence_and_the_host_is_told_of_it`.
 
 **Cost.** The launcher's protocol has a new line. Hosts stay for as long as the launcher's disk hangs, unless the launcher is stopped.
+
+**Checked independently.** The fix was read, and the case that showed the bug was run again. Nothing broke.

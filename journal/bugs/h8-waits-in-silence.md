@@ -10,3 +10,5 @@ failure to start. A login is tried afresh after two minutes, and then gets twice
 **Test.** `a_launcher_says_that_it_waits_for_logins_and_for_paused_hosts`, `a_login_that_asks_a_question_ends_the_launch_with_advice`, `a_host_says_that_it_waits_for_a_disk_that_hangs_as_it_starts`.
 
 **Cost.** A host sends its launcher a heartbeat every second, and not every five.
+
+**Checked independently.** The fix was read, and the case that showed the bug was run again. Nothing broke.

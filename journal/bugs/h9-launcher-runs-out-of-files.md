@@ -9,3 +9,5 @@
 **Test.** `the_soft_limit_of_open_files_does_not_limit_the_hosts_or_the_workers`.
 
 **Cost.** Launch commands inherit the raised limit. The hard limit must still allow three files for each host.
+
+**Checked independently.** The fix was read, and the case that showed the bug was run again. Nothing broke.

@@ -14,3 +14,6 @@ A minority's signal stops the run if all other hosts were down when it came, and
 
 **Cost.** SIGTERM to the launcher of a hosts file now stops the run; SIGHUP and SIGKILL leave its hosts at work. A worker ignores SIGTERM. A stop during a recovery takes
 longer, up to the 60 s. Its checkpoints on the way are saved, but only the first that falls short is announced, so that it still prints three commits at most.
+
+**Checked independently.** It held with SIGTERM to the hosts alone, to every process again and again, just before all hosts were killed, at `--until`, with two hosts of five paused, and while the launcher
+could not record commits for 15 s. A signal to the only host that was up stopped the run.

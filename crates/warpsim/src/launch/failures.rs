@@ -36,6 +36,10 @@ impl Failures {
         self.crashes = 0;
     }
 
+    pub fn has_crashed(&self) -> bool {
+        self.crashes > 0
+    }
+
     pub fn delay(&self) -> Duration {
         ((self.latest - self.first) / 4).min(MAX_DELAY)
     }

@@ -52,6 +52,8 @@ use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
 
+/// In the launcher's folder.
+const SECRET: &str = "secret";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -98,6 +100,7 @@ pub(crate) fn run(
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
+    let is_relaunch = directory::of_launcher(out).join(SECRET).exists();
     let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     drop(starting);
@@ -108,6 +111,9 @@ pub(crate) fn run(
     launcher.shut_down();
     // Hosts learn of any other end from each other, and those of a launch that has taken over are to be left alone.
     if matches!(ending, Err(Failure::Other(_))) && !config.is_local && !launcher.is_taken_over {
+        if is_relaunch && launcher.preemption.signals.strongest().is_some() {
+            launcher.supervisors.iter_mut().for_each(Supervisor::allow_for_earlier_launch);
+        }
         launcher.stop_stragglers(config);
     }
     ending
@@ -118,7 +124,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     if !is_local {
         let folder = directory::of_launcher(out);
         directory::make(&folder)?;
-        secret = Secret::kept_in(&folder.join("secret"), secret)
+        secret = Secret::kept_in(&folder.join(SECRET), secret)
             .while_(format_args!("keeping the secret in {}", folder.display()))?;
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;

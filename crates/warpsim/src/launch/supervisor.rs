@@ -96,6 +96,11 @@ impl Supervisor {
         self.process.is_none() && self.restart_at <= Instant::now()
     }
 
+    /// Takes note that a host which has not been heard from may be at work all the same, for an earlier launcher.
+    pub fn allow_for_earlier_launch(&mut self) {
+        self.may_be_at_work |= !self.has_ever_run;
+    }
+
     /// Brings the next start forward, since the last checkpoint can't wait.
     pub fn hurry(&mut self) {
         self.restart_at = self.restart_at.min(Instant::now() + DELAY_WHILE_STOPPING);
@@ -114,7 +119,9 @@ impl Supervisor {
         match event {
             ProcessEvent::OutputClosed => self.state.has_closed_output = true,
             ProcessEvent::Message(HostMessage::Heartbeat) => {
-                if !self.has_ever_run || self.has_run_for(WELL_AFTER) {
+                // A crash may take any time to come again, so only a commit makes up for one.
+                let has_crashed = self.failures.as_ref().is_some_and(Failures::has_crashed);
+                if !self.has_ever_run || self.has_run_for(WELL_AFTER) && !has_crashed {
                     self.failures = None;
                 }
                 if !self.state.is_connected && !self.has_run_for(LOGIN_TIMEOUT) {
@@ -277,6 +284,15 @@ mod tests {
 
     #[test]
     fn a_host_that_keeps_running_out_of_memory_is_not_restarted_for_ever() {
+        runs_out_of_memory_each_time_after(Duration::ZERO);
+    }
+
+    #[test]
+    fn a_host_that_runs_out_of_memory_only_after_minutes_is_not_restarted_for_ever_either() {
+        runs_out_of_memory_each_time_after(2 * WELL_AFTER);
+    }
+
+    fn runs_out_of_memory_each_time_after(time: Duration) {
         let (sender, events) = mpsc::channel();
         let mut supervisor = Supervisor::new(HostId(1), &Claim::unused(), sender);
         supervisor.has_ever_run = true;
@@ -286,6 +302,8 @@ mod tests {
             let mut command = Command::new("sh");
             command.args(["-c", &format!("exit {OUT_OF_MEMORY_STATUS}")]);
             supervisor.start(command, "".into()).unwrap();
+            supervisor.process.as_mut().unwrap().started -= time;
+            supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
             while supervisor.reap().is_none() {
                 if let Ok((_, event)) = events.recv_timeout(MIN_BACKOFF) {
                     supervisor.observe(&event);

@@ -52,6 +52,24 @@ fn ctrl_c_also_stops_a_host_whose_connection_hangs() {
 }
 
 #[test]
+fn ctrl_c_also_stops_a_host_that_outlived_an_earlier_launcher_and_has_not_been_reached_yet() {
+    let mut site = Site::new(Wiring::loopback(3));
+    // Once the file is there, the next login to host 2 hangs.
+    let script = r#"index=$1; shift; [ $index = 2 ] && rm hang && exec sleep 1000; exec "$@""#;
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.await_epoch(3, |_| true);
+    site.await_commit();
+    site.kill(0);
+    fs::write(site.path("hang"), "").unwrap();
+    launch_with(&mut site, Command::new(WARPSIM), script);
+    site.wait_until("the login hangs", |site| (!site.path("hang").exists()).then_some(()));
+    signal(&site.pid(0), Signal::INT);
+    assert_eq!(site.await_exit(0), Some(1));
+    site.assert_no_process_is_left();
+    assert!(!site.disk(0).join("result.json").exists(), "a host has gone on to the end");
+}
+
+#[test]
 fn the_program_may_have_a_space_in_its_path_and_be_installed_again() {
     for script in [r#"shift; exec sh -c "exec $*""#, r#"shift; exec "$@""#] {
         let mut site = Site::new(Wiring::loopback(3));
