@@ -9,3 +9,6 @@
 **Test.** `stores::commits_go_on_after_a_followers_piece_is_lost_from_the_store`, in the cluster suite.
 
 **Cost.** None: two hosts list the pieces at each checkpoint, where all did.
+
+**Checked independently.** The whole store removed under a run, and then every piece damaged. Commits went on, and the tables were
+right.

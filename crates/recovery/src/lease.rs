@@ -4,14 +4,13 @@
 //! Each message echoes what its receiver's clock read when the sender last heard from it, and so is later than that.
 //! A follower's lease runs from the echo in its leader's heartbeat. A leader's runs from those of most hosts, for as
 //! long as they would wait for it. This is the real clock, which goes on while a host is paused. No two clocks are
-//! compared.
+//! compared. With the site's etcd a leader needs that one's lease as well, which runs from its last answered request.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::participant::MOST_STRETCH;
 use crate::{Config, HostId, Member, Plan, timeouts};
 
 /// What each message says of leases.
@@ -64,6 +63,11 @@ impl Lease {
         self.of_follower(config) + timeouts::printing(config.host_count())
     }
 
+    /// The longest time from the site's etcd shutting an epoch out to that epoch's last line, if it prints under leases.
+    pub fn after_shutting_out(&self, config: &Config) -> Option<Duration> {
+        config.needs_etcd_lease().then(|| timeouts::ETCD_LEASE + self.until_last_line(config))
+    }
+
     fn of_follower(&self, config: &Config) -> Duration {
         timeouts::suspicion(config.host_count()) + self.round_trip
     }
@@ -93,7 +97,7 @@ impl Lease {
     pub fn is_held_outside(&self, plan: &Plan, config: &Config) -> bool {
         let may_print = |end: Duration| self.clock < end + self.until_last_line(config);
         // It can't know what it granted before it started.
-        let forgotten = timeouts::suspicion(config.host_count()) * MOST_STRETCH + self.round_trip;
+        let forgotten = timeouts::suspicion(config.host_count()) * timeouts::MOST_STRETCH + self.round_trip;
         let mut holders = self.granted.iter().filter(|(leader, _)| plan.member(**leader).is_none());
         config.needs_leases()
             && plan.members.len() < config.host_count()
