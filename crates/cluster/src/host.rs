@@ -140,6 +140,7 @@ impl Host {
             settings: settings.clone(),
             simulation: simulation.clone(),
             confirm_claim: self.confirm_claim.clone(),
+            tenancy: folder.tenancy(),
             disk,
             memory,
             shared: settings.own_store()?,
@@ -173,8 +174,13 @@ impl Host {
     }
 
     fn show(&self, source: Source, status: Status, deadline: Option<Instant>) {
-        if let Status::Announcement(announcement) = &status {
-            tracing::info!("{announcement:?}");
+        match &status {
+            // Its list of rows grows with every epoch, and would fill the disk.
+            Status::Announcement(Announcement::Commit(commit)) => {
+                tracing::info!("Commit({:?}, {:?})", commit.checkpoint, commit.totals)
+            }
+            Status::Announcement(announcement) => tracing::info!("{announcement:?}"),
+            _ => {}
         }
         // If nobody listens, the run goes on all the same.
         _ = self.status_events.send((StatusEvent { source, status }, deadline));
