@@ -17,3 +17,9 @@ half of the disks; `floors::hosts_started_by_hand_wait_for_the_one_disk_that_kno
 wait and then the commits, and a launcher's test demands what they did.
 
 **Checked independently.** It held with three old disks, and with three empty ones.
+
+**Still open.** If the launcher's record is lost with three disks, and the fourth machine that has the commit is slow, six of seven hosts
+announce earlier ones (`floors::a_commit_outlives_the_launchers_record_and_three_disks`, expected to fail). We tried a new etcd that takes all
+hosts if they have commits and the launcher has none. That mends this test's case, but fails three tests in which a launcher without its record
+must commit though a machine stays away, so it was taken out. Nor would it close the gap: an old record looks like a good one, and if the
+disks in reach are all empty, they are those of a new run with one dead machine, which must commit.

@@ -16,3 +16,8 @@ the launcher reads `DIR/hosts` for what a plain `run` left there.
 fails `--until` after 60 s. The launcher's first line to a host has one more field.
 
 **Checked independently.** It held with every host's disk emptied, and through five launches on changing machines with a power cut after each.
+
+**Two live launchers** in one DIR, on different machines, broke it: each read the record only as it started, so one printed 113 µs after the
+other's 290 µs. A launcher now lists the record again just before each `commit` or `resumed` line, and drops the line if it is lower
+(`floors::a_launcher_prints_no_line_below_those_of_another_that_came_after_it`). That costs a listing for each line. The instant between the
+listing and the write is left, and if the listing fails or takes 5 s, the launcher goes by what it knew.

@@ -53,6 +53,7 @@ struct HostsFile {
     id: u64,
     machines: Vec<HostId>,
     had_launcher: bool,
+    had_site_etcd: bool,
     /// A hash of the shared store's URL, and of the run's name in it.
     store: Option<u64>,
     /// Those of its last etcd.
@@ -76,6 +77,7 @@ impl HostsFile {
             id: hash(&(lines, had_launcher, store, &settings.etcd)),
             machines: config.locations.iter().map(|at| at.machine).collect(),
             had_launcher,
+            had_site_etcd: !settings.etcd.is_empty(),
             store,
             generation: 0,
             floor: Time::ZERO,
@@ -165,12 +167,20 @@ impl Memory {
             };
             floor = floor.max(recorded.unwrap_or_default());
             let contents = if host == place.me { own.clone() } else { Contents::read(&folder, job, &notify) };
-            for file in &contents.hosts_files {
+            for (at, file) in contents.hosts_files.iter().enumerate() {
                 floor = floor.max(file.floor);
                 let is_covered = file.had_launcher && announced > Time::ZERO
                     || file.store.is_some() && file.store == current.store;
+                let is_succeeded = contents.hosts_files[at..].iter().any(|later| later.generation > 0);
+                let has_left_site_etcd = file.had_site_etcd && !current.had_site_etcd && !is_succeeded;
                 if file.id != current.id {
-                    note_former(&mut former_hosts, file, recorded.map(|_| host), is_covered);
+                    note_former(
+                        &mut former_hosts,
+                        file,
+                        recorded.map(|_| host),
+                        is_covered,
+                        has_left_site_etcd,
+                    );
                 }
             }
         }
@@ -207,13 +217,28 @@ impl Memory {
 }
 
 /// Adds what a folder remembers of a hosts file. Its `host` is given if its records have been seen.
-fn note_former(all: &mut Vec<FormerHosts>, file: &HostsFile, host: Option<HostId>, is_covered: bool) {
+fn note_former(
+    all: &mut Vec<FormerHosts>,
+    file: &HostsFile,
+    host: Option<HostId>,
+    is_covered: bool,
+    has_left_site_etcd: bool,
+) {
     if all.iter().all(|former| former.id != file.id) {
         let (id, machines, had_store) = (file.id, file.machines.clone(), file.store.is_some());
-        all.push(FormerHosts { id, generation: 0, machines, seen: BTreeSet::new(), had_store, is_covered });
+        all.push(FormerHosts {
+            id,
+            generation: 0,
+            machines,
+            seen: BTreeSet::new(),
+            had_store,
+            has_left_site_etcd,
+            is_covered,
+        });
     }
     for former in all.iter_mut().filter(|former| former.id == file.id) {
         former.generation = former.generation.max(file.generation);
+        former.has_left_site_etcd &= has_left_site_etcd;
         former.seen.extend(host.and_then(|host| file.machines.get(host.index())));
     }
 }

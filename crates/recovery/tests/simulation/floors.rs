@@ -60,7 +60,15 @@ impl Site {
         for at in self.listed() {
             let (hosts, disk) = (self.hosts_on(&[at]), &mut self.disks[at]);
             let (seen, is_covered, machines) = ([hosts[0]].into(), had_store || has_record, machines.clone());
-            let mut former = FormerHosts { id, generation: 0, machines, seen, had_store, is_covered };
+            let mut former = FormerHosts {
+                id,
+                generation: 0,
+                machines,
+                seen,
+                had_store,
+                has_left_site_etcd: false,
+                is_covered,
+            };
             disk.files.clear();
             for folder in hosts.iter().map(|host| &world.machines[host.index()].disk) {
                 disk.files.extend(folder.files.clone());
@@ -210,4 +218,59 @@ fn a_run_that_moves_to_the_sites_etcd_first_waits_for_half_of_the_former_machine
     world.cut_power();
     site.boot_without(&mut world, &witnesses);
     assert!(world.commits_within(60 * SECOND));
+}
+
+#[test]
+fn a_run_that_leaves_the_sites_etcd_waits_until_the_rest_had_no_room_for_a_commit() {
+    let mut world = under_way(Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(7) });
+    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..7).collect() };
+    (0..4).for_each(|host| world.crash(HostId(host)));
+    assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
+    site.list(&mut world, (0..4).collect());
+    (world.setup.has_site_etcd, world.site_etcd) = (false, None);
+    let disks = site.disks.iter_mut().chain(world.machines.iter_mut().map(|machine| &mut machine.disk));
+    disks.for_each(|disk| disk.former_hosts[0].has_left_site_etcd = true);
+    world.boot_all();
+    assert!(!world.commits_within(60 * SECOND) && world.has_said("only 4 of the former 7 machines"));
+    site.list(&mut world, (0..5).collect());
+    commit_with_every_host(&mut world);
+}
+
+/// One machine commits alone. Then it is the last of six to start, and the others have never heard of the run.
+fn go_on_before_the_only_former_machine(change: impl FnOnce(&mut World)) {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(1) });
+    let mut site = Site { disks: vec![Disk::default(); 6], lines: vec![5] };
+    world.run_for(10 * SECOND);
+    site.list(&mut world, (0..6).collect());
+    change(&mut world);
+    site.boot_without(&mut world, &[5]);
+}
+
+#[test]
+#[should_panic(expected = "etcd took")]
+fn a_first_launch_keeps_the_commits_of_a_plain_run_on_a_slow_machine() {
+    // It has no record yet.
+    go_on_before_the_only_former_machine(|world| world.setup.starter = Starter::ForgetfulLauncher);
+}
+
+#[test]
+#[should_panic(expected = "etcd took")]
+fn a_first_start_with_the_sites_etcd_keeps_the_commits_of_a_plain_run_on_a_slow_machine() {
+    go_on_before_the_only_former_machine(|world| {
+        (world.setup.has_site_etcd, world.site_etcd) = (true, Some(Default::default()))
+    });
+}
+
+#[test]
+#[should_panic(expected = "was announced")]
+fn a_commit_outlives_the_launchers_record_and_three_disks() {
+    let mut world = under_way(Setup { starter: Starter::ForgetfulLauncher, ..Setup::of(7) });
+    let site = Site { disks: Vec::new(), lines: (0..7).collect() };
+    let old_disks = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.clone()));
+    let witnesses = site.leave_some_behind(&mut world);
+    world.cut_power();
+    world.run_for(STEP * 2);
+    witnesses[..3].iter().for_each(|&machine| world.machines[machine].disk = old_disks[machine].clone());
+    site.boot_without(&mut world, &witnesses[3..]);
+    world.commits_within(60 * SECOND);
 }

@@ -72,7 +72,7 @@ struct Launcher<'a> {
     recorder: Option<Recorder>,
     quorum_last_heard: Option<Instant>,
     last_commit: Option<Time>,
-    /// The last commit that earlier launchers have recorded. It may not have been shown, but no earlier one may be.
+    /// The last commit that any launcher is known to have recorded. It may not have been shown, but no earlier one may be.
     floor: Time,
     /// A commit that is to be shown once it is recorded.
     held_back: Option<Commit>,
@@ -390,6 +390,9 @@ impl<'a> Launcher<'a> {
         if source == Source::Leader {
             self.quorum_last_heard = Some(Instant::now());
         }
+        if matches!(status, Status::Announcement(Announcement::Resumed(_))) {
+            self.raise_floor();
+        }
         if self.is_outdated(source, &status) || self.preemption.withholds(&status) {
             return;
         }
@@ -440,6 +443,11 @@ impl<'a> Launcher<'a> {
         self.floor.max(self.last_commit.unwrap_or_default())
     }
 
+    /// Allows for another launcher in this folder, whose hosts are on other machines and may be further on.
+    fn raise_floor(&mut self) {
+        self.floor = self.floor.max(self.recorder.as_ref().and_then(Recorder::look).unwrap_or_default());
+    }
+
     fn is_news(&self, commit: &Commit) -> bool {
         commit.time() >= self.floor && Some(commit.time()) > self.last_commit
     }
@@ -459,7 +467,10 @@ impl<'a> Launcher<'a> {
         let Some(time) = self.held_back.as_ref().map(Commit::time) else { return true };
         let warn = |text: &str| self.display.warn(text);
         let is_recorded = self.recorder.as_mut().is_none_or(|recorder| recorder.await_sync(time, wait, warn));
-        if let Some(commit) = self.held_back.take_if(|_| is_recorded) {
+        if is_recorded {
+            self.raise_floor();
+        }
+        if let Some(commit) = self.held_back.take_if(|_| is_recorded).filter(|_| time >= self.floor) {
             self.last_commit = Some(time);
             self.outage.reset();
             self.display.commit(time, commit.totals);

@@ -1,7 +1,7 @@
 //! The launcher's record of the commits that it announces. Each is synced before its line is printed, so the record is a
 //! floor that outlives every host's disk. It is written by a thread of its own, since that disk may hang.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use warpsim_catalog::Commit;
 use warpsim_cluster::{Folder, last_recorded, saved_name};
 use warpsim_model::Time;
+use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
 use warpsim_store::Store;
 
@@ -19,6 +20,7 @@ use crate::{directory, display, records};
 const RETRY: Duration = Duration::from_millis(500);
 
 pub(super) struct Recorder {
+    folder: PathBuf,
     commits: mpsc::Sender<Commit>,
     answers: mpsc::Receiver<Result<Time, String>>,
     synced: Time,
@@ -61,12 +63,22 @@ impl Recorder {
                 };
             }
         });
-        Ok(Self { commits, answers, synced, hosts_floor, has_complained: false })
+        Ok(Self { folder, commits, answers, synced, hosts_floor, has_complained: false })
     }
 
     /// The time of the last commit that is recorded.
     pub fn synced(&self) -> Time {
         self.synced
+    }
+
+    /// The last commit in the record as it is now, unless the disk fails. Another launcher may be adding to it.
+    pub fn look(&self) -> Option<Time> {
+        if self.has_complained {
+            return None;
+        }
+        let (folder, (answer, answers)) = (self.folder.clone(), mpsc::channel());
+        thread::Builder::new().spawn(move || answer.send(Store::last_recorded(&folder))).ok()?;
+        answers.recv_timeout(timeouts::WAIT_NOTICE).ok()?.ok()
     }
 
     /// Begins to record a commit. Returns whether the disk has been keeping up.

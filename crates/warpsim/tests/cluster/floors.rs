@@ -6,7 +6,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::files::records_in;
-use crate::launcher::{launch, launch_on_own_disks};
+use crate::launcher::{launch, launch_on_own_disks, own_disk};
 use crate::site::{SCENARIO, Site, WARPSIM, has_root, signal};
 use crate::wiring::{Wiring, shell};
 
@@ -21,9 +21,13 @@ pub fn assert_commits_wait(site: &mut Site, words: &str, disk: usize) {
     assert_eq!(commits(site), announced);
 }
 
-/// Does something, and demands a new commit before which no host prints a line below the last.
 fn go_on(site: &mut Site, change: impl FnOnce(&mut Site)) {
     site.cut_power();
+    assert_no_line_goes_back(site, change);
+}
+
+/// Does something, and demands a new commit before which no host prints a line below the last.
+fn assert_no_line_goes_back(site: &mut Site, change: impl FnOnce(&mut Site)) {
     site.skip_lines();
     let (floor, earlier) = (site.committed(), site.lines().len());
     change(site);
@@ -235,4 +239,26 @@ fn a_file_that_is_named_like_a_hosts_folder_stops_no_run() {
         assert_eq!(site.await_exit(0), Some(0));
         fs::write(site.disk(0).join("hosts/7"), "").unwrap();
     }
+}
+
+#[test]
+fn a_launcher_prints_no_line_below_those_of_another_that_came_after_it() {
+    if !has_root() {
+        return;
+    }
+    let mut site = Site::new(Wiring::loopback(4));
+    let (gates, waiting) = ([0, 1].map(|host| site.path(&site.wiring.address(host))), site.path("waiting"));
+    gates.iter().for_each(|gate| fs::write(gate, "").unwrap());
+    site.list_hosts(2);
+    let prelude =
+        format!("while [ -e {:?}/$machine ]; do touch {waiting:?}; sleep 0.1; done;", site.path(""));
+    let prelude = prelude + &own_disk(&site);
+    launch(&mut site, "2", &prelude);
+    site.wait_until("the first launcher has read its record", |_| waiting.exists().then_some(()));
+
+    fs::write(site.path("hosts"), [2, 3].map(|host| site.wiring.address(host) + "\n").concat()).unwrap();
+    site.flags = "--until 290us".into();
+    launch(&mut site, "2", &prelude);
+    assert_eq!(site.await_exit(0), Some(0));
+    assert_no_line_goes_back(&mut site, |_| gates.iter().for_each(|gate| fs::remove_file(gate).unwrap()));
 }

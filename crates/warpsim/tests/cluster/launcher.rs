@@ -25,13 +25,16 @@ pub fn launch(site: &mut Site, workers: &str, prelude: &str) {
     site.run(&["--hosts", hosts.to_str().unwrap(), "--launch", &template, "--workers", workers]);
 }
 
-/// Each machine sees a disk of its own where the launcher has its folder.
 pub fn launch_on_own_disks(site: &mut Site) {
+    launch(site, "6", &own_disk(site));
+}
+
+/// A prelude by which each machine sees a disk of its own where the launcher has its folder.
+pub fn own_disk(site: &Site) -> String {
     let (out, disks) = (site.disk(0), site.path("disk-of-"));
-    let own_disk = format!(
+    format!(
         "mkdir -p {disks:?}$machine; unshare --mount sh -c 'mount --bind $0 {out:?}; exec \"$@\"' {disks:?}$machine"
-    );
-    launch(site, "6", &own_disk);
+    )
 }
 
 /// The pid of a launched host, by the latest `started` line that lists it. A busy machine may keep it out of some.

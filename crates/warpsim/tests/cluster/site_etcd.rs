@@ -151,3 +151,35 @@ fn a_new_folder_is_refused_if_its_key_is_past_its_until() {
     assert_eq!(run(&mut site, "40us"), Some(0));
     etcd.stop();
 }
+
+#[test]
+fn a_run_that_is_no_longer_given_it_waits_for_the_machines_that_may_have_committed_there() {
+    let mut site = Site::new(Wiring::loopback(4));
+    let etcd = Etcd::start(&mut site, "http", "");
+    site.start_all();
+    site.wait_until("both disks that are kept know of the run", |site| {
+        (0..2).all(|host| site.disk(host).join(format!("hosts/{host}/etcd.json")).exists()).then_some(())
+    });
+    site.cut_power();
+    etcd.stop();
+    site.flags.clear();
+    site.skip_lines();
+    let earlier = site.lines().len();
+    site.run(&["--workers", "2"]);
+    let words = "only 1 of the former 4 machines";
+    site.wait_until("it says why it waits", |site| {
+        assert!(site.lines()[earlier..].iter().all(|(_, line)| line["type"] != "commit"), "it did not wait");
+        site.stderr().contains(words).then_some(())
+    });
+    site.cut_power();
+    site.skip_lines();
+    site.list_hosts(2);
+    (0..2).for_each(|host| site.start(host));
+    site.await_commit();
+
+    // Its own etcd has taken over, so one of those two machines is now enough.
+    site.cut_power();
+    site.skip_lines();
+    site.run(&["--workers", "2"]);
+    site.await_commit();
+}
