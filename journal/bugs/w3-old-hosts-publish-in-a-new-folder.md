@@ -21,4 +21,9 @@ confirmation and the next rename is not noticed.
 hosts went on committing by path, and a new run with an earlier `--until` answered with their later time. Now a host looks at its lock's
 file before each action on its disk (`cluster/src/tenancy.rs`). It stops if that is another's, or if it is gone and so is the launcher.
 Tests: `a_host_that_outlived_its_launcher_stops_when_its_folder_is_removed`, `a_run_stops_if_its_folder_is_removed_and_its_scenario_is_begun_afresh_there`.
-A run that is still attended takes removal for a lost disk, so what it commits before the next one begins is that folder's.
+That check costs availability. A host with no launcher stops if only its own disk is wiped, and any host stops if its folder is replaced by a copy.
+
+A second check found that a run which is still attended went on committing with no lock, so a new run stopped it and answered with its time.
+It now locks the folder again before such a commit: `a_run_that_commits_again_in_a_folder_that_was_removed_keeps_other_runs_out`.
+**Open:** once it has ended, or for hosts from a hosts file, those commits are the folder's. A host can't tell removal from a lost disk, after
+which it must go on, and its commits must stay.

@@ -45,6 +45,8 @@ pub(crate) async fn serve(
                 None
             }
             (Action::Record(commit), _) => {
+                let tenancy = context.tenancy.clone();
+                offload(move || tenancy.lock_again()).await;
                 let (written, id) =
                     (record(context, store, plan.as_deref(), &commit).await, commit.checkpoint);
                 Some(

@@ -31,7 +31,7 @@ use crate::{Completion, Error, Tenancy, saved_name, write_atomically};
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
 const LOG: &str = "log";
-const LOCK: &str = ".lock";
+pub(crate) const LOCK: &str = ".lock";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
 /// How far below a host's folder the folders of its checkpoints are.

@@ -1,14 +1,17 @@
 //! Whether a host still has its folder. A host writes by path, and its lock goes if the folder is removed. Its commits
 //! would then be taken for those of a new run of the same scenario there.
 
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{fs, io};
+use std::sync::{Mutex, PoisonError};
 
 use warpsim_store::own;
 
 use crate::Error;
+use crate::folder::LOCK;
 
 /// A host's hold on its folder.
 pub struct Tenancy {
@@ -18,11 +21,14 @@ pub struct Tenancy {
     inode: Option<u64>,
     /// How many launchers listen to the host. One that has no launcher counts its user as one.
     attendants: AtomicUsize,
+    /// The lock on the run's folder, if that has been made anew.
+    new_lock: Mutex<Option<File>>,
 }
 
 impl Tenancy {
     pub(crate) fn new(out: PathBuf, lock: PathBuf) -> Self {
-        Self { inode: fs::metadata(&lock).ok().map(|file| file.ino()), out, lock, attendants: 1.into() }
+        let inode = fs::metadata(&lock).ok().map(|file| file.ino());
+        Self { out, lock, inode, attendants: 1.into(), new_lock: Mutex::default() }
     }
 
     /// Notes that a further launcher has attached.
@@ -33,6 +39,17 @@ impl Tenancy {
     /// Notes that a launcher has gone.
     pub fn launcher_left(&self) {
         self.attendants.fetch_sub(1, Relaxed);
+    }
+
+    /// Locks the run's folder again if it was removed, so that no other run takes the next commit there for its own while
+    /// this one goes on. A lock that can't be had is this run's, or that of one which will stop this host.
+    pub(crate) fn lock_again(&self) {
+        if !self.lock.exists()
+            && let Ok(file) = own::make(&self.out).and_then(|()| own::lock_file(&self.out.join(LOCK)))
+            && file.try_lock_shared().is_ok()
+        {
+            *self.new_lock.lock().unwrap_or_else(PoisonError::into_inner) = Some(file);
+        }
     }
 
     /// Fails if the host must stop. A folder that is only gone is a lost disk to a run that somebody attends. But no

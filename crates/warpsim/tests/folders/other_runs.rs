@@ -153,3 +153,26 @@ fn a_run_stops_if_its_folder_is_removed_and_its_scenario_is_begun_afresh_there()
     old.finish().ends_with(1, "another run");
     assert_eq!(desk.run("--workers 1 --out out --until 6us").times("commit").last(), Some(&6));
 }
+
+#[test]
+fn a_run_that_commits_again_in_a_folder_that_was_removed_keeps_other_runs_out() {
+    for hosts in ["", "--hosts hosts.txt --launch env"] {
+        let desk = Desk::new();
+        desk.write("hosts.txt", "127.0.0.1\n");
+        desk.write("leash", "10us");
+        // The leash gives a little at each checkpoint, so the run must be long.
+        let run = "run design.toml --set traffic.0.messages=3000 --json --workers 1 --out out";
+        let old = desk.start(&format!("{run} --leash leash --checkpoint-every 100ms {hosts}"));
+        old.await_line("commit");
+        desk.shell("mv out removed");
+        // The first of them may have been begun before the removal.
+        let two_records = "[ $(ls out/hosts/0/*/commits 2>&1 | grep -c ^[0-9-]*$) -ge 2 ]";
+        desk.shell(&format!("timeout 240 sh -c 'until {two_records}; do sleep 0.1; done'"));
+
+        let new = desk.call(&format!("{run} --until 5us"));
+        desk.shell("rm leash");
+        let old = old.finish();
+        new.ends_with(2, "another warpsim is running");
+        old.ends_with(0, "");
+    }
+}
