@@ -26,12 +26,12 @@ use warpsim_runtime::Job;
 use warpsim_store::{Store, entries_of, own};
 use warpsim_transport::Hosts;
 
+use crate::tenancy::LOCK;
 use crate::{Completion, Error, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
 const LOG: &str = "log";
-pub(crate) const LOCK: &str = ".lock";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
 /// How far below a host's folder the folders of its checkpoints are.

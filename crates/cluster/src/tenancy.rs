@@ -11,7 +11,8 @@ use std::sync::{Mutex, PoisonError};
 use warpsim_store::own;
 
 use crate::Error;
-use crate::folder::LOCK;
+
+pub(crate) const LOCK: &str = ".lock";
 
 /// A host's hold on its folder.
 pub struct Tenancy {
