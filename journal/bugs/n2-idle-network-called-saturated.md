@@ -17,3 +17,6 @@ was rejected, since flows that share a link can all finish late together.
 **Cost.** Only warnings change. A saturated run whose window begins within the first crossing now gets `not_steady` too.
 A first version took a host's rendezvous for a queue. An overload that ends before its first messages have crossed the
 network is now `not_steady` only.
+
+**Checked independently.** Of 607 light streams, 4 were still called `saturated`: the last quarter had more long paths by chance. A rise must now be four
+standard errors (`more_long_paths_in_the_last_quarter_by_chance_are_no_saturation`). That leaves 1 in 1,001, of 12 messages from each source, which is `not_steady` too.

@@ -28,6 +28,9 @@ const DEVIATIONS_OF_A_LINK: f64 = 3.0;
 
 /// Messages have queued if they take so many times as long as they would [`alone`].
 const QUEUED: f64 = 2.0;
+/// A rise of latency that is the only sign of queues must be so many standard errors. Paths differ in length, and with
+/// two, one idle network in forty would show it by chance.
+const ERRORS_OF_A_RISE: f64 = 4.0;
 
 /// A stream whose queues grew throughout the measuring window.
 pub struct Saturation {
@@ -119,7 +122,9 @@ pub fn is_filling_wires(entry: EntryId, messages: &Messages, totals: &Totals, ne
     let (edges, [first, .., last]) = (network.recording.quarters[entry.index()].edges, &messages.quarters);
     let is_young = (edges[0] - load.period.start).0 < messages.latency.max();
     // A queue adds at least the share that is not carried, of the time that passes. Half of that is asked for.
-    let rises = last.exceeds(first, (1.0 - carried) * (edges[3] - edges[0]).0 as f64 / 2.0, u32::MAX);
+    let margin = (1.0 - carried) * (edges[3] - edges[0]).0 as f64 / 2.0;
+    let chance = ERRORS_OF_A_RISE * last.standard_error(first, u32::MAX);
+    let rises = last.exceeds(first, margin.max(chance), u32::MAX);
     // Messages that share a link can all finish late, whenever they were created.
     let is_slow = messages.latency.mean() > QUEUED * alone(load, messages, totals, network);
     is_young && !rises && !is_slow

@@ -293,6 +293,17 @@ fn a_light_load_is_never_saturation_however_short_its_stream() {
 }
 
 #[test]
+fn more_long_paths_in_the_last_quarter_by_chance_are_no_saturation() {
+    let study =
+        Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '50us'\nrouter.buffer = '1MiB'");
+    let study = study.traffic("kind = 'uniform', size = '100B', messages = 20, load = 0.1");
+    for seed in 0..200 {
+        let study = study.with(&format!("seed = {seed}"));
+        assert!(!study.run().warns_of("saturated"), "{study}");
+    }
+}
+
+#[test]
 fn a_short_overload_over_long_links_is_still_saturation() {
     let study = long_path().with(STEADY).with("links.latency.local = '5us'\nrouter.buffer = '1MiB'");
     let study = study.traffic("kind = 'shift', by = 8, size = '1200B', messages = 60, load = 0.8");
