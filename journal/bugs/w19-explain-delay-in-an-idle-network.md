@@ -17,3 +17,7 @@ the `explain` suite.
 
 **Cost.** Delays fall where bandwidths differ or hosts have costs. `messages` of a cause no longer counts those that
 were not delayed. A replay with mixed bandwidths keeps a small map for each open message.
+
+**Checked independently.** 600 lone messages, in varied networks. Two cousins broke. Waits for a small window were blamed on a slower link, so the idle time now
+has a round trip for each window (`a_lone_messages_waits_for_its_window_are_not_blamed_on_a_slower_link`). And a message that was sprayed, or whose
+acknowledgements were held, was blamed for waiting behind itself (`a_message_that_waits_only_behind_itself_is_not_delayed`). That costs a replay one more lookup at each hop.

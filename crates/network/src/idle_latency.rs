@@ -2,6 +2,7 @@
 
 use warpsim_model::{Bandwidth, Bytes, Time};
 
+use crate::congestion::Protocol;
 use crate::ids::EndpointId;
 use crate::link::LinkKind;
 use crate::{Network, shortest_path};
@@ -61,6 +62,37 @@ pub fn along(path: impl IntoIterator<Item = Stage>, bytes: Bytes, network: &Netw
     }
     previous
         .map_or(own, |last| own.saturating_add(last.rate.time_for(bytes) + network.links[last.link].latency))
+}
+
+/// The same for a packet with so many `ahead` of it, of which only a window's worth may be unacknowledged. Each full window before
+/// its own then takes a round trip.
+pub fn within_window(
+    path: impl DoubleEndedIterator<Item = Stage> + Clone,
+    (ahead, bytes): (u64, Bytes),
+    network: &Network,
+) -> Time {
+    let (transport, unhindered) = (&network.transport, along(path.clone(), bytes, network));
+    let per_window = match &network.ethernet {
+        None => transport.window / u64::from(transport.mtu),
+        Some(fabric) if fabric.nic.protocol == Protocol::Roce => u64::MAX,
+        Some(_) => transport.window.div_ceil(transport.largest_packet().into()),
+    };
+    if ahead < per_window {
+        return unhindered;
+    }
+    // A link that only some of the packets took has the same share of the last window.
+    let share = |crossed| (u128::from(crossed) * u128::from(ahead % per_window) / u128::from(ahead)) as u64;
+    let last_window = path.clone().map(|stage| Stage { ahead: share(stage.ahead), ..stage });
+    let earlier = Time(there_and_back(path, network).0.saturating_mul(ahead / per_window));
+    unhindered.max(earlier.saturating_add(along(last_window, bytes, network)))
+}
+
+/// The time of a lone full packet, and of its acknowledgement over the same links.
+pub fn there_and_back(path: impl DoubleEndedIterator<Item = Stage> + Clone, network: &Network) -> Time {
+    let (transport, path) = (&network.transport, path.map(|stage| Stage { ahead: 0, ..stage }));
+    let ack = network.ethernet.as_ref().map_or(transport.wire_bytes(0), |fabric| fabric.ack_bytes);
+    let there = along(path.clone(), Bytes(transport.largest_packet().into()), network);
+    there.saturating_add(along(path.rev(), Bytes(ack.into()), network))
 }
 
 /// The least time from a packet's start on one link to its start on the next.

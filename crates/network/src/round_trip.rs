@@ -1,8 +1,8 @@
 //! Round trips in an empty network, and a warning of a `retransmit_after` that is shorter than one.
 
-use warpsim_model::{Bytes, Inputs, Time};
+use warpsim_model::{Inputs, Time};
 
-use crate::idle_latency::{Stage, along};
+use crate::idle_latency::{Stage, there_and_back};
 use crate::ids::EndpointId;
 use crate::keys::Keys;
 use crate::{Network, shortest_path};
@@ -39,11 +39,9 @@ pub struct RoundTrip {
 
 /// The round trip between two endpoints while nothing else is sent, if there is a path.
 pub fn idle(from: EndpointId, to: EndpointId, network: &Network) -> Option<RoundTrip> {
-    let Network { topology, placement, links, transport, .. } = network;
+    let Network { topology, placement, links, .. } = network;
     let path = shortest_path::links([from, to], &**topology, placement)?;
-    let stages = || path.iter().map(|&link| Stage { link, rate: links[link].bandwidth, ahead: 0 });
-    let ack = network.ethernet.as_ref().map_or(transport.wire_bytes(0), |fabric| fabric.ack_bytes);
-    let there = along(stages(), Bytes(transport.largest_packet().into()), network);
-    let time = there.saturating_add(along(stages().rev(), Bytes(ack.into()), network));
+    let stages = path.iter().map(|&link| Stage { link, rate: links[link].bandwidth, ahead: 0 });
+    let time = there_and_back(stages, network);
     Some(RoundTrip { time, hops: (path.len() - 1).try_into().unwrap_or(u16::MAX) })
 }

@@ -11,6 +11,7 @@ use warpsim_model::kernel::Envelope;
 use warpsim_model::{Bytes, LpId, Time, touch};
 
 use super::crossing::{Cargo, Crossing, LinkId, Wiring, departure};
+use super::flight::MessageId;
 use crate::Network;
 use crate::event::Event;
 use crate::ids::PortId;
@@ -55,6 +56,9 @@ struct Output {
     slack: Time,
     /// When a credit or a resume last let a packet go.
     released_at: Time,
+    /// That of its last packet, if known, and when the last packet of any other had left.
+    message: Option<MessageId>,
+    shared_until: Time,
 }
 
 /// The buffer at the far end of a link.
@@ -107,9 +111,19 @@ impl Links {
         self.outputs.entry(far_end).or_insert_with(|| {
             let Wiring { name, kind } = Wiring::between(sender, far_end, network);
             self.far_ends.insert((sender, name.port), far_end);
-            let (leads_to_router, [full_since, free_at, slack, released_at]) =
-                (matches!(name.to, Node::Router(_)), [Time::ZERO; 4]);
-            Output { port: name.port, kind, leads_to_router, full_since, free_at, slack, released_at }
+            let (leads_to_router, [full_since, free_at, slack, released_at, shared_until]) =
+                (matches!(name.to, Node::Router(_)), [Time::ZERO; 5]);
+            Output {
+                port: name.port,
+                kind,
+                leads_to_router,
+                full_since,
+                free_at,
+                slack,
+                released_at,
+                message: None,
+                shared_until,
+            }
         })
     }
 
@@ -127,7 +141,12 @@ impl Links {
 
     /// Notes any packet's time on its link.
     #[inline]
-    pub fn book(&mut self, sent: &Envelope<Event>, cargo: &Cargo, network: &Network) -> Crossing {
+    pub fn book(
+        &mut self,
+        sent: &Envelope<Event>,
+        (cargo, message): (&Cargo, Option<MessageId>),
+        network: &Network,
+    ) -> Crossing {
         let link = self.output(sent.key.sender(), (sent.to, cargo.input), network);
         let [start, end] = departure(cargo.bytes, sent.key.time(), link.kind, network, link.leads_to_router);
         let most_slack =
@@ -137,9 +156,12 @@ impl Links {
             link.full_since = start;
         }
         link.slack = (link.slack.saturating_sub(gap) + Time((end - start).0 / SLACK_SHARE)).min(most_slack);
+        if message.is_none() || message != link.message {
+            (link.message, link.shared_until) = (message, link.free_at);
+        }
         link.free_at = end;
-        let Output { port, kind, full_since, released_at, .. } = *link;
-        Crossing { link: (sent.key.sender(), port), kind, start, end, full_since, released_at }
+        let Output { port, kind, full_since, released_at, shared_until, .. } = *link;
+        Crossing { link: (sent.key.sender(), port), kind, start, end, full_since, released_at, shared_until }
     }
 
     /// The root of a data packet's wait, which began when it was `ready`. It came by `input`, unless this is its

@@ -104,15 +104,19 @@ pub struct Evidence {
     /// When each root first lost one.
     losses: Vec<(Root, Time)>,
     pub lost: u64,
+    /// Whether any has met more than the others of the same message.
+    is_hindered: bool,
 }
 
 impl Evidence {
-    pub fn note_wait(&mut self, root: Root, wait: Time) {
+    pub fn note_wait(&mut self, root: Root, wait: Time, is_own: bool) {
+        self.is_hindered |= !is_own;
         add(&mut self.waits, root, wait.0);
     }
 
     pub fn note_loss(&mut self, root: Root, time: Time) {
         self.lost += 1;
+        self.is_hindered = true;
         if self.losses.iter().all(|&(known, _)| known != root) {
             self.losses.push((root, time));
         }
@@ -124,7 +128,7 @@ impl Evidence {
     /// Congestion control turns a queue in the network into a wait at the source, so all of the delay is shared out, and
     /// not only the last packet's. But no root is charged more than packets were seen to wait for it.
     pub fn share_out(mut self, delay: Time, end: Time, mut charge: impl FnMut(Root, Time)) -> Option<Root> {
-        if delay == Time::ZERO {
+        if delay == Time::ZERO || !self.is_hindered {
             return None;
         }
         for (root, time) in self.losses {

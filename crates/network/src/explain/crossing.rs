@@ -92,6 +92,8 @@ pub struct Crossing {
     /// Since when the link has been full, and when a credit or a resume last let a packet go on it.
     pub full_since: Time,
     pub released_at: Time,
+    /// When the link last carried anything but this packet's message.
+    pub shared_until: Time,
 }
 
 /// When the first bit and the last bit left, of so many `bytes` whose event at the far end of a link is due at `arrival`.

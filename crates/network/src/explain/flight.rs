@@ -12,6 +12,9 @@ use crate::ids::{EndpointId, EntryId};
 use crate::link::LinkKind;
 use crate::report::Transmission;
 
+/// A message's source, and the sequence number of its first packet.
+pub type MessageId = (EndpointId, u32);
+
 pub struct Flight {
     pub packet: Transmission,
     /// The sequence number of its message's first packet.
@@ -39,6 +42,8 @@ pub struct Hop {
     pub ready: Time,
     pub start: Time,
     pub root: Option<Root>,
+    /// Whether it waited only for packets of its own message, as it would in an idle network.
+    pub is_own_wait: bool,
 }
 
 /// A message that has begun to leave.

@@ -13,7 +13,7 @@ use warpsim_model::{LpId, Time, touch};
 use super::back_pressure::{Blocker, Links, Reason, Root};
 use super::blame::{Accounts, Charge, Evidence};
 use super::crossing::{Cargo, LinkId};
-use super::flight::{Fate, Flight, Hop, Journey, OpenMessage};
+use super::flight::{Fate, Flight, Hop, Journey, MessageId, OpenMessage};
 use crate::Network;
 use crate::ethernet::frame::Signal;
 use crate::event::{Announcement, Event};
@@ -21,9 +21,6 @@ use crate::idle_latency::{self, Stage};
 use crate::ids::EndpointId;
 use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
-
-/// A message's source, and the sequence number of its first packet.
-type MessageId = (EndpointId, u32);
 
 /// Watches some consecutive LPs. It remembers only the links that they send on, the packets that are at them, the messages
 /// that they have begun to send, and the slowest of those so far.
@@ -205,7 +202,8 @@ impl<'a> Tracer<'a> {
                 .and_then(|it| self.flights.get_mut(&it))
                 .map_or((), |flight| flight.ready = arrival);
         }
-        let crossing = self.links.book(sent, &cargo, self.network);
+        let message = cargo.data.and_then(|it| Some((it.source, self.flights.get(&it)?.message)));
+        let crossing = self.links.book(sent, (&cargo, message), self.network);
         // Of a trimmed packet, only the switch that trims it still has the record.
         let Some(packet) = cargo.data else { return };
         let Some(mut flight) = self.take_flight(here, packet, Some(crossing.end)) else { return };
@@ -229,7 +227,11 @@ impl<'a> Tracer<'a> {
             Some(root) => self.tell(root.link.0, News::Blamed(root, Charge::Victim(link))),
             None => {}
         }
-        flight.hops.push(Hop { link, kind: crossing.kind, ready, start, root });
+        let (links, kind) = (&self.network.links, crossing.kind);
+        let is_own_wait = root == Some(Root { link, reason: Reason::Congested })
+            && crossing.shared_until <= ready
+            && links[kind].bandwidth == links.full_rate(kind);
+        flight.hops.push(Hop { link, kind, ready, start, root, is_own_wait });
         flight.ready = arrival;
         self.tell(sent.to, News::Approaching(packet, flight));
     }
@@ -270,7 +272,7 @@ impl<'a> Tracer<'a> {
             return;
         };
         for hop in &flight.hops {
-            hop.root.inspect(|&root| evidence.note_wait(root, hop.start - hop.ready));
+            hop.root.inspect(|&root| evidence.note_wait(root, hop.start - hop.ready, hop.is_own_wait));
         }
         match flight.fate {
             Fate::Uneventful if is_mixed => {
@@ -297,7 +299,7 @@ impl<'a> Tracer<'a> {
     }
 
     /// What a message would take in an idle network, if its last packet made these `hops`. That packet would wait only for
-    /// the host, and for the others that took the same links. `links.slow` is left out, so that it can be blamed.
+    /// the host, the window, and the others that took the same links. `links.slow` is left out, so that it can be blamed.
     fn time_alone(&self, message: &OpenMessage, hops: &[Hop]) -> Time {
         let (network, size) = (self.network, message.manifest.size);
         let (ahead, bytes) = idle_latency::last_packet(size, network);
@@ -310,7 +312,7 @@ impl<'a> Tracer<'a> {
             }
         });
         let (work, handshake) = network.host.sending(size);
-        idle_latency::along(stages, bytes, network).saturating_add(work + handshake)
+        idle_latency::within_window(stages, (ahead, bytes), network).saturating_add(work + handshake)
     }
 
     fn charge(&mut self, evidence: Evidence, delay: Time, end: Time, arrived: bool) -> Option<Root> {

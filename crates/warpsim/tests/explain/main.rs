@@ -200,6 +200,33 @@ fn a_lone_message_has_no_delay_whatever_its_links() {
 }
 
 #[test]
+fn a_lone_messages_waits_for_its_window_are_not_blamed_on_a_slower_link() {
+    for window in ["128KiB", "100kB", "8KiB"] {
+        let run = run(&format!(
+            "topology = {{ kind = 'mesh', dimensions = [2], endpoints_per_router = 1 }}
+            links = {{ bandwidth = {{ endpoint = '400Gbps', local = '100Gbps' }}, latency = {{ endpoint = '25ns', local = '20us' }} }}
+            router = {{ delay = '100ns', buffer = '4MiB' }}
+            transport.window = '{window}'
+            traffic = [{{ kind = 'incast', to = [1], size = '1MB', arrivals = 'together', messages = 1 }}]"
+        ));
+        let findings = explain(&run, "");
+        assert!(list(&findings["causes"]).is_empty(), "{findings}");
+    }
+}
+
+#[test]
+fn a_message_that_waits_only_behind_itself_is_not_delayed() {
+    let run = run("topology = { kind = 'fat-tree', radix = 4, tiers = 3, planes = 2 }
+        links.bandwidth = { endpoint = '100Gbps', local = '25Gbps', global = '100Gbps' }
+        links.latency = { endpoint = '500ns', local = '1us', global = '300ns' }
+        router = { kind = 'ethernet', delay = '100ns', queue = '4MiB' }
+        transport = { kind = 'uet', congestion_control = 'none', window = '50kB' }
+        traffic = [{ kind = 'incast', endpoints.list = [6], to = [11], size = '1MB', arrivals = 'together', messages = 1 }]");
+    let findings = explain(&run, "");
+    assert!(list(&findings["causes"]).is_empty(), "{findings}");
+}
+
+#[test]
 fn a_sprayed_message_is_not_excused_by_its_slow_links() {
     // Four uplinks are together as fast as an endpoint's link. Each of two messages for one endpoint delays the other by 81us.
     let run = run("topology = { kind = 'fat-tree', radix = 8, tiers = 2 }
