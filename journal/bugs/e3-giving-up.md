@@ -15,4 +15,5 @@ network that dropped nothing then lost messages. So with fewer than 8 retries on
 
 **Checked independently.** Varied transports, faults and retries, in both engines. One thing broke: on the defaults, a flood of 499 senders at 1 Gb/s, which
 drops nothing, lost every message, since its queues outlast the retries. So a sender that has had an answer later than its timeout also
-goes by the second rule alone (`a_flood_that_loses_nothing_is_delivered_although_its_queues_outlast_all_retries`).
+goes by the second rule alone (`a_flood_that_loses_nothing_is_delivered_although_its_queues_outlast_all_retries`). That does not help
+a sender whose very first answer takes longer than all the retries, as among 59 at 10 Mb/s. It can't tell that from a dead destination, and its message fails.

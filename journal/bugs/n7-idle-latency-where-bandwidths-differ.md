@@ -16,3 +16,5 @@ finds the rest of a long path by one search, and not by a table at each router.
 
 **Cost.** `idle_latency_ps` rises where bandwidths differ, and for a short last packet under store-and-forward. The
 estimated round trip rises there too, and so do the lengths of the runs that `saturate` chooses. No event changes.
+
+**Checked independently.** Lone messages in varied networks, on a flow's one path, took exactly their idle latency. Nothing broke.

@@ -17,4 +17,4 @@ after the other, and not message by message. A zero-delay loop in a user's model
 
 **Checked independently.** Millions of messages at once in the parallel engine, and jobs, calls and schedules on links of no length. One cousin broke:
 GOAL ranks with no latency between them that finish each other's rendezvous sends in turn met the limit. Such a chain now takes a picosecond for
-each 4,000 (`ranks_with_no_latency_between_them_can_finish_any_number_of_sends_in_turn`).
+each 4,000 (`ranks_with_no_latency_between_them_can_finish_any_number_of_sends_in_turn`). Rings of up to seven such ranks then held, in both engines.
