@@ -36,8 +36,8 @@ pub const SUCCESSION: Duration = millis(40);
 pub const INVENTORY: Duration = millis(3_000);
 /// A disk that is silent for this long hangs, and its host is left out until it answers.
 pub const DISK_HANG: Duration = millis(5_000);
-/// So does a disk that answers probes, and has not made a listing in this many times as long.
-pub const LISTING_FACTOR: u32 = 12;
+/// So does a disk that answers probes, and has not made a listing or a record in this many times as long. That stretches.
+pub const DISK_TASK_FACTOR: u32 = 12;
 /// The time between two probes of a host's disk.
 pub const DISK_PROBE: Duration = millis(1_000);
 /// The least and the most time before a request that the shared store has failed is made again.
@@ -85,6 +85,8 @@ pub const ETCD_REQUEST: Duration = millis(700);
 pub const ETCD_RETRY: Duration = millis(40);
 /// The user is told of an etcd that is silent for this long. A leader that it has refused waits as long.
 pub const ETCD_NOTICE: Duration = millis(3_000);
+/// For this long after it was asked, the site's etcd's answer lets an epoch of hosts started by hand print lines.
+pub const ETCD_LEASE: Duration = millis(1_000);
 /// An etcd member whose host is away for this long is replaced.
 pub const ETCD_MEMBER_AWAY: Duration = millis(4_000);
 /// The least and the most that a host waits before it offers an etcd member, once two have stopped on it.

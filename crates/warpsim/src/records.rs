@@ -1,6 +1,7 @@
 //! The commit records and checkpoints in a run's folder, as the launcher, `verify` and `report` read them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
@@ -32,10 +33,28 @@ pub(crate) fn audit(out: &Path, job: &Job) -> Result<Commits, Failure> {
 /// Whether hosts have recorded commits here, and every checkpoint file is gone. That can't be said of a run that may keep
 /// them on machines that a launcher reached, or in a shared store.
 pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failure> {
-    let are_elsewhere = directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out);
     let stores = Stores::of_run(out, job, None)?;
     let (last, files) = (stores.last_commit().while_(OPENING)?, stores.listing().while_(OPENING)?);
-    Ok(!are_elsewhere && last.is_some() && files.is_empty())
+    Ok(!may_be_elsewhere(out) && last.is_some() && files.is_empty())
+}
+
+/// Whether a host that has neither peers nor a store lacks any file that it needs to resume from its last commit.
+pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failure> {
+    if !Folder::is_of_a_lone_host(out) || may_be_elsewhere(out) {
+        return Ok(false);
+    }
+    // A run that is going on may commit meanwhile, so the last commit is read first.
+    let stores = Stores::of_run(out, job, None)?;
+    let Some(last) = stores.last_commit().while_(OPENING)? else { return Ok(false) };
+    let whole = stores.whole_checkpoints().while_(OPENING)?;
+    let pieces = stores.in_any(Store::pieces).while_(OPENING)?;
+    let has_rows =
+        |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
+    Ok(!whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit)))
+}
+
+fn may_be_elsewhere(out: &Path) -> bool {
+    directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out)
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
@@ -79,12 +98,14 @@ impl Stores {
         Ok(Self { stores, runtime: runtime()? })
     }
 
-    /// Those in the run's folder, and those of all runs of the job in the `shared` store if there is one.
+    /// Those in the run's folder, and those of the job's runs in the `shared` store if there is one. Of the latter only
+    /// this user's and the folder's owner's count, since anyone else's could be forged.
     pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let mut all = Self::of_run(out, job, None)?;
         if let Some(url) = shared {
-            all.stores
-                .extend(all.runtime.block_on(open_store(url, job)?.runs()).while_("opening the store")?);
+            let owner = out.metadata().while_(OPENING)?.uid();
+            let runs = all.runtime.block_on(open_store(url, job)?.runs()).while_("opening the store")?;
+            all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }
         Ok(all)
     }

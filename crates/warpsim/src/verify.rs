@@ -50,10 +50,14 @@ pub(crate) fn verify(arguments: &arguments::Verify, models: &[ModelKind]) -> Res
             "{folder} records commits, and has none of their files"
         )));
     }
+    if !has_result && records::lacks_last_checkpoint(out, &job)? {
+        let (help, folder) = ("run it again to compute them afresh", out.display());
+        return Err(Failure::Other(miette!(help = help, "{folder} lacks files of its last commit")));
+    }
 
     sequential::watch_handlers(simulation.clone(), arguments.handler_limit)?;
     let (mut replay, mut bar) =
-        (simulation.replay(false), Display::new(false, Forecast::new(&*simulation, None)));
+        (simulation.replay(None), Display::new(false, Forecast::new(&*simulation, None)));
     let scratch = directory::scratch().while_(STORING)?;
     let mut rows = Sorter::new(simulation.tables(), scratch.path()).while_(STORING)?;
     let count = commits.len();

@@ -18,6 +18,7 @@ const PRIVATE: &str = "b6f1c07a9d3e45e2a8c4917f0b5d62e3";
 /// If not, it says so where the harness does not hide it.
 fn has_root() -> bool {
     if !geteuid().is_root() {
+        assert!(std::env::var_os("CI").is_none(), "it needs root, and CI may skip no test");
         _ = writeln!(std::io::stderr(), "SKIPPED, for it needs root: {}", thread::current().name().unwrap());
     }
     geteuid().is_root()
@@ -151,6 +152,20 @@ fn a_run_neither_writes_in_nor_resumes_from_another_users_part_of_a_store() {
 }
 
 #[test]
+fn a_what_if_starts_from_no_part_of_a_store_but_its_users_and_its_parents_users() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.run("--workers 1 --store scratch --out parent --until 10us");
+    let what_if = r#"--workers 1 --store scratch --from parent --until 11us --set faults=[{kind="link-down",at="20us",random=1}]"#;
+    desk.shell(&format!("chown -R {STRANGER} scratch/*/*/*"));
+    assert_eq!(desk.run(&format!("{what_if} --out first")).times("branched"), [0]);
+    desk.shell(&format!("chown -R {STRANGER} parent"));
+    assert_eq!(desk.run(&format!("{what_if} --out second")).times("branched"), [10]);
+}
+
+#[test]
 fn no_link_among_a_runs_files_is_written_through() {
     let (run, sweep) = ("run design.toml --workers 1", "sweep design.toml --seeds 1 --workers 1");
     let of_run = ["hosts/0/machine", "hosts/0/log", "hosts/0/probe", ".lock"];
@@ -237,4 +252,40 @@ fn another_user_can_lock_nothing_that_a_run_or_a_sweep_needs() {
     desk.run("--workers 1 --out run");
     desk.call(sweep).ends_with(0, "");
     assert!(desk.read("sweep/results.csv").contains(",done,"));
+}
+
+#[test]
+fn a_finished_run_that_was_copied_without_its_lock_and_made_read_only_tells_its_result() {
+    if !has_root() {
+        return;
+    }
+    let (desk, run) = (shared_desk(), "run design.toml --workers 1 --out scratch/out");
+    let program = desk.another_build();
+    let call = || {
+        let mut command = Command::new(&program);
+        command.uid(STRANGER).gid(STRANGER);
+        desk.spawn(command, run).finish()
+    };
+    call().ends_with(0, "");
+    desk.shell("rm scratch/out/.lock; chmod -R a-w scratch/out");
+    call().ends_with(0, "");
+}
+
+#[test]
+fn a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_own() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.write("leash", "10us");
+    as_stranger(|| fs::create_dir(desk.path("scratch/theirs")).unwrap());
+    let flags = "--workers 1 --leash leash --checkpoint-every 1h --until 30us";
+    let run = desk.start(&format!("run design.toml --json --out scratch/theirs/out {flags}"));
+    run.await_line("started");
+    let out = desk.path("scratch/theirs/out");
+    as_stranger(|| {
+        fs::rename(&out, out.with_file_name("moved")).and_then(|()| fs::create_dir(&out)).unwrap()
+    });
+    run.finish().ends_with(2, "another user");
+    assert!(desk.files("scratch/theirs/out").is_empty());
 }
