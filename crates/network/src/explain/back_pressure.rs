@@ -10,8 +10,7 @@ use foldhash::HashMap;
 use warpsim_model::kernel::Envelope;
 use warpsim_model::{Bytes, LpId, Time, touch};
 
-use super::crossing::{Cargo, Crossing, LinkId, Wiring, departure};
-use super::flight::MessageId;
+use super::crossing::{Cargo, Crossing, LinkId, MessageId, Wiring, departure};
 use crate::Network;
 use crate::event::Event;
 use crate::ids::PortId;

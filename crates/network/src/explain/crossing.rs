@@ -5,7 +5,7 @@ use warpsim_model::{LpId, Time};
 use crate::Network;
 use crate::ethernet::frame::Kind;
 use crate::event::Event;
-use crate::ids::PortId;
+use crate::ids::{EndpointId, PortId};
 use crate::link::LinkKind;
 use crate::placement::Node;
 use crate::report::Transmission;
@@ -13,6 +13,9 @@ use crate::report::bottleneck::LinkName;
 
 /// One direction of a link, by the LP and the port that send on it.
 pub type LinkId = (LpId, PortId);
+
+/// A message's source, and the sequence number of its first packet.
+pub type MessageId = (EndpointId, u32);
 
 /// A link with all that is fixed about it.
 #[derive(Clone, Copy)]

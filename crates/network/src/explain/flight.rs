@@ -12,9 +12,6 @@ use crate::ids::{EndpointId, EntryId};
 use crate::link::LinkKind;
 use crate::report::Transmission;
 
-/// A message's source, and the sequence number of its first packet.
-pub type MessageId = (EndpointId, u32);
-
 pub struct Flight {
     pub packet: Transmission,
     /// The sequence number of its message's first packet.

@@ -12,8 +12,8 @@ use warpsim_model::{LpId, Time, touch};
 
 use super::back_pressure::{Blocker, Links, Reason, Root};
 use super::blame::{Accounts, Charge, Evidence};
-use super::crossing::{Cargo, LinkId};
-use super::flight::{Fate, Flight, Hop, Journey, MessageId, OpenMessage};
+use super::crossing::{Cargo, LinkId, MessageId};
+use super::flight::{Fate, Flight, Hop, Journey, OpenMessage};
 use crate::Network;
 use crate::ethernet::frame::Signal;
 use crate::event::{Announcement, Event};
