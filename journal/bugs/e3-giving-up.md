@@ -17,3 +17,6 @@ network that dropped nothing then lost messages. So with fewer than 8 retries on
 drops nothing, lost every message, since its queues outlast the retries. So a sender that has had an answer later than its timeout also
 goes by the second rule alone (`a_flood_that_loses_nothing_is_delivered_although_its_queues_outlast_all_retries`). That does not help
 a sender whose very first answer takes longer than all the retries, as among 59 at 10 Mb/s. It can't tell that from a dead destination, and its message fails.
+
+Since then, the first rule also needs a link that is lossy or has been down (`so_is_a_flood_whose_first_answers_come_after_all_retries`). With one, such a flood still
+fails messages that `d49f008` delivered. The fix is kept, since a dead router is far more common than a queue of 51 ms.

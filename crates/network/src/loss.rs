@@ -12,6 +12,14 @@ use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
 use crate::{Context, Network};
 
+impl Network {
+    /// Whether a link may have lost a packet by this time, however light the load: it is lossy, or has been down.
+    pub fn may_have_lost_packets(&self, time: Time) -> bool {
+        let mut outages = self.faults.outages().flat_map(|(.., outages)| outages);
+        self.links.given.loss > 0.0 || outages.any(|outage| outage.start <= time)
+    }
+}
+
 /// Records that this LP drops a packet at `time`, which is now or when the packet's turn comes.
 #[cold]
 pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network, cx: &mut Context) {

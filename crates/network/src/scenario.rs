@@ -243,7 +243,7 @@ pub struct Transport {
     /// Default: 100us; under `uet`, 15us and the time to drain six queues; under `roce`, 4ms.
     pub retransmit_after: Option<Time>,
     /// For `reliable`, `uet`, `roce`: the retries after which a sender gives a packet up, and its message with it
-    /// (under `reliable`, from 8 retries on, unless answers have come late). Under `uet` and `roce` only timeouts count.
+    /// (under `reliable`, from 8 retries on, unless it may be only late). Under `uet` and `roce` only timeouts count.
     /// Default: 8, or 100 under `uet`.
     pub max_retries: Option<u64>,
     /// For `uet`: a sender gives a message up when its oldest missing packet has been trimmed more often than this.

@@ -11,11 +11,6 @@ impl Network {
         self.traffic.first()?.offered_load()
     }
 
-    /// Whether a packet may be lost however light the load is, on a lossy link or on one that goes down.
-    pub fn loses_packets_when_idle(&self) -> bool {
-        self.links.given.loss > 0.0 || self.faults.outages().next().is_some()
-    }
-
     /// About the longest round trip while the network is empty.
     pub fn round_trip(&self) -> Time {
         round_trip::longest(self).map_or(Time::ZERO, |(time, ..)| time)

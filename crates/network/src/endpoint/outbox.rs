@@ -145,12 +145,14 @@ impl Outbox {
     }
 
     /// Gives back the room of a piece that has had all its retries, and sends no more of its message, unless it may
-    /// well be only late: retries are few, or others have been. If the destination is unreachable, all the messages
-    /// that wait for its window fail.
+    /// well be only late: retries are few, others have been, or no link can have lost it. If the destination is
+    /// unreachable, all the messages that wait for its window fail.
     #[cold]
     pub fn give_up(&mut self, piece: Piece, source: EndpointId, network: &Network, cx: &mut Context) {
         let (transport, destination) = (&network.transport, piece.destination);
-        let may_be_late = transport.has_few_retries() || self.has_had_late_answer;
+        let may_be_late = transport.has_few_retries()
+            || self.has_had_late_answer
+            || !network.may_have_lost_packets(cx.now());
         let has_failed = |message: &Outgoing| {
             !may_be_late && piece.sequence.wrapping_sub(message.manifest.first) < message.packets_sent
         };

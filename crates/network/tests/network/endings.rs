@@ -96,3 +96,26 @@ fn a_flood_that_loses_nothing_is_delivered_although_its_queues_outlast_all_retri
         assert!(outcome.count("packets/dropped") == 0 && outcome.delivered_everything(), "{nic}");
     }
 }
+
+/// Whether all of a flood arrives whose senders have used up their retries before their first answer comes.
+fn is_delivered_before_any_answer(more: &str) -> bool {
+    let flood =
+        "kind = 'incast', endpoints.first = 1, to = [0], arrivals = 'together', messages = 2, size = '300kB'";
+    let design = "topology = { kind = 'mesh', dimensions = [1], endpoints_per_router = 60 }
+        links = { bandwidth = '10Mbps', latency = { endpoint = '25ns' } }
+        router = { delay = '100ns', buffer = '256KiB' }";
+    let outcome = Study::whole(design).with(more).traffic(flood).run();
+    assert_eq!(outcome.count("packets/dropped"), 0);
+    outcome.delivered_everything()
+}
+
+#[test]
+fn so_is_a_flood_whose_first_answers_come_after_all_retries() {
+    assert!(is_delivered_before_any_answer(""));
+}
+
+#[test]
+#[should_panic(expected = "messages failed")]
+fn so_is_such_a_flood_where_links_might_have_lost_packets() {
+    assert!(is_delivered_before_any_answer("links.loss = 1e-15"), "messages failed");
+}
