@@ -10,6 +10,8 @@ from . import campaign, gathered, plan, sweeps, test_checker, what_ifs
 from .reference import Reference
 
 CORES = len(os.sched_getaffinity(0))
+# The seeds that `short` adds to its fixed plans.
+SHORT_WHAT_IF, SHORT_SWEEP = 517, 1
 
 # The commands that take only seeds. Each has a function that draws a plan from a seed, and its line of help.
 CAMPAIGNS = {
@@ -88,7 +90,12 @@ def main():
     if options.command in CAMPAIGNS:
         draw, _ = CAMPAIGNS[options.command]
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
-    return test_checker.run(tools) and campaign.run(tools, plan.SHORT_SET, options.jobs)
+    plans = [*plan.SHORT_SET, what_ifs.draw(SHORT_WHAT_IF)]
+    return (
+        test_checker.run(tools)
+        and campaign.run(tools, plans, options.jobs)
+        and sweeps.run(tools, [SHORT_SWEEP], options.jobs)
+    )
 
 
 sys.exit(0 if main() else 1)
