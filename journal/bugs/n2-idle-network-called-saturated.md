@@ -20,3 +20,6 @@ network is now `not_steady` only.
 
 **Still open:** 20 messages from each source at 1.2 times a link's rate get no warning, though 100 do. `so_is_a_very_short_and_mild_one` is
 expected to fail.
+
+**Checked independently.** Of 607 light streams, 4 were still called `saturated`: the last quarter had more long paths by chance. A rise must now be four
+standard errors (`more_long_paths_in_the_last_quarter_by_chance_are_no_saturation`). That leaves 1 in 1,001, of 12 messages from each source, which is `not_steady` too.

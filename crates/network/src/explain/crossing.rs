@@ -5,7 +5,7 @@ use warpsim_model::{LpId, Time};
 use crate::Network;
 use crate::ethernet::frame::Kind;
 use crate::event::Event;
-use crate::ids::PortId;
+use crate::ids::{EndpointId, PortId};
 use crate::link::LinkKind;
 use crate::placement::Node;
 use crate::report::Transmission;
@@ -13,6 +13,9 @@ use crate::report::bottleneck::LinkName;
 
 /// One direction of a link, by the LP and the port that send on it.
 pub type LinkId = (LpId, PortId);
+
+/// A message's source, and the sequence number of its first packet.
+pub type MessageId = (EndpointId, u32);
 
 /// A link with all that is fixed about it.
 #[derive(Clone, Copy)]
@@ -92,6 +95,8 @@ pub struct Crossing {
     /// Since when the link has been full, and when a credit or a resume last let a packet go on it.
     pub full_since: Time,
     pub released_at: Time,
+    /// When the link last carried anything but this packet's message.
+    pub shared_until: Time,
 }
 
 /// When the first bit and the last bit left, of so many `bytes` whose event at the far end of a link is due at `arrival`.

@@ -39,6 +39,8 @@ pub struct Hop {
     pub ready: Time,
     pub start: Time,
     pub root: Option<Root>,
+    /// Whether it waited only for packets of its own message, as it would in an idle network.
+    pub is_own_wait: bool,
 }
 
 /// A message that has begun to leave.
