@@ -16,3 +16,5 @@ A commit that only etcd knows of is no longer copied to the hosts' disks before 
 
 **Checked independently.** Tables were the sequential ones after 65 recoveries of nine hosts, with plans in several parts, wiped disks and power cuts. But each host still
 logged every range at every commit. It no longer does (`a_log_does_not_list_all_the_rows_at_each_commit`).
+
+**Still open:** the records, and the two messages that carry one. `nor_does_the_notice_that_ends_a_run_at_until` is expected to fail.
