@@ -36,6 +36,11 @@ impl Failures {
         self.crashes = 0;
     }
 
+    /// Its crashes still count, but its next failure has not lasted since them.
+    pub fn note_well(&mut self, now: Instant) {
+        (self.first, self.latest) = (now, now);
+    }
+
     pub fn has_crashed(&self) -> bool {
         self.crashes > 0
     }

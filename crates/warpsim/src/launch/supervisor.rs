@@ -123,6 +123,8 @@ impl Supervisor {
                 let has_crashed = self.failures.as_ref().is_some_and(Failures::has_crashed);
                 if !self.has_ever_run || self.has_run_for(WELL_AFTER) && !has_crashed {
                     self.failures = None;
+                } else if self.has_run_for(WELL_AFTER) {
+                    self.failures.iter_mut().for_each(|failures| failures.note_well(Instant::now()));
                 }
                 if !self.state.is_connected && !self.has_run_for(LOGIN_TIMEOUT) {
                     self.login_timeout = LOGIN_TIMEOUT;
@@ -290,6 +292,19 @@ mod tests {
     #[test]
     fn a_host_that_runs_out_of_memory_only_after_minutes_is_not_restarted_for_ever_either() {
         runs_out_of_memory_each_time_after(2 * WELL_AFTER);
+    }
+
+    #[test]
+    fn a_host_that_has_long_been_well_since_a_crash_is_not_given_up_at_its_next_error() {
+        let long_ago = Instant::now() - Duration::from_secs(3000);
+        let mut supervisor = Supervisor::new(HostId(1), &Claim::unused(), mpsc::channel().0);
+        supervisor.has_ever_run = true;
+        Failures::add(&mut supervisor.failures, Error::Other("it crashed".into()), true, long_ago);
+        supervisor.start(Command::new("true"), "".into()).unwrap();
+        supervisor.process.as_mut().unwrap().started = long_ago;
+        supervisor.observe(&ProcessEvent::Message(HostMessage::Heartbeat));
+        supervisor.count_failure(Error::Other("the disk is full".into()));
+        assert!(supervisor.permanent_error(Some(long_ago)).is_none());
     }
 
     fn runs_out_of_memory_each_time_after(time: Duration) {
