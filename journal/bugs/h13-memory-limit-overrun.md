@@ -19,3 +19,4 @@ by about 600 sends to other blocks. A larger `--memory` gives that back. Small l
 
 **Checked independently.** The fan-in holds. The open half was reproduced: a flood for a block that has run ahead takes 32 MB
 in place of 17. That grows with the pending events and not with the limit, so to refuse small limits would not close it.
+The test that replaced an ignored one was checked too. It has the same bound, on another workload, and fails alike every time.

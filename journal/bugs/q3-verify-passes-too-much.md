@@ -16,3 +16,4 @@ passes, since one host's folder rightly holds only a part.
 
 **Checked independently.** It passed a lone host's folder that had lost its last checkpoint or its rows, and now objects:
 `a_lone_hosts_last_checkpoint_must_be_whole`. With several hosts, it still misses only the loss of all files.
+A second check, on live runs, what-ifs and folders that had had a store or more hosts, found no false objection.

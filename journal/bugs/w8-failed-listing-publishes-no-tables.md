@@ -19,3 +19,4 @@ still say so and exit with 0, as does a model that can't sum up an unfinished ru
 now read each file there and send its part (`a_launcher_that_has_not_mounted_the_store_writes_the_partial_result`). Hosts started by
 hand wrote no `partial.json`, in silence, if the first was down, so the leader writes it too
 (`hosts_that_were_started_by_hand_write_the_partial_result_though_the_first_is_down`).
+A second check, with a store and two, three and five hosts, launched and started by hand, broke nothing.
