@@ -17,5 +17,16 @@ rounds. So does a burst in a model whose shortest declared delay is itself long.
 
 **Checked independently.** By reading, the stride has the same inputs on every host, and GVT plus the span falls only after a
 recut, which waits until GVT has reached the horizon. Runs with 5 ms links, many cuts and kills gave the sequential result.
-A burst after a quiet spell still goes unsaved in a model that declares no least delay, which is the default. That is **open**:
-`so_is_a_burst_in_a_model_that_declares_no_least_delay` is expected to fail.
+That check found that a burst after a quiet spell still went unsaved in a model that declares no least delay.
+
+**Second fix** (not yet checked independently). Such a model is taken to have a least delay of 10 ns, so its stride stays within
+about 10 µs. The window covers the rest of a quiet spell on speculation, which a cut can undo. Tests:
+`so_is_a_burst_in_a_model_that_declares_no_least_delay` and `so_is_such_a_burst_on_two_hosts`. It costs one more byte in a report. A sparse run
+of such a model now saves states, and on two hosts took 14,415 rounds where lookahead alone takes 8,013. Where it can't speculate (a lone host
+with `--optimism none`, hardly any `--memory`, huge states), it takes up to a round for each event. A burst far denser than an event a
+nanosecond still makes a long round.
+
+**Open: several hosts with `--optimism none`.** The short stride was tried there too. It saves the burst, but a sparse run's rounds (counted on
+one host) rose from 8,013 to 2,000,002, each of which would be an exchange. A quiet host can't know of another's burst, so it must either wait
+often or be able to go back. Such runs keep the long stride, by a flag in the reports, since hosts may differ in `--optimism`.
+`so_is_such_a_burst_on_hosts_that_may_not_speculate` is expected to fail.

@@ -13,7 +13,7 @@ use super::window::Window;
 use crate::Malformed;
 use crate::gvt::{Decision, Exchange, Grid, Pace, Report, Termination, horizon};
 use crate::partition::HostPlan;
-use crate::round::options::Options;
+use crate::round::options::{Optimism, Options};
 use crate::round::plan::{RoundOutput, RoundPlan};
 use crate::round::routes::Routes;
 use crate::round::scheduler::{Demand, Outputs};
@@ -108,7 +108,11 @@ impl Coordinator {
             stride: Stride::new(layout, &options.tuning),
             window: Window::new(options.optimism, &options.tuning, host.has_peers()),
             counts: Report::EMPTY,
-            pace: Pace { workers: host.workers() as u32, ..Pace::default() },
+            pace: Pace {
+                workers: host.workers() as u32,
+                needs_long_strides: host.has_peers() && options.optimism == Optimism::None,
+                ..Pace::default()
+            },
             began: None,
             recent_work: 0,
             solo_round: options.tuning.solo_round,

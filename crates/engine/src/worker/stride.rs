@@ -14,6 +14,9 @@ use crate::round::options::Tuning;
 /// quiet block that has committed a long stride can't go back to let a busy one be saved.
 const MOST_DELAYS: u64 = 1024;
 
+/// What stands in for a least delay that the model does not declare.
+const ASSUMED_DELAY: Time = Time::from_ns(10);
+
 pub(super) struct Stride {
     length: Time,
     first_length: Time,
@@ -52,15 +55,21 @@ impl Stride {
         if self.span > Time::ZERO && work > self.round_work {
             self.length = Time(self.span.0 / work.div_ceil(self.round_work));
         } else if self.span > Time::ZERO && work <= self.round_work / 2 && gvt > self.gvt {
-            self.length = self.length.saturating_add(self.length).min(self.longest(least_delay));
+            self.length = self.length.saturating_add(self.length).min(self.longest(run, least_delay));
         }
         self.length = self.length.max(Time(1));
         let allowed = self.gvt.saturating_add(self.span).saturating_sub(gvt);
         (self.gvt, self.span) = (gvt, self.length.max(allowed).min(lookahead));
     }
 
-    fn longest(&self, least_delay: Time) -> Time {
-        let shortest = if least_delay > Time::ZERO { least_delay } else { self.shortest_seam };
+    fn longest(&self, run: &Report, least_delay: Time) -> Time {
+        let shortest = match least_delay {
+            // A sparse run would need an exchange between hosts for each event.
+            Time::ZERO if run.pace.needs_long_strides => self.shortest_seam,
+            // The window covers the rest of a quiet spell on speculation, which a cut can undo.
+            Time::ZERO => self.shortest_seam.min(ASSUMED_DELAY),
+            declared => declared,
+        };
         Time(shortest.0.saturating_mul(MOST_DELAYS)).max(self.first_length)
     }
 }
