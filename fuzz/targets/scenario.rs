@@ -71,7 +71,7 @@ fn run(input: &[u8]) {
         return;
     }
     simulation.expected_end();
-    let mut replay = simulation.replay(false);
+    let mut replay = simulation.replay(None);
     match replay.run(Time::MAX, EVENTS) {
         Ok(Pause::Ended) => drop(replay.conclude().expect("the model failed at its end")),
         Ok(_) => {}
