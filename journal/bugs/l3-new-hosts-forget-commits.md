@@ -23,8 +23,9 @@ commits announced lower ones. The first commit there now waits for the former ma
 no generation, so its hosts were never waited for. A folder now remembers that a hosts file had one, and the next etcd waits until the missing machines
 had no room for a commit. So such a run prints no `commit` line while three are missing, and says so; `etcd.json` and a host's status have one more field.
 Tests: `floors::a_run_that_leaves_the_sites_etcd_waits_until_the_rest_had_no_room_for_a_commit` in the recovery simulation, and
-`site_etcd::a_run_that_is_no_longer_given_it_waits_for_the_machines_that_may_have_committed_there`. By reading, the rule misses a run that goes back
-and forth between two hosts files, since a folder keeps them in the order of their first use. That has no test.
+`site_etcd::a_run_that_is_no_longer_given_it_waits_for_the_machines_that_may_have_committed_there`. The rule misses a run that goes back
+to an earlier hosts file, since its hosts still remember their own etcd, and a folder keeps hosts files in the order of their first use. That is open, and
+no fix has been tried (`floors::so_does_one_that_goes_back_to_the_hosts_file_that_it_had_before`, expected to fail).
 
 **Still open.** A plain run commits on one machine. It is then given a launcher or `--etcd`, and six machines of which that one is slow
 (`floors::a_first_launch_keeps_the_commits_of_a_plain_run_on_a_slow_machine` and `floors::a_first_start_with_the_sites_etcd_keeps_…`, expected to

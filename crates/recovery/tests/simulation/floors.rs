@@ -236,6 +236,30 @@ fn a_run_that_leaves_the_sites_etcd_waits_until_the_rest_had_no_room_for_a_commi
     commit_with_every_host(&mut world);
 }
 
+#[test]
+#[should_panic(expected = "printed")]
+fn so_does_one_that_goes_back_to_the_hosts_file_that_it_had_before() {
+    let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(4) });
+    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..4).collect() };
+    let own_etcds = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.etcd.clone()));
+    site.list(&mut world, (0..7).collect());
+    (world.setup.has_site_etcd, world.site_etcd) = (true, Some(Default::default()));
+    commit_with_every_host(&mut world);
+    (0..4).for_each(|host| world.crash(HostId(host)));
+    assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
+
+    site.list(&mut world, (0..4).collect());
+    (world.setup.has_site_etcd, world.site_etcd) = (false, None);
+    for (machine, etcd) in world.machines.iter_mut().zip(own_etcds) {
+        // The first hosts file is the present one again.
+        machine.disk.etcd = etcd;
+        machine.disk.former_hosts.remove(0);
+        machine.disk.former_hosts[0].has_left_site_etcd = true;
+    }
+    world.boot_all();
+    assert!(!world.commits_within(60 * SECOND));
+}
+
 /// One machine commits alone. Then it is the last of six to start, and the others have never heard of the run.
 fn go_on_before_the_only_former_machine(change: impl FnOnce(&mut World)) {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(1) });
