@@ -21,3 +21,6 @@ were not delayed. A replay with mixed bandwidths keeps a small map for each open
 **Checked independently.** 600 lone messages, in varied networks. Two cousins broke. Waits for a small window were blamed on a slower link, so the idle time now
 has a round trip for each window (`a_lone_messages_waits_for_its_window_are_not_blamed_on_a_slower_link`). And a message that was sprayed, or whose
 acknowledgements were held, was blamed for waiting behind itself (`a_message_that_waits_only_behind_itself_is_not_delayed`). That costs a replay one more lookup at each hop.
+
+A second check found a third: a sprayed message that is larger than the buffers was blamed for its own back-pressure, in 77 of 400 lone messages.
+A blocker now says whether only its own message held it up, and a wait for its credit is then the message's own (`nor_is_one_that_waits_only_for_its_own_credits`).

@@ -74,6 +74,8 @@ pub struct Blocker {
     root: Root,
     wait: Time,
     left: Time,
+    /// Its message, if nothing but that held it up.
+    own: Option<MessageId>,
 }
 
 /// The links that some LPs send on, and the buffers of those and of the links that they receive from.
@@ -171,7 +173,7 @@ impl Links {
         &mut self,
         crossing: &Crossing,
         ready: Time,
-        input: Option<LinkId>,
+        (input, message): (Option<LinkId>, Option<MessageId>),
         network: &Network,
     ) -> (Option<Root>, Option<Blocker>) {
         let Some(input) = input else { return (self.root_at_output(crossing, ready, network), None) };
@@ -185,15 +187,36 @@ impl Links {
         if root.is_none() && at_head == ready {
             return (None, None);
         }
-        let input = self.inputs.entry(input).or_default();
+        let is_own =
+            root.is_some_and(|root| self.is_own_wait(root, crossing, at_head, (None, message), network));
+        let (input, own) = (self.inputs.entry(input).or_default(), message.filter(|_| is_own));
         // An old blocker fades as time passes.
         let is_worst = input.blocker.is_none_or(|old| left + wait >= old.left + old.wait);
-        let blocker = root.filter(|_| is_worst).map(|root| Blocker { root, wait, left });
+        let blocker = root.filter(|_| is_worst).map(|root| Blocker { root, wait, left, own });
         input.blocker = blocker.or(input.blocker);
         match input.blocker {
             Some(ahead) if at_head > ready && ahead.left >= ready => (Some(ahead.root), blocker),
             _ => (root, blocker),
         }
+    }
+
+    /// Whether a packet waited only behind its own message: on its link, in the buffer beyond, or in its `input`.
+    pub fn is_own_wait(
+        &self,
+        root: Root,
+        crossing: &Crossing,
+        ready: Time,
+        (input, message): (Option<LinkId>, Option<MessageId>),
+        network: &Network,
+    ) -> bool {
+        if root.reason != Reason::Congested || crossing.shared_until > ready {
+            return false;
+        } else if root.link == crossing.link {
+            return network.links[crossing.kind].bandwidth == network.links.full_rate(crossing.kind);
+        }
+        let mut blockers =
+            [Some(crossing.link), input].into_iter().filter_map(|it| self.inputs.get(&it?)?.blocker);
+        message.is_some() && blockers.any(|blocker| (blocker.root, blocker.own) == (root, message))
     }
 
     fn root_at_output(&self, crossing: &Crossing, ready: Time, network: &Network) -> Option<Root> {

@@ -212,7 +212,8 @@ impl<'a> Tracer<'a> {
             return self.lose(flight, Root { link, reason: Reason::Congested }, start);
         }
         let (ready, input) = (flight.ready.min(start), flight.hops.last().map(|hop| hop.link));
-        let (root, blocker) = self.links.root_of_wait(&crossing, ready, input, self.network);
+        let message = Some((packet.source, flight.message));
+        let (root, blocker) = self.links.root_of_wait(&crossing, ready, (input, message), self.network);
         if let Some((input, blocker)) = input.zip(blocker).filter(|(input, _)| !self.lps.contains(&input.0.0))
         {
             self.tell(input.0, News::Blocked(input, blocker));
@@ -227,11 +228,10 @@ impl<'a> Tracer<'a> {
             Some(root) => self.tell(root.link.0, News::Blamed(root, Charge::Victim(link))),
             None => {}
         }
-        let (links, kind) = (&self.network.links, crossing.kind);
-        let is_own_wait = root == Some(Root { link, reason: Reason::Congested })
-            && crossing.shared_until <= ready
-            && links[kind].bandwidth == links.full_rate(kind);
-        flight.hops.push(Hop { link, kind, ready, start, root, is_own_wait });
+        let is_own_wait = root.is_some_and(|root| {
+            self.links.is_own_wait(root, &crossing, ready, (input, message), self.network)
+        });
+        flight.hops.push(Hop { link, kind: crossing.kind, ready, start, root, is_own_wait });
         flight.ready = arrival;
         self.tell(sent.to, News::Approaching(packet, flight));
     }

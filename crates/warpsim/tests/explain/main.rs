@@ -227,6 +227,23 @@ fn a_message_that_waits_only_behind_itself_is_not_delayed() {
 }
 
 #[test]
+fn nor_is_one_that_waits_only_for_its_own_credits() {
+    for queueing in ["voq", "fifo"] {
+        let run = run(&format!(
+            "topology = {{ kind = 'dragonfly', groups = 5, routers_per_group = 4, endpoints_per_router = 1, global_links_per_router = 1 }}
+            links.bandwidth = {{ endpoint = '400Gbps', local = '25Gbps', global = '100Gbps' }}
+            links.latency = {{ endpoint = '25ns', local = '100ns', global = '500ns' }}
+            router = {{ delay = '100ns', buffer = '64KiB', queueing = '{queueing}' }}
+            routing.kind = 'valiant'
+            transport.kind = 'none'
+            traffic = [{{ kind = 'incast', endpoints.list = [0], to = [15], size = '4000KiB', arrivals = 'together', messages = 1 }}]"
+        ));
+        let findings = explain(&run, "");
+        assert!(list(&findings["causes"]).is_empty(), "{queueing}: {findings}");
+    }
+}
+
+#[test]
 fn a_sprayed_message_is_not_excused_by_its_slow_links() {
     // Four uplinks are together as fast as an endpoint's link. Each of two messages for one endpoint delays the other by 81us.
     let run = run("topology = { kind = 'fat-tree', radix = 8, tiers = 2 }
