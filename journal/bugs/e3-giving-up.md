@@ -20,3 +20,5 @@ a sender whose very first answer takes longer than all the retries, as among 59 
 
 Since then, the first rule also needs a link that is lossy or has been down (`so_is_a_flood_whose_first_answers_come_after_all_retries`). With one, such a flood still
 fails messages that `d49f008` delivered. The fix is kept, since a dead router is far more common than a queue of 51 ms.
+
+**Checked independently.** The last fix held with dead and repaired routers, total loss, a split graph, a deadlock and what-ifs.

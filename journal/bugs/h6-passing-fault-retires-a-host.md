@@ -17,3 +17,5 @@ keeps failing may cost the others an epoch every 30 s. The launcher's protocol h
 (`a_host_that_runs_out_of_memory_only_after_minutes_is_not_restarted_for_ever_either`). A launcher whose disk stayed full gave up after 15 minutes. Work got on beside a host that died every 3 s.
 That mend made any error final if it came 15 minutes after a crash with no commit between, however well the host had been. Now only the count of
 crashes is kept (`a_host_that_has_long_been_well_since_a_crash_is_not_given_up_at_its_next_error`).
+
+**Checked independently.** A crash after 185 s without a commit was mended at once, and the third still ended the run.

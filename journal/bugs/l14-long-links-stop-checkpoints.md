@@ -30,3 +30,5 @@ nanosecond still makes a long round.
 one host) rose from 8,013 to 2,000,002, each of which would be an exchange. A quiet host can't know of another's burst, so it must either wait
 often or be able to go back. Such runs keep the long stride, by a flag in the reports, since hosts may differ in `--optimism`.
 `so_is_such_a_burst_on_hosts_that_may_not_speculate` is expected to fail.
+
+**Checked independently.** After the second fix, sparse and bursty networks held on one and two hosts, under each optimism.

@@ -31,3 +31,8 @@ no fix has been tried (`floors::so_does_one_that_goes_back_to_the_hosts_file_tha
 (`floors::a_first_launch_keeps_the_commits_of_a_plain_run_on_a_slow_machine` and `floors::a_first_start_with_the_sites_etcd_keeps_…`, expected to
 fail). The five disks, the launcher's folder and the site's etcd are all empty, just as in a new run with one dead machine. No rule can make
 the one wait and let the other commit.
+
+**Checked independently** again, that rule broke twice. A change to another, empty `--etcd` took commits back, so a folder now remembers which etcd it was
+(`site_etcd::so_does_a_run_that_is_given_another`). So a corrected URL also waits while three machines have never started. And hosts that were all present
+waited for ever if three had never started under `--etcd`. Started by hand under the same lines they need every disk anyway, so the rule is left out there
+(`site_etcd::all_the_hosts_of_a_run_commit_without_it_though_some_never_started_with_it`). A launcher with no record still takes such disks for replaced ones.

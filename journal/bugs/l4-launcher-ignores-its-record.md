@@ -21,3 +21,6 @@ fails `--until` after 60 s. The launcher's first line to a host has one more fie
 other's 290 µs. A launcher now lists the record again just before each `commit` or `resumed` line, and drops the line if it is lower
 (`floors::a_launcher_prints_no_line_below_those_of_another_that_came_after_it`). That costs a listing for each line. The instant between the
 listing and the write is left, and if the listing fails or takes 5 s, the launcher goes by what it knew.
+
+**Checked independently**, no line went back. But with 400,000 records, those listings left the launcher 67 commits behind. They now take at most a tenth
+of its time (`a_long_record_is_not_listed_for_every_line`), so it can miss what another launcher has recorded within nine listings' time of its last look.

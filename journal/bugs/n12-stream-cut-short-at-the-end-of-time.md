@@ -12,3 +12,5 @@ and no result, as any other event does.
 **Test.** `a_stream_that_outlasts_virtual_time_has_no_result`, in `crates/warpsim/tests/far_times.rs`.
 
 **Cost.** None. Those runs now exit with 1.
+
+**Checked independently.** Streams just within virtual time and just beyond it held, on both engines.

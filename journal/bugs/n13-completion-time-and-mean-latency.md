@@ -14,3 +14,5 @@ the accepted load counts packets. The sum has 128 bits.
 
 **Cost.** `completion_time_ps` falls in runs whose last packet belongs to a failed message. An endpoint's state is a few
 bytes larger.
+
+**Checked independently.** 60 runs with faults agreed with their tables of messages. The overflow itself was not tried.

@@ -23,3 +23,5 @@ expected to fail.
 
 **Checked independently.** Of 607 light streams, 4 were still called `saturated`: the last quarter had more long paths by chance. A rise must now be four
 standard errors (`more_long_paths_in_the_last_quarter_by_chance_are_no_saturation`). That leaves 1 in 1,001, of 12 messages from each source, which is `not_steady` too.
+
+**Checked independently.** After the second fix, none of 221 light streams was called saturated, and 109 of 112 overloads were.

@@ -10,3 +10,5 @@ class 0.
 **Test.** `ethernet_figures::only_the_classes_in_use_have_queues`, in the network suite.
 
 **Cost.** That figure falls where classes are left out. No event changes.
+
+**Checked independently.** Sparse classes held.

@@ -11,3 +11,5 @@ them unsigned always was rejected, since differences of such columns wrap round 
 **Test.** `times_beyond_signed_numbers_are_not_negative_in_the_tables`, in `crates/warpsim/tests/far_times.rs`.
 
 **Cost.** The tables of such runs have another type. Those of all others are as they were.
+
+**Checked independently.** Times past 2⁶³ ps held.

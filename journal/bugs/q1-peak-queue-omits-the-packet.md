@@ -13,3 +13,5 @@ packet with less ahead of it.
 
 **Cost.** The column rises by up to a packet at credit routers. More packets take the slower path while a port's peak is
 below a full packet.
+
+**Checked independently.** Queues that were worked out by hand agreed.

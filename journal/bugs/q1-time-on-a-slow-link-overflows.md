@@ -11,3 +11,5 @@ or round trips.
 **Test.** `ethernet_figures::a_large_control_queue_on_a_slow_link_drops_nothing`, in the network suite.
 
 **Cost.** One division for each control packet that waits for its turn behind data.
+
+**Checked independently.** A queue of 1 GiB at 1 Mb/s held.

@@ -16,3 +16,5 @@ panic while a table is decoded is an error that names the file, with exit 2.
 
 **Checked independently.** Random damage, and extreme values in each column. An impossible router or port in `links` still made
 `report` panic, and is now refused: `a_report_refuses_a_table_whose_damage_reads_as_an_impossible_router`.
+
+**Checked independently.** Odd names of designs, and 80 damaged tables, held.

@@ -13,3 +13,5 @@ command, with a warning and exit 1.
 `a_folder_that_cannot_be_written_stops_only_what_it_is_for` in `crates/warpsim/tests/queue/studies.rs`.
 
 **Cost.** None.
+
+**Checked independently.** It held. One chance verdict can now set `saturate`'s answer: with 100 messages and loss, one seed of seven gave 0.639, where the default length gives 0.778.

@@ -11,3 +11,5 @@ partial replay as the whole run's.
 `test_the_causes_of_a_part_of_a_run_are_not_shown_as_the_wholes` in `crates/report/tests`.
 
 **Cost.** One more flag.
+
+**Checked independently.** The answer from a store equalled the local one.

@@ -9,3 +9,5 @@
 **Test.** `more_hosts_than_a_machine_has_ports_for_are_bad_input`.
 
 **Cost.** None.
+
+**Checked independently.** Huge counts held.

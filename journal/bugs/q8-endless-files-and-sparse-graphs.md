@@ -13,3 +13,5 @@ routers is small too.
 `a_graph_with_gaps_in_its_numbers_is_explained_in_little_memory` in `crates/warpsim/tests/explain`.
 
 **Cost.** None.
+
+**Checked independently.** Endless files held as a scenario, a graph, a distribution, designs and a hosts file.

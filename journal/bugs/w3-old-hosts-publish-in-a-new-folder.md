@@ -27,3 +27,5 @@ A second check found that a run which is still attended went on committing with 
 It now locks the folder again before such a commit: `a_run_that_commits_again_in_a_folder_that_was_removed_keeps_other_runs_out`.
 **Open:** once it has ended, or for hosts from a hosts file, those commits are the folder's. A host can't tell removal from a lost disk, after
 which it must go on, and its commits must stay.
+
+**Checked independently.** Moving the folder, a host's or the launcher's under seven runs let no second run in.

@@ -53,7 +53,10 @@ struct HostsFile {
     id: u64,
     machines: Vec<HostId>,
     had_launcher: bool,
-    had_site_etcd: bool,
+    /// A hash of its lines.
+    lines: u64,
+    /// A hash of the URLs of the site's etcd.
+    site_etcd: Option<u64>,
     /// A hash of the shared store's URL, and of the run's name in it.
     store: Option<u64>,
     /// Those of its last etcd.
@@ -74,14 +77,21 @@ impl HostsFile {
             (Vec::from_iter(hosts.map(|host| (&host.name, &host.rack))), place.launcher_floor.is_some());
         let store = settings.store.as_ref().map(|url| hash(&(url, &settings.etcd_key)));
         Self {
-            id: hash(&(lines, had_launcher, store, &settings.etcd)),
+            id: hash(&(&lines, had_launcher, store, &settings.etcd)),
             machines: config.locations.iter().map(|at| at.machine).collect(),
             had_launcher,
-            had_site_etcd: !settings.etcd.is_empty(),
+            lines: hash(&lines),
+            site_etcd: (!settings.etcd.is_empty()).then(|| hash(&settings.etcd)),
             store,
             generation: 0,
             floor: Time::ZERO,
         }
+    }
+
+    /// Hosts that are started by hand need every listed disk for an etcd of their own, so the same lines miss nothing.
+    fn may_miss_commits_in_site_etcd_of(&self, former: &Self) -> bool {
+        let awaits_all = self.lines == former.lines && !self.had_launcher && self.site_etcd.is_none();
+        former.site_etcd.is_some() && former.site_etcd != self.site_etcd && !awaits_all
     }
 }
 
@@ -172,7 +182,7 @@ impl Memory {
                 let is_covered = file.had_launcher && announced > Time::ZERO
                     || file.store.is_some() && file.store == current.store;
                 let is_succeeded = contents.hosts_files[at..].iter().any(|later| later.generation > 0);
-                let has_left_site_etcd = file.had_site_etcd && !current.had_site_etcd && !is_succeeded;
+                let has_left_site_etcd = current.may_miss_commits_in_site_etcd_of(file) && !is_succeeded;
                 if file.id != current.id {
                     note_former(
                         &mut former_hosts,

@@ -112,7 +112,7 @@ pub struct FormerHosts {
     pub seen: BTreeSet<HostId>,
     /// Whether its checkpoints went to a shared store, so that its commits did not need three machines.
     pub had_store: bool,
-    /// Whether its commits went to a site's etcd, which the run is no longer given and no other has taken over from.
+    /// Whether its commits went to a site's etcd, which the run is no longer given, and may be on absent machines.
     pub has_left_site_etcd: bool,
     /// Whether this host also knows a record of all that was announced under it: the launcher's, or the store's.
     pub is_covered: bool,

@@ -445,7 +445,7 @@ impl<'a> Launcher<'a> {
 
     /// Allows for another launcher in this folder, whose hosts are on other machines and may be further on.
     fn raise_floor(&mut self) {
-        self.floor = self.floor.max(self.recorder.as_ref().and_then(Recorder::look).unwrap_or_default());
+        self.floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look).unwrap_or_default());
     }
 
     fn is_news(&self, commit: &Commit) -> bool {

@@ -18,9 +18,12 @@ use crate::{directory, display, records};
 
 /// The pause after a write has failed.
 const RETRY: Duration = Duration::from_millis(500);
+/// The record only grows, so listing it may take one part in so many of the launcher's time.
+const LOOK_SHARE: u32 = 10;
 
 pub(super) struct Recorder {
     folder: PathBuf,
+    next_look: Instant,
     commits: mpsc::Sender<Commit>,
     answers: mpsc::Receiver<Result<Time, String>>,
     synced: Time,
@@ -63,7 +66,15 @@ impl Recorder {
                 };
             }
         });
-        Ok(Self { folder, commits, answers, synced, hosts_floor, has_complained: false })
+        Ok(Self {
+            folder,
+            next_look: Instant::now(),
+            commits,
+            answers,
+            synced,
+            hosts_floor,
+            has_complained: false,
+        })
     }
 
     /// The time of the last commit that is recorded.
@@ -71,14 +82,18 @@ impl Recorder {
         self.synced
     }
 
-    /// The last commit in the record as it is now, unless the disk fails. Another launcher may be adding to it.
-    pub fn look(&self) -> Option<Time> {
-        if self.has_complained {
+    /// The last commit in the record as it is now, unless the disk fails or it has just been listed.
+    /// Another launcher may be adding to it.
+    pub fn look(&mut self) -> Option<Time> {
+        let began = Instant::now();
+        if self.has_complained || began < self.next_look {
             return None;
         }
         let (folder, (answer, answers)) = (self.folder.clone(), mpsc::channel());
         thread::Builder::new().spawn(move || answer.send(Store::last_recorded(&folder))).ok()?;
-        answers.recv_timeout(timeouts::WAIT_NOTICE).ok()?.ok()
+        let answer = answers.recv_timeout(timeouts::WAIT_NOTICE);
+        self.next_look = began + began.elapsed() * LOOK_SHARE;
+        answer.ok()?.ok()
     }
 
     /// Begins to record a commit. Returns whether the disk has been keeping up.
@@ -110,5 +125,28 @@ impl Recorder {
             warn("the launcher's disk answers again");
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_record_is_not_listed_for_every_line() {
+        let folder = tempfile::tempdir().unwrap();
+        let commits = folder.path().join("commits");
+        std::fs::create_dir(&commits).unwrap();
+        (0..2000).for_each(|name| std::fs::write(commits.join(name.to_string()), "").unwrap());
+        let mut recorder = Recorder {
+            folder: folder.path().into(),
+            next_look: Instant::now(),
+            commits: mpsc::channel().0,
+            answers: mpsc::channel().1,
+            synced: Time::ZERO,
+            hosts_floor: Time::ZERO,
+            has_complained: false,
+        };
+        assert!((0..100).filter_map(|_| recorder.look()).count() < 100);
     }
 }

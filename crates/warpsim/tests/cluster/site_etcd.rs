@@ -183,3 +183,37 @@ fn a_run_that_is_no_longer_given_it_waits_for_the_machines_that_may_have_committ
     site.run(&["--workers", "2"]);
     site.await_commit();
 }
+
+/// Starts the first hosts with an etcd that is never there, until their disks know of it.
+fn start_with_another_etcd(site: &mut Site, hosts: usize) {
+    site.flags = format!("--etcd http://{}:2481", site.wiring.address(0));
+    (0..hosts).for_each(|host| site.start(host));
+    site.wait_until("their disks know of the run", |site| {
+        (0..hosts).all(|host| site.disk(host).join(format!("hosts/{host}/etcd.json")).exists()).then_some(())
+    });
+    site.cut_power();
+    site.skip_lines();
+}
+
+#[test]
+fn so_does_a_run_that_is_given_another() {
+    let mut site = Site::new(Wiring::loopback(7));
+    start_with_another_etcd(&mut site, 7);
+    let etcd = Etcd::start(&mut site, "http", "");
+    (0..4).for_each(|host| site.start(host));
+    site.wait_until("it says why it waits", |site| {
+        assert!(site.lines().iter().all(|(_, line)| line["type"] != "commit"), "it did not wait");
+        site.stderr().contains("only 4 of the former 7 machines").then_some(())
+    });
+    site.start(4);
+    site.await_commit();
+    etcd.stop();
+}
+
+#[test]
+fn all_the_hosts_of_a_run_commit_without_it_though_some_never_started_with_it() {
+    let mut site = Site::new(Wiring::loopback(4));
+    start_with_another_etcd(&mut site, 1);
+    site.flags.clear();
+    site.start_all();
+}
