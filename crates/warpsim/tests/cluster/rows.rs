@@ -3,9 +3,9 @@
 //! [`Site::finish`] holds each table to the sequential run's, byte for byte.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use crate::files::{checkpoint_files_in, flip_a_bit, pieces_in};
+use crate::files::{checkpoint_files_in, flip_a_bit, pieces_in, records_in};
 use crate::site::Site;
 use crate::wiring::Wiring;
 
@@ -100,6 +100,34 @@ fn a_damaged_piece_is_named_and_another_copy_is_used() {
     site.finish();
     assert!(site.stderr().contains("is damaged"));
     assert!(!site.has_recomputed());
+}
+
+/// Spoils some files of one disk while the power is off, and demands that they are mended once the run commits again.
+fn assert_damage_is_mended(files_in: fn(&Path) -> Vec<PathBuf>) {
+    let mut site = under_way(3);
+    (0..2).for_each(|_| site.await_commit());
+    let mut spoilt = Vec::new();
+    site.survive(3, |site| {
+        site.cut_power();
+        for file in files_in(&site.disk(1)) {
+            flip_a_bit(&file);
+            spoilt.push((fs::read(&file).ok(), file));
+        }
+        (0..3).for_each(|host| site.start(host));
+    });
+    assert!(spoilt.iter().all(|(bytes, file)| fs::read(file).ok() != *bytes), "it is still damaged");
+}
+
+#[test]
+#[should_panic(expected = "it is still damaged")]
+fn a_damaged_piece_is_copied_again() {
+    assert_damage_is_mended(pieces_in);
+}
+
+#[test]
+#[should_panic(expected = "it is still damaged")]
+fn a_damaged_record_of_an_earlier_commit_is_replaced() {
+    assert_damage_is_mended(records_in);
 }
 
 #[test]
