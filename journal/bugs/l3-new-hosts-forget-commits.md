@@ -36,3 +36,6 @@ the one wait and let the other commit.
 (`site_etcd::so_does_a_run_that_is_given_another`). So a corrected URL also waits while three machines have never started. And hosts that were all present
 waited for ever if three had never started under `--etcd`. Started by hand under the same lines they need every disk anyway, so the rule is left out there
 (`site_etcd::all_the_hosts_of_a_run_commit_without_it_though_some_never_started_with_it`). A launcher with no record still takes such disks for replaced ones.
+
+Those two fixes held in a further check, which found a cousin that is **open**: a run that goes back to an earlier `--etcd` waits for nobody, since that etcd
+holds a commit (`floors::and_one_that_goes_back_to_a_site_etcd_that_it_had_before`, expected to fail). Waiting whenever that commit is below the hosts' floor has yet to be tried.

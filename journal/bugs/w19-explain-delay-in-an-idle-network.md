@@ -24,3 +24,4 @@ acknowledgements were held, was blamed for waiting behind itself (`a_message_tha
 
 A second check found a third: a sprayed message that is larger than the buffers was blamed for its own back-pressure, in 77 of 400 lone messages.
 A blocker now says whether only its own message held it up, and a wait for its credit is then the message's own (`nor_is_one_that_waits_only_for_its_own_credits`).
+That fix held in 581 random cases: no lone message had a cause, and the blame among several messages was unchanged.

@@ -260,6 +260,27 @@ fn so_does_one_that_goes_back_to_the_hosts_file_that_it_had_before() {
     assert!(!world.commits_within(60 * SECOND));
 }
 
+#[test]
+#[should_panic(expected = "printed")]
+fn and_one_that_goes_back_to_a_site_etcd_that_it_had_before() {
+    let mut world = under_way(Setup { starter: Starter::Hand, has_site_etcd: true, ..Setup::of(7) });
+    let mut site = Site { disks: vec![Disk::default(); 7], lines: (0..7).collect() };
+    site.list(&mut world, site.lines.clone());
+    let first_etcd = world.site_etcd.replace(Default::default());
+    commit_with_every_host(&mut world);
+    (0..4).for_each(|host| world.crash(HostId(host)));
+    assert!(world.commits_within(60 * SECOND) && world.commits_within(60 * SECOND));
+
+    site.list(&mut world, site.lines.clone());
+    world.site_etcd = first_etcd;
+    for machine in &mut world.machines {
+        machine.disk.former_hosts.remove(0);
+        machine.disk.former_hosts[0].has_left_site_etcd = true;
+    }
+    site.boot_without(&mut world, &[4, 5, 6]);
+    assert!(!world.commits_within(60 * SECOND));
+}
+
 /// One machine commits alone. Then it is the last of six to start, and the others have never heard of the run.
 fn go_on_before_the_only_former_machine(change: impl FnOnce(&mut World)) {
     let mut world = under_way(Setup { starter: Starter::Hand, ..Setup::of(1) });
