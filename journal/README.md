@@ -216,4 +216,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
+- [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)

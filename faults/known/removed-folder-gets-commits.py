@@ -9,17 +9,11 @@ import tempfile
 import time
 from pathlib import Path
 
-DESIGN = """
-topology = { kind = "hyperx", dimensions = [2, 2], endpoints_per_router = 2 }
-links = { bandwidth = "100Gbps", latency = { endpoint = "25ns", local = "100ns" } }
-router = { delay = "100ns", buffer = "32KiB" }
-traffic = [{ kind = "uniform", messages = 60, size = "4KiB", load = 0.4 }]
-"""
-RUN = [os.environ["WARPSIM"], "run", "design.toml", "--json", "--workers=1", "--out=out"]
+DESIGN = Path(__file__).resolve().with_name("small.toml")
+RUN = [os.environ["WARPSIM"], "run", DESIGN, "--json", "--workers=1", "--out=out"]
 
 with tempfile.TemporaryDirectory() as folder:
     os.chdir(folder)
-    Path("design.toml").write_text(DESIGN)
     Path("leash").write_text("10us")
     old = subprocess.Popen([*RUN, "--until=30us", "--leash=leash", "--checkpoint-every=1h"], stdout=subprocess.PIPE)
     if not any(json.loads(line)["type"] == "started" for line in old.stdout):

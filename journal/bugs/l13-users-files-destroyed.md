@@ -12,7 +12,7 @@ names, and removing a folder is advised only if a readable `job.json` or `sweep.
 **Test.** `folders/users_files.rs`.
 
 **Cost.** `sweep.json` gains `command`, and a sweep and a search can't share a folder. A file that is later put in a claimed
-folder under an output's name is still written over.
+folder under an output's name is still written over (`faults/known/later-file-is-written-over.py`, expected to fail).
 
 **Checked independently.** `--out .` beside a user's files. A file called `hosts` or `launcher` let the folder be claimed, and then failed with
 status 1. It is now refused untouched: `a_users_file_in_the_place_of_one_of_a_runs_folders_is_refused_untouched`.

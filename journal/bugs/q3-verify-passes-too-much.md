@@ -15,5 +15,5 @@ temporary folder, and `report`'s, are private.
 passes, since one host's folder rightly holds only a part.
 
 **Checked independently.** It passed a lone host's folder that had lost its last checkpoint or its rows, and now objects:
-`a_lone_hosts_last_checkpoint_must_be_whole`. With several hosts, it still misses only the loss of all files.
+`a_lone_hosts_last_checkpoint_must_be_whole`. With several hosts, it still notices only the loss of all files (`faults/known/verify-misses-lost-files.py`, expected to fail).
 A second check, on live runs, what-ifs and folders that had had a store or more hosts, found no false objection.
