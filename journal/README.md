@@ -218,3 +218,4 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
+- [A worker outlived its host](bugs/worker-outlives-its-host.md)

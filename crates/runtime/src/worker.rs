@@ -84,11 +84,13 @@ impl Template {
         };
 
         let me = number % seats;
+        // The host speaks once it has adopted the worker. Until the two are tied, the worker must take no shared lock:
+        // if the host were killed, it could wait for ever for one that a dead worker holds.
+        rustix::io::retry_on_intr(|| rustix::net::recv(&host, &mut [0], rustix::net::RecvFlags::PEEK))?;
+        fork::die_with(config.host_pid)?;
         // Under a limit on address space, the shared heap is the only place that has room for a checkpoint.
         heap.enter(me);
-        // The host sends this once it has adopted the worker.
         let mut origin: Option<Checkpoint> = control::read(&host)?;
-        fork::die_with(config.host_pid)?;
         region.current_event(me).install();
         // To end the process in a handler has the run pass its event in new workers, without speculation.
         on_poisoned_lock(|| signal_hook::low_level::exit(1));
