@@ -7,7 +7,7 @@
 **Fix.** A message is given up with its first packet. Once what was given up with no answer in between would fill the window 32 times,
 the whole backlog for that destination fails. The destination is told of a message that it has open, so that it can forget it.
 
-**Test.** The last four of `crates/network/tests/network/endings.rs`.
+**Test.** All but the first two of `crates/network/tests/network/endings.rs`.
 
 **Cost.** An outage of over 0.2 s (by default) now fails messages that waited it out before. Runs that give nothing up, such as the kept
 ones, do not move. Giving a message up with its first packet at any `max_retries` was tried. With no retries and a short timeout, a
@@ -18,7 +18,10 @@ drops nothing, lost every message, since its queues outlast the retries. So a se
 goes by the second rule alone (`a_flood_that_loses_nothing_is_delivered_although_its_queues_outlast_all_retries`). That does not help
 a sender whose very first answer takes longer than all the retries, as among 59 at 10 Mb/s. It can't tell that from a dead destination, and its message fails.
 
-Since then, the first rule also needs a link that is lossy or has been down (`so_is_a_flood_whose_first_answers_come_after_all_retries`). With one, such a flood still
-fails messages that `d49f008` delivered. The fix is kept, since a dead router is far more common than a queue of 51 ms.
+Asking for a link that is lossy or has been down was tried next. It held with dead and repaired routers, total loss, a split graph, a deadlock and what-ifs, but with such a link
+the flood still failed. And by the second rule, so did one anywhere whose first answers took four windows.
 
-**Checked independently.** The last fix held with dead and repaired routers, total loss, a split graph, a deadlock and what-ifs.
+**The last fix.** A packet's last four transmissions are marked, and so are their answers. Whoever drops one tells the sender, by a maintenance event. The first rule needs all four to be
+dropped, and the second one since the last answer. So where nothing is dropped, no message fails (`so_is_such_a_flood_where_links_might_have_lost_packets`, and the tests after it).
+Telling of every drop would be exact, but adds events to every run with a fault. One exception stays: a design with too few virtual channels goes by the second rule without any drop,
+since a deadlock that holds only the answers would otherwise be tried window by window. Digests move where packets get that far: [version 23](../version-23.md).

@@ -58,6 +58,11 @@ pub enum Event {
         source: EndpointId,
         sequence: u32,
     },
+    /// A watched transmission of this endpoint's has been [dropped](crate::loss), or the answer to it has.
+    OwnLoss {
+        destination: EndpointId,
+        sequence: u32,
+    },
 }
 
 const _: () = assert!(size_of::<Event>() == 36);
@@ -104,7 +109,7 @@ impl Event {
             Self::HelloTimer => 7,
             Self::Greeting(_) => 8,
             Self::Fault(_) => 9,
-            Self::Loss { .. } | Self::Abandonment { .. } => 10,
+            Self::Loss { .. } | Self::Abandonment { .. } | Self::OwnLoss { .. } => 10,
             Self::Frame(frame) => match frame.kind() {
                 Kind::Data => 0,
                 Kind::Ack => 1,
@@ -145,6 +150,7 @@ impl Hash for Event {
             Self::Loss { source, sequence } | Self::Abandonment { source, sequence } => {
                 (source, sequence).hash(hasher)
             }
+            Self::OwnLoss { destination, sequence } => (destination, sequence).hash(hasher),
             Self::Frame(frame) => hasher.write(frame.as_bytes()),
             Self::Signal(signal) => signal.hash(hasher),
         }
@@ -169,6 +175,7 @@ impl warpsim_model::Event for Event {
                 | Self::Fault(_)
                 | Self::Loss { .. }
                 | Self::Abandonment { .. }
+                | Self::OwnLoss { .. }
         )
     }
 

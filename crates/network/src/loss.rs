@@ -1,12 +1,16 @@
-//! Dropping a packet, and telling its destination so.
+//! Dropping a packet, and telling its endpoints so.
 //!
 //! A destination keeps a message open until all of its packets have come, and no real one could tell a lost
 //! packet from a late one. So that memory does not grow with every message that fails, the simulator tells it.
 //! The notice takes no bandwidth, and changes nothing that the network does.
+//!
+//! Nor could a real sender tell a dead destination from a queue that outlasts its retries. It should stop trying only for
+//! the first, so it is told when one of a packet's last few transmissions is dropped, or the answer to one.
 
 use warpsim_model::Time;
 
 use crate::event::Event;
+use crate::ids::EndpointId;
 use crate::packet::Packet;
 use crate::placement::Node;
 use crate::report::{DropSite, Observation, Transmission};
@@ -23,20 +27,29 @@ impl Network {
 /// Records that this LP drops a packet at `time`, which is now or when the packet's turn comes.
 #[cold]
 pub fn drop_packet(packet: Packet, time: Time, site: DropSite, network: &Network, cx: &mut Context) {
+    let Packet { source, destination, sequence, transmission: sent, .. } = packet;
+    if packet.is_watched() {
+        let [sender, destination] =
+            if packet.is_ack() { [destination, source] } else { [source, destination] };
+        tell(sender, Event::OwnLoss { destination, sequence }, network, cx);
+    }
     if packet.is_ack() {
         return;
     }
-    let Packet { source, sequence, transmission: sent, .. } = packet;
     cx.observe(Observation::Dropped(time));
     cx.observe(Observation::Lost { packet: Transmission { source, sequence, sent }, time, site });
     if network.transport.has_few_retries() {
-        let (placement, to) = (&network.placement, packet.destination);
-        let here = match placement.node(cx.me()) {
-            Node::Router(router) => placement.twin(router),
-            Node::Endpoint(endpoint) => placement.home(endpoint).0,
-        };
-        // That is just too long for it to come before the message's manifest.
-        let delay = network.router.delay + placement.separation(here, placement.home(to).0) + Time(1);
-        cx.send(placement.endpoint_lp(to), delay, Event::Loss { source, sequence });
+        tell(destination, Event::Loss { source, sequence }, network, cx);
     }
+}
+
+fn tell(endpoint: EndpointId, notice: Event, network: &Network, cx: &mut Context) {
+    let placement = &network.placement;
+    let here = match placement.node(cx.me()) {
+        Node::Router(router) => placement.twin(router),
+        Node::Endpoint(endpoint) => placement.home(endpoint).0,
+    };
+    // That is just too long for it to come before the message's manifest.
+    let delay = network.router.delay + placement.separation(here, placement.home(endpoint).0) + Time(1);
+    cx.send(placement.endpoint_lp(endpoint), delay, notice);
 }

@@ -19,6 +19,7 @@ pub struct Packet {
     pub transmission: Time,
     /// Its place among all the packets of its source. A retry repeats it.
     pub sequence: u32,
+    /// Its top bit is [`WATCHED`].
     payload: u32,
     waypoint: [u8; 3],
     pub leg: Leg,
@@ -32,6 +33,8 @@ pub struct Packet {
     pub channel: Channel,
 }
 
+/// The source of the data is to be [told](crate::loss) if this packet is dropped.
+const WATCHED: u32 = 1 << 31;
 const WORDS: usize = size_of::<Packet>().div_ceil(size_of::<u32>());
 
 /// The part of its route that a packet is on.
@@ -81,7 +84,18 @@ impl Packet {
     /// The answer to this packet.
     #[inline]
     pub fn acknowledgement(&self) -> Self {
-        Self::new(self.destination, self.source, self.transmission, 0, 0)
+        let sequence = if self.is_watched() { self.sequence } else { 0 };
+        Self::new(self.destination, self.source, self.transmission, sequence, 0).watched_if(self.is_watched())
+    }
+
+    #[inline]
+    pub fn watched_if(self, is_watched: bool) -> Self {
+        Self { payload: self.payload | if is_watched { WATCHED } else { 0 }, ..self }
+    }
+
+    #[inline]
+    pub fn is_watched(&self) -> bool {
+        self.payload & WATCHED != 0
     }
 
     /// The packet as it crosses its next link. A copy that was changed afterwards would go by way of the stack.
@@ -97,7 +111,7 @@ impl Packet {
 
     #[inline]
     pub fn payload(&self) -> u32 {
-        self.payload
+        self.payload & !WATCHED
     }
 
     /// The same for all packets from one source to one destination.

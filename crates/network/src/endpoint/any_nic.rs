@@ -44,6 +44,9 @@ pub trait AnyNic: HostInterface {
 
     fn on_timeout(&mut self, network: &Network, cx: &mut Context);
 
+    /// A watched transmission of a packet has been dropped, or the answer to it has.
+    fn on_loss(&mut self, destination: EndpointId, sequence: u32);
+
     /// Prefetches the lists that sending uses.
     fn prefetch(&self) {}
 
@@ -136,6 +139,10 @@ impl AnyNic for Nic {
     #[inline(always)]
     fn on_timeout(&mut self, network: &Network, cx: &mut Context) {
         self.on_timeout(network, cx);
+    }
+
+    fn on_loss(&mut self, destination: EndpointId, sequence: u32) {
+        self.on_loss(destination, sequence);
     }
 
     #[inline(always)]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use warpsim_model::{Impossible, Portable, Time, impossible, prefetch_one};
 
 use super::outgoing::Piece;
-use super::transport::Transport;
+use super::transport::{Transport, WATCHED_TRANSMISSIONS};
 use super::unanswered::{Answer, Unanswered};
 use crate::capacity::ReleaseSpare;
 use crate::keys::HORIZON;
@@ -35,12 +35,20 @@ struct Attempt {
 /// Packets whose first attempt became overdue, by their sequence numbers.
 #[derive(Debug, Default, Serialize, Deserialize, Portable)]
 struct Recovery {
-    /// Those that are neither acknowledged nor given up, and how often each has been retried.
-    unsettled: BTreeMap<u32, (Piece, u32)>,
+    /// Those that are neither acknowledged nor given up.
+    unsettled: BTreeMap<u32, Overdue>,
     /// Those to send again, in order.
     due: VecDeque<u32>,
     deadlines: BTreeSet<(Time, u32)>,
     unanswered: Unanswered,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Portable)]
+struct Overdue {
+    piece: Piece,
+    retries: u32,
+    /// How many of its watched retries have been dropped, or their answers have.
+    losses: u32,
 }
 
 impl InFlight {
@@ -63,7 +71,7 @@ impl InFlight {
         let late =
             self.recovery.as_mut().and_then(|recovery| match recovery.unanswered.answer(transmission)? {
                 Answer::Packet { sequence } => {
-                    Some(recovery.unsettled.remove(&sequence).map(|(piece, _)| piece))
+                    Some(recovery.unsettled.remove(&sequence).map(|overdue| overdue.piece))
                 }
                 Answer::Forgotten => Some(None),
             });
@@ -106,13 +114,14 @@ impl InFlight {
         self.recent.release_spare();
     }
 
-    /// Marks what is overdue for a retry, or gives it up if it has had all its retries.
-    pub fn expire(&mut self, now: Time, transport: &Transport, mut give_up: impl FnMut(Piece)) {
+    /// Marks what is overdue for a retry, or gives it up if it has had all its retries, saying whether it is known to
+    /// be lost.
+    pub fn expire(&mut self, now: Time, transport: &Transport, mut give_up: impl FnMut(Piece, bool)) {
         let overdue = |oldest: &mut Attempt| oldest.transmission + transport.rto(0) <= now;
         while let Some(Attempt { transmission, piece }) = self.recent.pop_front_if(overdue) {
             self.forget_acknowledged();
             let recovery = self.recovery.get_or_insert_default();
-            recovery.unsettled.insert(piece.sequence, (piece, 0));
+            recovery.unsettled.insert(piece.sequence, Overdue { piece, retries: 0, losses: 0 });
             recovery.unanswered.insert(transmission, piece.sequence);
             recovery.deadlines.insert((now, piece.sequence));
         }
@@ -120,12 +129,12 @@ impl InFlight {
         while let Some(&(deadline, sequence)) = recovery.deadlines.first() {
             match recovery.unsettled.get(&sequence) {
                 Some(_) if deadline > now => break,
-                Some(&(_, retries)) if retries < transport.max_retries && now < HORIZON => {
+                Some(overdue) if overdue.retries < transport.max_retries && now < HORIZON => {
                     recovery.due.push_back(sequence)
                 }
-                Some(&(piece, _)) => {
+                Some(&Overdue { piece, losses, .. }) => {
                     recovery.unsettled.remove(&sequence);
-                    give_up(piece);
+                    give_up(piece, losses >= WATCHED_TRANSMISSIONS);
                 }
                 None => {}
             }
@@ -133,6 +142,15 @@ impl InFlight {
         }
         if transport.forgets_transmissions {
             recovery.unanswered.forget_settled(|sequence| !recovery.unsettled.contains_key(&sequence));
+        }
+    }
+
+    /// Notes that a watched transmission of a packet will not be answered.
+    pub fn note_loss(&mut self, sequence: u32) {
+        if let Some(overdue) =
+            self.recovery.as_mut().and_then(|recovery| recovery.unsettled.get_mut(&sequence))
+        {
+            overdue.losses += 1;
         }
     }
 
@@ -149,7 +167,7 @@ impl InFlight {
     pub fn unsettled(&self) -> impl Iterator<Item = Piece> {
         let overdue = self.recovery.iter().flat_map(|recovery| recovery.unsettled.values());
         let recent = self.recent.iter().map(|attempt| attempt.piece).filter(|piece| piece.payload > 0);
-        recent.chain(overdue.map(|&(piece, _)| piece))
+        recent.chain(overdue.map(|overdue| overdue.piece))
     }
 
     /// When something next becomes overdue.
@@ -166,21 +184,21 @@ impl InFlight {
         loop {
             recovery.due.release_spare();
             match recovery.unsettled.get(recovery.due.front()?) {
-                Some(&(piece, _)) => return Some(piece),
+                Some(overdue) => return Some(overdue.piece),
                 None => recovery.due.pop_front(),
             };
         }
     }
 
-    /// Notes that the piece that [`Self::peek_retry`] gave is sent, and says when it will be overdue.
-    pub fn take_retry(&mut self, transmission: Time, transport: &Transport) -> Option<Time> {
+    /// Notes that the piece that [`Self::peek_retry`] gave is sent, and says which of its retries that is.
+    pub fn take_retry(&mut self, transmission: Time, transport: &Transport) -> Option<u32> {
         let recovery = self.recovery.as_mut()?;
         let sequence = recovery.due.pop_front()?;
-        let (_, retries) = recovery.unsettled.get_mut(&sequence)?;
+        let retries = &mut recovery.unsettled.get_mut(&sequence)?.retries;
         *retries += 1;
         let deadline = transmission + transport.rto(*retries);
         recovery.unanswered.insert(transmission, sequence);
         recovery.deadlines.insert((deadline, sequence));
-        Some(deadline)
+        Some(*retries)
     }
 }

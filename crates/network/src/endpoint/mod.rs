@@ -79,6 +79,7 @@ impl<N: AnyNic> Endpoint<N> {
                     self.on_message(source, closed, network, cx)?;
                 }
             }
+            Event::OwnLoss { destination, sequence } => self.nic.on_loss(destination, sequence),
             Event::Timeout => self.nic.on_timeout(network, cx),
             Event::Fault(Fault::DuplicateAck) => self.nic.duplicate_next_ack(),
             _ => self.host.handle_in_chassis(event, &mut self.nic, network, cx)?,

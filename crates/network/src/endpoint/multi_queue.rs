@@ -176,7 +176,7 @@ impl MultiQueueNic {
         let (place, transport) = (self.queue_of(plane, priority, network), &network.transport);
         let (queue, start) = (&mut self.queues[place], self.uplinks.ports.all[plane].free_at.max(cx.now()));
         queue.earliest_start = start + Time(1);
-        let deadline = if retry {
+        let retries = if retry {
             self.retransmitted = self.retransmitted.saturating_add(1);
             queue.in_flight.take_retry(start, transport)
         } else {
@@ -186,14 +186,15 @@ impl MultiQueueNic {
             }
             transport.reliable.then(|| {
                 queue.in_flight.push(start, piece);
-                start + transport.rto(0)
+                0
             })
         };
         cx.observe(Observation::Sent { time: start, retry });
-        let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload);
+        let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload)
+            .watched_if(retries.is_some_and(|retries| transport.watches(retries)));
         self.schedulers[plane].data_gone_at = self.uplinks.transmit(plane, priority, &packet, network, cx);
         self.next_plane = (plane + 1) % self.schedulers.len();
-        self.set_timer(deadline, start, cx);
+        self.set_timer(retries.map(|retries| start + transport.rto(retries)), start, cx);
     }
 
     fn set_timer(&mut self, deadline: Option<Time>, last_sent: Time, cx: &mut Context) {
@@ -332,13 +333,22 @@ impl AnyNic for MultiQueueNic {
             self.timeout_at = Time::MAX;
         }
         for SendQueue { outbox, in_flight, .. } in &mut self.queues {
-            in_flight.expire(cx.now(), transport, |piece| outbox.give_up(piece, self.id, network, cx));
+            in_flight.expire(cx.now(), transport, |piece, is_lost| {
+                outbox.give_up(piece, is_lost, self.id, network, cx)
+            });
         }
         let deadlines = self.queues.iter().filter_map(|queue| queue.in_flight.next_deadline(transport));
         let last_sent = self.schedulers.iter().map(|scheduler| scheduler.data_gone_at).max();
         self.set_timer(deadlines.min(), last_sent.unwrap_or_default(), cx);
         let planes = if self.pins_flows { self.schedulers.len() } else { 1 };
         (0..planes).for_each(|plane| self.offer(plane, network, cx));
+    }
+
+    fn on_loss(&mut self, destination: EndpointId, sequence: u32) {
+        for SendQueue { outbox, in_flight, .. } in &mut self.queues {
+            in_flight.note_loss(sequence);
+            outbox.note_loss(destination);
+        }
     }
 
     fn unstarted(&self, network: &Network) -> impl Iterator<Item = Outgoing> {

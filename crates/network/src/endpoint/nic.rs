@@ -171,11 +171,18 @@ impl Nic {
         if self.timeout_at == cx.now() {
             self.timeout_at = Time::MAX;
         }
-        self.in_flight.expire(cx.now(), transport, |piece| self.outbox.give_up(piece, self.id, network, cx));
+        self.in_flight.expire(cx.now(), transport, |piece, is_lost| {
+            self.outbox.give_up(piece, is_lost, self.id, network, cx)
+        });
         if let Some(deadline) = self.in_flight.next_deadline(transport) {
             self.set_timer(next_check(deadline, self.data_gone_at, cx.now()), cx);
         }
         self.send_data(network, cx);
+    }
+
+    pub fn on_loss(&mut self, destination: EndpointId, sequence: u32) {
+        self.in_flight.note_loss(sequence);
+        self.outbox.note_loss(destination);
     }
 
     /// Books the next data packet if its turn has come, and arranges to be called when the next one's has.
@@ -204,7 +211,7 @@ impl Nic {
     fn send_piece(&mut self, piece: Piece, retry: bool, network: &Network, cx: &mut Context) {
         let transport = &network.transport;
         let start = self.port.free_at.max(cx.now());
-        let deadline = if retry {
+        let retries = if retry {
             self.retransmitted = self.retransmitted.saturating_add(1);
             self.in_flight.take_retry(start, transport)
         } else {
@@ -214,14 +221,15 @@ impl Nic {
             }
             transport.reliable.then(|| {
                 self.in_flight.push(start, piece);
-                start + transport.rto(0)
+                0
             })
         };
-        if let Some(deadline) = deadline {
-            self.set_timer(next_check(deadline, start, cx.now()), cx);
+        if let Some(retries) = retries {
+            self.set_timer(next_check(start + transport.rto(retries), start, cx.now()), cx);
         }
         cx.observe(Observation::Sent { time: start, retry });
-        let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload);
+        let packet = Packet::new(self.id, piece.destination, start, piece.sequence, piece.payload)
+            .watched_if(retries.is_some_and(|retries| transport.watches(retries)));
         self.data_gone_at = self.transmit(packet, network, cx);
     }
 

@@ -22,7 +22,7 @@ use crate::report::{Message, Observation};
 use crate::{Context, Network};
 
 /// A destination is unreachable once the packets that were given up with no acknowledgement in between would fill its
-/// window so often, counting each transmission. By default that is four windows, one after another.
+/// window so often, counting each transmission, and they are not all just late. By default that is four windows, one after another.
 const UNANSWERED_WINDOWS: u128 = 32;
 
 /// The messages that have stepped aside.
@@ -32,8 +32,16 @@ struct BlockedFlows {
     messages: PortableMap<EndpointId, Backlog>,
     /// The destinations whose first message has room again. They go first, being older.
     resumed: VecDeque<EndpointId>,
-    /// For some of those destinations, the payload that has been given up since the last acknowledgement.
-    given_up: PortableMap<EndpointId, u64>,
+    /// For some of those destinations, what has happened since the last acknowledgement.
+    silences: PortableMap<EndpointId, Silence>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, Portable)]
+struct Silence {
+    /// The payload that has been given up.
+    given_up: u64,
+    /// Whether a watched transmission has been dropped, or the answer to one.
+    has_loss: bool,
 }
 
 impl BlockedFlows {
@@ -111,7 +119,7 @@ impl Outbox {
         let manifest = advance(messages);
         if messages.is_empty() {
             blocked.messages.remove(destination);
-            blocked.given_up.remove(destination);
+            blocked.silences.remove(destination);
         } else if blocked.can_resume(destination, &self.windows, transport) {
             blocked.resumed.push_back(destination);
         }
@@ -124,7 +132,16 @@ impl Outbox {
     pub fn note_answer(&mut self, ack: &Packet, now: Time, transport: &Transport) {
         self.has_had_late_answer |= now - ack.transmission > transport.retransmit_after;
         if let Some(blocked) = &mut self.blocked {
-            blocked.given_up.remove(ack.source);
+            blocked.silences.remove(ack.source);
+        }
+    }
+
+    /// Notes that a watched transmission to a destination will not be answered.
+    pub fn note_loss(&mut self, destination: EndpointId) {
+        if let Some(blocked) =
+            self.blocked.as_mut().filter(|blocked| blocked.messages.get(destination).is_some())
+        {
+            blocked.silences.entry(destination, Silence::default).has_loss = true;
         }
     }
 
@@ -145,14 +162,19 @@ impl Outbox {
     }
 
     /// Gives back the room of a piece that has had all its retries, and sends no more of its message, unless it may
-    /// well be only late: retries are few, others have been, or no link can have lost it. If the destination is
+    /// well be only late: retries are few, others have been, or it is not known to be lost. If the destination is
     /// unreachable, all the messages that wait for its window fail.
     #[cold]
-    pub fn give_up(&mut self, piece: Piece, source: EndpointId, network: &Network, cx: &mut Context) {
+    pub fn give_up(
+        &mut self,
+        piece: Piece,
+        is_lost: bool,
+        source: EndpointId,
+        network: &Network,
+        cx: &mut Context,
+    ) {
         let (transport, destination) = (&network.transport, piece.destination);
-        let may_be_late = transport.has_few_retries()
-            || self.has_had_late_answer
-            || !network.may_have_lost_packets(cx.now());
+        let may_be_late = transport.has_few_retries() || self.has_had_late_answer || !is_lost;
         let has_failed = |message: &Outgoing| {
             !may_be_late && piece.sequence.wrapping_sub(message.manifest.first) < message.packets_sent
         };
@@ -167,13 +189,18 @@ impl Outbox {
         drop_front(&mut self.queue, false);
         let Some(blocked) = &mut self.blocked else { return };
         let Some(messages) = blocked.messages.get_mut(destination) else { return };
-        let given_up = blocked.given_up.entry(destination, || 0);
-        *given_up += u64::from(piece.payload);
-        let unanswered = u128::from(*given_up) * (u128::from(transport.max_retries) + 1);
-        drop_front(messages, unanswered >= UNANSWERED_WINDOWS * u128::from(transport.window));
+        let silence = blocked.silences.entry(destination, Silence::default);
+        silence.given_up += u64::from(piece.payload);
+        let unanswered = u128::from(silence.given_up) * (u128::from(transport.max_retries) + 1);
+        // A deadlock drops nothing, and may hold up only the answers, so that the sender never stalls.
+        let may_be_cut_off = silence.has_loss || network.routing.channels.may_deadlock;
+        drop_front(
+            messages,
+            may_be_cut_off && unanswered >= UNANSWERED_WINDOWS * u128::from(transport.window),
+        );
         if messages.is_empty() {
             blocked.messages.remove(destination);
-            blocked.given_up.remove(destination);
+            blocked.silences.remove(destination);
         }
         blocked.resumed.retain(|&other| other != destination);
         if blocked.can_resume(destination, &self.windows, transport) {

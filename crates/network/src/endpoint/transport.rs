@@ -12,6 +12,9 @@ const DEFAULT_HEADER: Bytes = Bytes(64);
 const DEFAULT_WINDOW: u64 = 32;
 const DEFAULT_TIMEOUT: Time = Time::from_ns(100_000);
 const DEFAULT_RETRIES: u64 = 8;
+/// A sender is [told](crate::loss) what is dropped of so many of a packet's last transmissions. Most packets never get
+/// that far, and a lossy link seldom drops them all by chance.
+pub const WATCHED_TRANSMISSIONS: u32 = 4;
 
 pub struct Transport {
     pub mtu: u32,
@@ -83,6 +86,12 @@ impl Transport {
     /// a packet holds its part of the window for hundreds of timeouts before it is given up.
     pub fn has_few_retries(&self) -> bool {
         u64::from(self.max_retries) < DEFAULT_RETRIES
+    }
+
+    /// Whether the sender of a packet that it has retried so often is to be told if it is dropped.
+    #[inline]
+    pub fn watches(&self, retries: u32) -> bool {
+        self.reliable && self.max_retries - retries < WATCHED_TRANSMISSIONS
     }
 
     /// How long a sender waits for the acknowledgement of a packet that it has retried so often.

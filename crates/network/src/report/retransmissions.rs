@@ -6,21 +6,31 @@ use super::series::Sample;
 use crate::Network;
 use crate::rounding::roughly;
 
-/// The warning is given if this share of the packets, or more, arrived again.
+/// Where packets are lost too, the warning is given if this share of the packets, or more, arrived again.
 const LEAST_SHARE: f64 = 0.01;
 
-/// A lost acknowledgement causes a duplicate too. So the timer is blamed only if packets were slow enough to set
-/// it off, and there are far more duplicates than losses.
-pub fn warning(packets: &Sample, duplicates: u64, network: &Network) -> Option<Warning> {
+/// A lost acknowledgement causes a duplicate too. So if anything can have been lost by the run's `end`, the timer is blamed
+/// only if packets were slow enough to set it off, and there are far more duplicates than losses.
+pub fn warning(packets: &Sample, duplicates: u64, end: Time, network: &Network) -> Option<Warning> {
     let (timer, slowest) = (network.transport.rto(0), Time(packets.latency_max));
+    let is_lossless = packets.dropped + packets.trimmed == 0 && !network.may_have_lost_packets(end);
     let is_common = duplicates as f64 >= LEAST_SHARE * packets.delivered as f64;
-    (is_common && duplicates > 3 * packets.dropped && slowest.0 > timer.0 / 2).then(|| Warning {
+    let is_to_blame = match is_lossless {
+        true => duplicates > 0 && packets.retransmitted > 0,
+        false => is_common && duplicates > 3 * packets.dropped && slowest.0 > timer.0 / 2,
+    };
+    let cause = match slowest.0 > timer.0 / 2 {
+        true => format!(
+            "Packets took up to {} one way, so a timer of {timer} retransmitted some that were only late.",
+            roughly(slowest.0 as f64)
+        ),
+        false => format!("No data was lost, but some acknowledgements did not come within {timer}."),
+    };
+    is_to_blame.then(|| Warning {
         code: "spurious_retransmissions",
         text: format!(
-            "{duplicates} packets arrived again, beside {} that were new. Packets took up to {} one way, so a timer \
-             of {timer} retransmitted some that were only late. Raise `transport.retransmit_after`.",
+            "{duplicates} packets arrived again, beside {} that were new. {cause} Raise `transport.retransmit_after`.",
             packets.delivered,
-            roughly(packets.latency_max as f64),
         ),
     })
 }

@@ -43,11 +43,13 @@ pub fn all(
     } else {
         Some("Many packets were lost, so the cause may be the faults or `links.loss`, and not the load.")
     };
+    // Acknowledgements and retries follow the last delivery, and idle timers outlast those.
+    let end = totals.last_sending.max(totals.last_delivery);
     let mut warnings = network.warnings();
     warnings.extend(network.routing.channels.warning(totals.channels_needed));
     warnings.extend(window_limited);
     warnings.extend(buffer_limited);
-    warnings.extend(retransmissions::warning(packets, totals.duplicates, network));
+    warnings.extend(retransmissions::warning(packets, totals.duplicates, end, network));
     warnings.extend(retransmissions::collapse(totals.trimmed_out, network));
     match ending {
         // The slowest messages have yet to arrive, so there is no telling a trend.
@@ -60,8 +62,6 @@ pub fn all(
             warnings.extend(saturation.map(|found| Warning { code: "saturated", text: found.text(cause) }));
         }
     }
-    // Acknowledgements and retries follow the last delivery, and idle timers outlast those.
-    let end = totals.last_sending.max(totals.last_delivery);
     warnings.extend(late_faults::missed_bugs(end, network));
     warnings.extend(late_faults::warning(end, network));
     warnings

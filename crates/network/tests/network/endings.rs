@@ -115,7 +115,53 @@ fn so_is_a_flood_whose_first_answers_come_after_all_retries() {
 }
 
 #[test]
-#[should_panic(expected = "messages failed")]
 fn so_is_such_a_flood_where_links_might_have_lost_packets() {
     assert!(is_delivered_before_any_answer("links.loss = 1e-15"), "messages failed");
+    assert!(is_delivered_before_any_answer(&format!("{PLANES}\nlinks.loss = 1e-15")));
+}
+
+/// Forty senders, whose queue takes 4 µs a round. They give a packet up after 511 ns.
+fn hasty_flood() -> Study {
+    let flood =
+        "kind = 'incast', endpoints.first = 1, to = [0], arrivals = 'together', messages = 2, size = '60kB'";
+    switch(41).with("transport.retransmit_after = '1ns'").traffic(flood)
+}
+
+#[test]
+fn so_is_one_that_has_had_no_answer_for_many_windows() {
+    for retries in [0, 8] {
+        let deep =
+            format!("router.buffer = '1MiB'\ntransport = {{ window = '1200B', max_retries = {retries} }}");
+        assert!(hasty_flood().with(&deep).run().delivered_everything(), "{retries}");
+    }
+}
+
+#[test]
+fn so_is_one_that_loses_a_few_of_its_retries() {
+    let outcome = hasty_flood().with("links.loss = 0.02\ntransport.window = '1200B'").run();
+    assert!(outcome.count("packets/dropped") > 100 && outcome.delivered_everything());
+}
+
+#[test]
+fn a_sender_whose_answers_are_all_dropped_gives_up_too() {
+    // The two ways between opposite corners differ, and one of these links is on each.
+    let outcomes = ["[0, 1]", "[0, 2]"].map(|routers| {
+        let study = mesh("[2, 2]").with("transport = { retransmit_after = '1us', window = '12000B' }");
+        let study = study.fault(&format!("kind = 'link-down', at = '0us', routers = {routers}"));
+        study.flow(0, 3, "arrivals = 'together', messages = 1, size = '1200kB'").check()
+    });
+    assert!(outcomes.iter().any(|outcome| outcome.count("packets/delivered") == 10));
+    assert!(outcomes.iter().all(|outcome| outcome.totals.end.0 < 520 * MICROSECOND));
+}
+
+#[test]
+fn so_does_one_whose_answers_are_stuck_in_a_deadlock() {
+    let ring = mesh("[8]").with("topology = { kind = 'torus', endpoints_per_router = 2 }");
+    let jam = "kind = 'shift', by = 3, endpoints.stride = 2, messages = 300, size = '1200B', load = 1";
+    let against = "kind = 'incast', endpoints.list = [3], to = [1], start = '100us', arrivals = 'together', \
+                   messages = 1, size = '12MB'";
+    let study =
+        ring.with("router = { buffer = '1250B', virtual_channels = 1 }\ntransport.retransmit_after = '10us'");
+    let outcome = study.with(&format!("traffic = [{{ {jam} }}, {{ {against} }}]")).run();
+    assert!(outcome.deadlocked() && outcome.totals.end.0 < 30_000 * MICROSECOND, "{}", outcome.totals.end);
 }

@@ -234,6 +234,19 @@ fn a_timer_that_congestion_sets_off_is_named_but_one_that_losses_do_is_not() {
 }
 
 #[test]
+fn where_nothing_is_lost_a_single_packet_that_is_sent_twice_is_named() {
+    // Only the one message to the far end outlasts the timer.
+    let study = mesh("[9]").with("topology.endpoints_per_router = 2\ntransport.retransmit_after = '1us'");
+    let entry = |to, size| {
+        format!(
+            "{{ kind = 'incast', endpoints.count = 1, to = [{to}], arrivals = 'together', messages = 1, size = '{size}' }}"
+        )
+    };
+    let outcome = study.with(&format!("traffic = [{}, {}]", entry(17, "1B"), entry(1, "1MB"))).run();
+    assert!(outcome.count("packets/retransmitted") == 1 && outcome.warns_of("spurious_retransmissions"));
+}
+
+#[test]
 fn unwired_global_ports_are_known_without_running() {
     let warnings = |groups: u32| {
         let sizes =
