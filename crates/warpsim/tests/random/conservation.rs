@@ -59,6 +59,17 @@ pub fn check_with_more_retries(trial: &Trial, reference: &Run) {
     }
 }
 
+/// A fabric that loses nothing sends nothing twice without a warning.
+pub fn check_retransmissions(scenario: &Scenario, run: &Run) {
+    let Some(result) = run.json("result.json") else { return };
+    let (network, packets) = (&result["network"], |key| count(&result["network"]["packets"], key));
+    let mut warnings = network["warnings"].as_array().unwrap().iter();
+    let has_loss = scenario.may_drop || packets("dropped") + packets("trimmed") + packets("stuck") > 0;
+    if !has_loss && !warnings.any(|warning| warning["code"] == "spurious_retransmissions") {
+        law!(packets("retransmitted"), ==, 0);
+    }
+}
+
 fn packets(scenario: &Scenario, network: &Value) {
     let packets = |key| count(&network["packets"], key);
     let accounted_for =

@@ -1,7 +1,7 @@
 //! Random scenarios through the real program. A seed decides the scenario and the flags of its runs.
 //!
 //! ```sh
-//! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 12 crowded
+//! cargo test -p warpsim --test random                            # the first 550 seeds, 100 with classes, 12 crowded, 80 mixed
 //! WARPSIM_SEEDS=550..10000 cargo test -p warpsim --test random   # more
 //! WARPSIM_SEEDS=17..18 cargo test -p warpsim --test random       # one that failed
 //! WARPSIM_OTHER_BUILD=/path/to/warpsim cargo test -p warpsim --test random another_build -- --ignored --nocapture
@@ -12,8 +12,10 @@
 
 mod conservation;
 mod dice;
+mod endings;
 mod execution;
 mod generator;
+mod idle;
 mod other_build;
 mod table;
 mod trial;
@@ -28,8 +30,12 @@ use std::{env, thread};
 use serde_json::Value;
 use trial::Trial;
 
-const DEFAULT_SEEDS: [Range<u64>; 3] =
-    [0..generator::ETHERNET_SEEDS.end, generator::PRIORITY_SEEDS, generator::CROWDED_SEEDS];
+const DEFAULT_SEEDS: [Range<u64>; 4] = [
+    0..generator::ETHERNET_SEEDS.end,
+    generator::PRIORITY_SEEDS,
+    generator::CROWDED_SEEDS,
+    generator::MIXED_SEEDS,
+];
 /// No more seeds are begun after this many have failed.
 const MAX_FAILURES: usize = 10;
 
@@ -76,6 +82,30 @@ fn parallel_runs_equal_sequential_runs_and_nothing_is_lost_or_made_up() {
             assert!(outcomes.contains_key(outcome), "no scenario's outcome is {outcome}");
         }
     }
+}
+
+#[test]
+fn every_run_gets_on_and_ends_in_time_and_sends_nothing_twice_in_silence() {
+    for_each_seed(|trial| {
+        let last = endings::watch(&trial.scenario);
+        let run = trial.run("sequential", "--sequential");
+        endings::check(&trial.scenario, &run, &last);
+        conservation::check_retransmissions(&trial.scenario, &run);
+        run.outcome()
+    });
+}
+
+/// By default it takes the mixed seeds and a quarter of the others. With `WARPSIM_SEEDS` it takes all of those.
+#[test]
+fn an_idle_network_gives_the_figures_that_are_known_beforehand() {
+    let is_default = env::var_os("WARPSIM_SEEDS").is_none();
+    for_each_seed(|trial| {
+        if is_default && trial.seed % 4 > 0 && !generator::MIXED_SEEDS.contains(&trial.seed) {
+            return "passed over".into();
+        }
+        idle::check(trial);
+        "checked".into()
+    });
 }
 
 #[test]

@@ -63,7 +63,11 @@ impl Trial {
 
     /// Writes another scenario beside the seed's own.
     pub fn write_variant(&self, name: &str, keys: &Value) {
-        fs::write(self.folder.path().join(format!("{name}.toml")), toml::to_string(keys).unwrap()).unwrap();
+        self.write(&format!("{name}.toml"), &toml::to_string(keys).unwrap());
+    }
+
+    pub fn write(&self, file: &str, text: &str) {
+        fs::write(self.folder.path().join(file), text).unwrap();
     }
 
     /// Runs such a scenario. It is killed when it prints a line of the type `last_line`.

@@ -19,11 +19,20 @@ pub fn add(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
             json!({ "kind": "trace", "file": scenario.add_file("csv", lines) })
         }
     };
+    // An entry that draws its endpoints needs enough that no other entry names.
+    for other in keys["traffic"].as_array_mut().unwrap().iter_mut() {
+        if let Some(count) =
+            other["endpoints"]["random"].as_u64().filter(|&count| count + 2 > scenario.endpoints)
+        {
+            other["endpoints"] = json!({ "count": count });
+        }
+    }
     let is_incast = entry["kind"] == "incast";
     entry["endpoints"] = json!({ "list": if is_incast { vec![0] } else { vec![0, last] } });
     entry["start"] = json!(dice.maybe(0.4, |dice| dice.time(0..=10_000)));
     keys["traffic"].as_array_mut().unwrap().push(entry);
     scenario.messages.push(Some(steps));
+    scenario.crowd = steps;
     // On Ethernet those are thousands of flows to one receiver, which is when its grants matter most.
     if keys["transport"]["kind"] == "uet" && dice.chance(0.7) {
         keys["transport"]["congestion_control"] = json!("rccc");

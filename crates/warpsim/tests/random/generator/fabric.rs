@@ -100,6 +100,6 @@ pub fn add_classes(dice: &mut Dice, keys: &mut Value, scenario: &mut Scenario) {
     }
 }
 
-fn by_tier(mut value: impl FnMut() -> String) -> Value {
+pub fn by_tier(mut value: impl FnMut() -> String) -> Value {
     json!({ "endpoint": value(), "local": value(), "global": value() })
 }

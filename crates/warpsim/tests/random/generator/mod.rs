@@ -10,6 +10,7 @@ mod fabric;
 mod faults;
 mod graph;
 mod jobs;
+mod mixtures;
 mod topology;
 mod traces;
 mod traffic;
@@ -29,6 +30,9 @@ pub const PRIORITY_SEEDS: Range<u64> = 1_100_000..1_100_100;
 
 /// From the first of these seeds on, an endpoint takes thousands of steps at one instant. Half of them are Ethernet's.
 pub const CROWDED_SEEDS: Range<u64> = 2_200_394..2_200_406;
+
+/// From the first of these seeds on, only one in ten is crowded, and more have [`mixtures`]. Half of these are Ethernet's.
+pub const MIXED_SEEDS: Range<u64> = 3_300_360..3_300_440;
 
 /// A scenario, and what its run is known to give.
 #[derive(Default)]
@@ -52,6 +56,8 @@ pub struct Scenario {
     /// Whether a trace waits for something that never happens.
     pub has_stuck_trace: bool,
     pub has_design_bug: bool,
+    /// How many messages its [`crowds`] entry sends, if it has one.
+    pub crowd: u64,
     /// Whether a graph's endpoints are numbered otherwise than router by router.
     pub has_scattered_endpoints: bool,
 }
@@ -87,7 +93,10 @@ pub fn generate(seed: u64) -> Scenario {
     if seed >= PRIORITY_SEEDS.start && keys["router"]["kind"] != "ethernet" {
         fabric::add_classes(&mut dice("classes"), &mut keys, &mut scenario);
     }
-    if seed >= CROWDED_SEEDS.start {
+    if seed >= MIXED_SEEDS.start {
+        mixtures::vary(&mut dice("mixtures"), &mut keys, &mut scenario);
+    }
+    if seed >= CROWDED_SEEDS.start && (seed < MIXED_SEEDS.start || dice("is crowded").chance(0.1)) {
         crowds::add(&mut dice("crowds"), &mut keys, &mut scenario);
     }
     remove_nulls(&mut keys);

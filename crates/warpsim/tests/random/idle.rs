@@ -1,0 +1,177 @@
+//! What a seed's design must do with next to no traffic, which is known without running it.
+
+use serde_json::{Value, json};
+
+use crate::dice::Dice;
+use crate::generator::{merge, remove_nulls};
+use crate::trial::{Run, Trial};
+
+pub fn check(trial: &Trial) {
+    lone_message(&mut Dice::new(trial.seed, "lone message"), trial);
+    renumbered_flow(&mut Dice::new(trial.seed, "renumbered flow"), trial);
+    light_load(&mut Dice::new(trial.seed, "light load"), trial);
+}
+
+/// It takes exactly its `idle_latency_ps`.
+fn lone_message(dice: &mut Dice, trial: &Trial) {
+    let (mut keys, mut endpoints) = (design(trial), trial.scenario.endpoints);
+    if keys["topology"]["kind"] == "graph" {
+        let tree = Tree::new(dice);
+        endpoints = tree.endpoints.len() as u64;
+        tree.use_in(&mut keys, &Vec::from_iter(0..endpoints), "lone.csv", trial);
+    }
+    let size = if dice.chance(0.5) { dice.number(1..=256) } else { dice.number(1..=100_000) };
+    // The first packet waits for no window, and takes the same time on all of the shortest paths.
+    if size > 256 || ["valiant", "ugal"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
+        keep_to_one_path(&mut keys);
+        make_roomy(&mut keys);
+    }
+    let run = run(trial, "lone", with_flow(keys.clone(), pair(dice, endpoints), size));
+    let [latency, idle] = ["latency_ps", "idle_latency_ps"].map(|column| only_message(&run, column));
+    assert_eq!(latency, idle, "a lone message does not take its idle latency");
+}
+
+/// It takes the same time, whatever numbers its ends and the other endpoints have.
+fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
+    let (mut keys, tree) = (design(trial), Tree::new(dice));
+    if ["valiant", "ugal"].iter().any(|&kind| keys["routing"]["kind"] == kind) {
+        keep_to_one_path(&mut keys);
+    }
+    if keys["router"]["kind"] == "ethernet" {
+        make_switches_roomy(&mut keys);
+    }
+    let mut numbers = Vec::from_iter(0..tree.endpoints.len() as u64);
+    let (ends, size) = (pair(dice, numbers.len() as u64), dice.number(1..=400_000));
+    let latencies = ["numbered", "renumbered"].map(|name| {
+        dice.shuffle(&mut numbers);
+        tree.use_in(&mut keys, &numbers, &format!("{name}.csv"), trial);
+        let run = run(trial, name, with_flow(keys.clone(), ends.map(|end| numbers[end as usize]), size));
+        run.table("messages").unwrap().column("latency_ps").to_vec()
+    });
+    assert_eq!(latencies[0], latencies[1], "a lone flow's time depends on the endpoints' numbers");
+}
+
+/// All of it together is a tenth of what the slowest link carries, and is never `saturated`. Its messages may spend
+/// much of the stream's time on the wires.
+fn light_load(dice: &mut Dice, trial: &Trial) {
+    let (mut keys, endpoints) = (design(trial), trial.scenario.endpoints);
+    make_roomy(&mut keys);
+    let planes = keys["topology"]["planes"].as_u64().unwrap_or(1);
+    let load = 0.1 * (25.0 / 400.0) / (endpoints * planes) as f64;
+    let (messages, size) = (dice.pick(&[10, 20, 40, 100]), dice.number(256..=4000));
+    let duration_ns = (messages * size * 8) as f64 / (100.0 * planes as f64 * load);
+    let mut latency = || format!("{}ns", (duration_ns * dice.pick(&[0.001, 0.03, 0.1, 0.3])) as u64);
+    keys["links"]["latency"] = json!({ "endpoint": latency(), "local": latency(), "global": latency() });
+    keys["traffic"] =
+        json!([{ "kind": "uniform", "messages": messages, "size": format!("{size}B"), "load": load }]);
+    keys["output"] = json!({ "measure": dice.maybe(0.5, |_| "steady"), "sample_every": "1ms" });
+    let result = run(trial, "light", keys).json("result.json").unwrap();
+    assert_eq!(result["network"]["outcome"], "completed");
+    let warnings = result["network"]["warnings"].as_array().unwrap();
+    assert!(warnings.iter().all(|warning| warning["code"] != "saturated"), "a light load is saturated");
+}
+
+/// The seed's topology, links, routers, routing and transport, with nothing that loses packets or sends them again.
+fn design(trial: &Trial) -> Value {
+    let given = &trial.scenario.keys;
+    let mut keys = json!({ "output": { "records": ["messages"] } });
+    for table in ["seed", "topology", "links", "router", "routing", "transport"] {
+        keys[table] = given[table].clone();
+    }
+    (keys["links"]["loss"], keys["links"]["slow"]) = (Value::Null, Value::Null);
+    if keys["transport"]["kind"] != "none" {
+        keys["transport"]["retransmit_after"] = json!("10s");
+    }
+    keys
+}
+
+fn keep_to_one_path(keys: &mut Value) {
+    keys["routing"] = json!({ "kind": "minimal" });
+    if keys["router"]["kind"] == "ethernet" {
+        keys["transport"]["entropies"] = json!(1);
+    }
+}
+
+/// Leaves no window, credit or pause to wait for.
+fn make_roomy(keys: &mut Value) {
+    if keys["transport"]["kind"] != "none" && keys["transport"]["kind"] != "roce" {
+        keys["transport"]["window"] = json!("64MiB");
+    }
+    if keys["router"]["kind"] == "ethernet" {
+        keys["transport"]["congestion_control"] = json!("none");
+        make_switches_roomy(keys);
+    } else {
+        keys["router"] = merge(keys["router"].take(), json!({ "buffer": "16MiB", "virtual_channels": null }));
+    }
+}
+
+/// Leaves nothing for an Ethernet fabric to mark, discard or pause, which are matters of chance.
+fn make_switches_roomy(keys: &mut Value) {
+    let Value::Object(router) = &mut keys["router"] else { panic!("`router` is a table") };
+    router.retain(|key, _| ["kind", "delay", "forwarding", "trimming"].contains(&key.as_str()));
+    router.insert("queue".into(), json!("64MiB"));
+    // Go-back-N discards what has been overtaken.
+    if keys["transport"]["kind"] == "roce" {
+        keys["transport"]["load_balancing"] = json!("ecmp");
+        keep_to_one_path(keys);
+    }
+}
+
+fn pair(dice: &mut Dice, endpoints: u64) -> [u64; 2] {
+    let from = dice.index(endpoints);
+    [from, (from + dice.number(1..=endpoints - 1)) % endpoints]
+}
+
+fn with_flow(keys: Value, [from, to]: [u64; 2], size: u64) -> Value {
+    let flow = json!({
+        "kind": "incast",
+        "endpoints": { "list": [from] },
+        "to": [to],
+        "arrivals": "together",
+        "messages": 1,
+        "size": format!("{size}B"),
+    });
+    merge(keys, json!({ "traffic": [flow] }))
+}
+
+fn run(trial: &Trial, name: &str, mut keys: Value) -> Run {
+    remove_nulls(&mut keys);
+    trial.write_variant(name, &keys);
+    let run = trial.run_variant(name, name, "--sequential", None);
+    assert_eq!(run.status, Some(0), "{name}: {}", run.stderr);
+    run
+}
+
+fn only_message(run: &Run, column: &str) -> u64 {
+    run.table("messages").unwrap().column(column)[0].expect("a lone message arrives") as u64
+}
+
+/// A graph with one path between any two endpoints, whose links all differ.
+struct Tree {
+    /// The lines of its edge list that join routers.
+    links: Vec<String>,
+    /// Each one's router, and its link's latency and bandwidth.
+    endpoints: Vec<(u64, String)>,
+}
+
+impl Tree {
+    fn new(dice: &mut Dice) -> Self {
+        let routers = dice.number(2..=8);
+        let link =
+            |dice: &mut Dice| format!("{},{}Gbps", dice.time(10..=800), dice.pick(&[25, 100, 100, 400]));
+        Self {
+            links: (1..routers)
+                .map(|router| format!("{},{router},{}", dice.index(router), link(dice)))
+                .collect(),
+            endpoints: (0..dice.number(2..=8)).map(|_| (dice.index(routers), link(dice))).collect(),
+        }
+    }
+
+    /// Makes it a scenario's topology, with these `numbers` for its endpoints.
+    fn use_in(&self, keys: &mut Value, numbers: &[u64], file: &str, trial: &Trial) {
+        let ends =
+            self.endpoints.iter().zip(numbers).map(|((router, link), end)| format!("{router},e{end},{link}"));
+        trial.write(file, &Vec::from_iter(self.links.iter().cloned().chain(ends)).join("\n"));
+        keys["topology"] = json!({ "kind": "graph", "file": file, "planes": keys["topology"]["planes"] });
+    }
+}
