@@ -85,6 +85,12 @@ impl Aggregator {
         self.lock().done.is_some()
     }
 
+    /// Whether some workers have sent their results, and others have yet to.
+    pub fn is_partly_done(&self) -> bool {
+        let state = self.lock();
+        state.done.as_ref().is_some_and(|&(parts, _)| parts < state.workers)
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -1,6 +1,7 @@
 //! One host's workers, for one epoch.
 
 use std::ops::Range;
+use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -215,8 +216,17 @@ impl WorkerPool {
         FrameInbox(self.shared.clone())
     }
 
-    /// Looks for a worker that is stopped, or stuck in a handler. Call it now and then.
+    /// Looks for a worker that is stopped, stuck in a handler, or has died unheard. Call it now and then.
     pub fn check_workers(&mut self, limits: WatchdogLimits) -> Option<ProcessFailure> {
+        // Nothing listens to a seat that has sent its result. But its worker goes on to free memory, so it may die with a
+        // lock that another needs before it can send its own.
+        let is_killed =
+            |child: &mut WorkerProcess| child.try_wait().is_some_and(|end| end.signal().is_some());
+        if self.aggregator.is_partly_done()
+            && let Some(worker) = self.workers.iter_mut().position(is_killed)
+        {
+            return Some(self.cause_of_death(worker));
+        }
         let (shared, seats) = (&self.shared, self.shared.seated.len());
         self.checks += 1;
         // Of the workers that wait for a seat, each call looks at only one.

@@ -1,6 +1,7 @@
 //! The Time Warp kernel, through the command line and on real processes.
 
 mod bad_input;
+mod dead_holders;
 #[path = "../deadline/mod.rs"]
 mod deadline;
 mod exactness;

@@ -16,11 +16,12 @@ fn workers(run: &mut Running) -> Vec<Pid> {
     started["workers"].as_array().unwrap().iter().map(pid).collect()
 }
 
+pub fn is_alive(pid: &Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    status.is_ok_and(|status| !status.contains("(zombie)"))
+}
+
 fn assert_all_end(pids: &[Pid]) {
-    let is_alive = |pid: &Pid| {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
-        status.is_ok_and(|status| !status.contains("(zombie)"))
-    };
     let deadline = Instant::now() + Duration::from_secs(60);
     while pids.iter().any(is_alive) {
         assert!(Instant::now() < deadline, "workers were left behind");
