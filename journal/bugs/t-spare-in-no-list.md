@@ -11,3 +11,6 @@ for any that fails. `run.json` listed only the last epoch's members.
 checks that there are never more. It demands the exact lists unless a host has dropped out of an epoch, since that one may be silent at the very end.
 
 **Cost.** None.
+
+**Checked independently.** It broke at `--until`, where the leader has finished, and has no followers, before `run.json` is written. It now remembers
+those that it had. Test: `so_it_is_when_the_run_stops_at_until`.

@@ -32,6 +32,8 @@ pub struct Node {
     /// The incarnations that this host has tried to fetch the files from. Each is tried once, or two hosts
     /// without the files would keep each other up for ever.
     sources_tried: BTreeSet<u64>,
+    /// Its [standings](Self::standings) when the run ended.
+    last_standings: Vec<(HostId, bool)>,
     out: Outbox,
 }
 
@@ -70,6 +72,7 @@ impl Node {
             next_heartbeat: now,
             last_messages,
             sources_tried,
+            last_standings: Vec::new(),
             out,
         }
     }
@@ -97,9 +100,13 @@ impl Node {
     /// The hosts that follow this one and have no part in the plan, each with whether it is left out as slow or sick.
     /// Those that are not have come after the epoch began, and would stand in for any that fails.
     pub fn bystanders(&self, plan: &Plan) -> Vec<(HostId, bool)> {
-        let Role::Leading(leading) = &self.role else { return Vec::new() };
-        let outside = leading.0.followers.keys().filter(|&&host| plan.member(host).is_none());
-        outside.map(|&host| (host, leading.0.evictions.contains(host))).collect()
+        self.standings().into_iter().filter(|&(host, _)| plan.member(host).is_none()).collect()
+    }
+
+    /// The hosts that follow this one, or did when the run ended, each with whether it is left out.
+    fn standings(&self) -> Vec<(HostId, bool)> {
+        let Role::Leading(leading) = &self.role else { return self.last_standings.clone() };
+        leading.0.followers.keys().map(|&host| (host, leading.0.evictions.contains(host))).collect()
     }
 
     /// The next thing to do.
@@ -324,6 +331,7 @@ impl Node {
         }
         self.out.act(Action::End(ending));
         self.participant.stand_down(&mut self.out);
+        self.last_standings = self.standings();
         self.role = Role::Finished(shutdown);
     }
 }

@@ -43,6 +43,16 @@ fn a_spare_that_was_silent_for_a_moment_is_still_counted_as_one() {
     assert_eq!(world.process(plan.leader).unwrap().node.bystanders(&plan), [(HostId(6), false)]);
 }
 
+/// A run that stops at `--until` writes `run.json` when its leader has finished already.
+#[test]
+fn so_it_is_when_the_run_stops_at_until() {
+    let mut world = under_way(Setup { most_working: 4, until: Some(Time(2000)), ..Setup::of(7) });
+    world.pause(HostId(6), SECOND);
+    assert!(world.run_until(120 * SECOND, |world| world.promises.has_stopped));
+    let plan = world.last_plan();
+    assert_eq!(world.process(plan.leader).unwrap().node.bystanders(&plan), [(HostId(6), false)]);
+}
+
 #[test]
 fn a_host_that_returns_with_an_empty_disk_takes_a_share_and_not_the_lead() {
     let mut world = under_way(Setup::of(4));
