@@ -14,10 +14,12 @@ const NODE_LIST: &str = "SLURM_JOB_NODELIST";
 const SPECIAL_STEPS: usize = 0xffff_fff0;
 /// Defaults for `srun` that would garble a host's lines, echo its configuration, narrow it to one task's cores, or
 /// contradict its flags.
-const UNWANTED_VARIABLES: [&str; 11] = [
+const UNWANTED_VARIABLES: [&str; 13] = [
     "SLURM_EXACT",
     "SLURM_EXCLUSIVE",
     "SLURM_DEBUG",
+    "SLURM_NTASKS_PER_GPU",
+    "SLURM_NTASKS_PER_TRES",
     "SLURM_LABELIO",
     "SLURM_UNBUFFEREDIO",
     "SLURM_STDINMODE",
@@ -202,7 +204,8 @@ mod tests {
     #[test]
     fn variables_that_contradict_the_flags_of_srun_are_kept_from_it() {
         let srun = Node { name: "n1".into(), address: "n1".into(), cores: 1, rack: None }.srun();
-        for variable in ["SLURM_EXACT", "SLURM_EXCLUSIVE", "SLURM_DEBUG"] {
+        let per_gpu = ["SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"];
+        for variable in ["SLURM_EXACT", "SLURM_EXCLUSIVE", "SLURM_DEBUG"].iter().chain(&per_gpu) {
             assert!(srun.get_envs().any(|setting| setting == (variable.as_ref(), None)), "{variable}");
         }
     }
