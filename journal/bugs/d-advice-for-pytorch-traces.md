@@ -10,3 +10,5 @@ receives no peer. One piece of advice served for every flaw in a trace's graph.
 **Test.** `chakra::a_trace_from_pytorch_is_refused_with_advice_that_can_be_followed`, in the network suite. No recorded trace was at hand.
 
 **Cost.** None.
+
+**Checked independently.** The test fails without the fix. The advice can only change for a trace that is refused anyway.

@@ -15,3 +15,6 @@ comparison with another build is marked as ignored, and fails if it is asked for
 **Not restored.** The wallet's hash of each credit has no place to go, since the engine now adds credits up by itself. The limit of 240 s on a
 leashed commit stays, since a shorter one would depend on the machine's load. A what-if may still compute its first checkpoint again if
 its only copy so far is lost.
+
+**Checked independently.** One later test skipped itself unseen on a kernel without Landlock, and now says so. That does not fail under `CI`,
+since no package can mend it. No other test returns early.

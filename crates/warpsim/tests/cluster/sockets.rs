@@ -1,6 +1,7 @@
 //! A folder that can't hold socket files, as on some network and FUSE file systems.
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 
 use crate::site::{SCENARIO, Site, WARPSIM};
@@ -28,7 +29,12 @@ fn a_run_commits_in_a_folder_that_can_hold_no_sockets() {
     shell(&format!("echo '{CONFINE}' | cc -xc - -o {program:?}"));
     fs::create_dir(&spare).unwrap();
     if !Command::new(&program).env("TMPDIR", &spare).arg("true").status().unwrap().success() {
-        return eprintln!("skipped, since the kernel has no Landlock");
+        // The harness would hide what `eprintln!` says.
+        _ = writeln!(
+            std::io::stderr(),
+            "SKIPPED, for the kernel has no Landlock: a folder that can hold no sockets"
+        );
+        return;
     }
     let mut command = Command::new(&program);
     command.env("TMPDIR", &spare).args([WARPSIM, "run", SCENARIO, "--hosts", "3", "--workers", "3"]);
