@@ -15,7 +15,10 @@ and if the routers have fewer, the result has the warning `too_few_channels`.
 
 **Cost.** Packets take other channels in graphs, so congested runs on them change. `buffer_bytes_per_router` of a result
 can exceed that of `check`. There is a new warning. A ranking by the links that fail was rejected, since a what-if with
-another fault would then differ from time zero. A graph can still be devised whose paths have more than 255 valleys; it
-would be reported as `deadlocked`.
+another fault would then differ from time zero.
+
+**Paths of 255 valleys.** A graph can be devised whose shortest paths need more channels than a router can have. Classes stopped rising at 255 in silence, for
+detours too. Now that class never has a channel to itself, so a run that reaches it gets `too_few_channels`
+(`a_shortest_path_with_more_valleys_than_there_can_be_channels_is_named`). The default is thus at most 255 channels, as the key is, and not 256.
 
 **Checked independently.** 141 networks with dead links, each rerun with the channels of its inventory, with one fewer and with more. The first gave the same figures, and the second a warning. Nothing broke.

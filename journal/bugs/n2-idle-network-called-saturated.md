@@ -18,8 +18,10 @@ was rejected, since flows that share a link can all finish late together.
 A first version took a host's rendezvous for a queue. An overload that ends before its first messages have crossed the
 network is now `not_steady` only.
 
-**Still open:** 20 messages from each source at 1.2 times a link's rate get no warning, though 100 do. `so_is_a_very_short_and_mild_one` is
-expected to fail.
+**Short overloads.** 20 messages from each source at 1.2 times a link's rate got no warning. Now a stream is `not_steady` if a link was never idle
+and its messages got slower (`a_very_short_and_mild_overload_has_a_warning_too`). Of 300 overloads of 12 to 60 messages, 57 had no warning, and now 5 have none.
+No warning of 300 lighter streams changed. Those 5 were at most 23% over the limit, with so few random arrivals that a load just under it could
+have drawn the same. `so_has_one_of_a_dozen_messages` is expected to fail.
 
 **Checked independently.** Of 607 light streams, 4 were still called `saturated`: the last quarter had more long paths by chance. A rise must now be four
 standard errors (`more_long_paths_in_the_last_quarter_by_chance_are_no_saturation`). That leaves 1 in 1,001, of 12 messages from each source, which is `not_steady` too.

@@ -14,4 +14,5 @@ gives none, and endpoints are left over, there is a warning that names the file 
 
 **Cost.** A scenario that counted out more endpoints than such a trace has ranks is now refused, and must select fewer.
 
-**Still open** where the scenario gives no number: `a_trace_with_no_groups_that_lacks_its_last_file_is_refused` is expected to fail.
+**No fix is possible** where the scenario gives no number. The scenario and every byte of the files are then those of a whole trace of three ranks on a larger
+network, which is legal and must run. `a_trace_with_no_groups_that_lacks_its_last_file_is_refused` is expected to fail.

@@ -58,15 +58,8 @@ impl Saturation {
         let edges = network.recording.quarters[entry.index()].edges;
         // Any network fills up at first, so growth is counted from the end of the first quarter.
         let ages = [edges[1], edges[4]].map(|edge| (edge - load.period.start).0 as f64);
-        let full_link = totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery));
-        // A job that waits for the network fills any link that it can, and its queues are bounded.
-        let has_job = totals.entries.iter().any(|(other, its)| {
-            let pattern = &network.traffic[other.index()];
-            pattern.offered_load().is_none()
-                && pattern.volume().start < edges[1]
-                && its.last_delivery > edges[3]
-        });
-        let fills_a_link = full_link.is_some() && !has_job;
+        let full_link = full_link(totals, network);
+        let fills_a_link = full_link.is_some() && !has_job(entry, totals, network);
         let sign = shortfall(&messages.quarters, ages, load)
             .filter(|_| fills_a_link || !is_filling_wires(entry, messages, totals, network))
             .or_else(|| slower_tail(&messages.quarters, ages, load).filter(|_| fills_a_link))?;
@@ -94,6 +87,20 @@ impl Saturation {
             "Queues grew throughout the measuring window: {sign}.{link} Latencies therefore depend on the run's length. {advice}"
         )
     }
+}
+
+/// The most heavily loaded of the links that were never idle in the window.
+pub fn full_link(totals: &Totals, network: &Network) -> Option<LinkName> {
+    totals.bottleneck.full_link(network.recording.window.length(totals.last_delivery))
+}
+
+/// Whether a job runs throughout a stream's quarters. It fills any link that it can, and its queues are bounded.
+pub fn has_job(entry: EntryId, totals: &Totals, network: &Network) -> bool {
+    let edges = network.recording.quarters[entry.index()].edges;
+    totals.entries.iter().any(|(other, its)| {
+        let pattern = &network.traffic[other.index()];
+        pattern.offered_load().is_none() && pattern.volume().start < edges[1] && its.last_delivery > edges[3]
+    })
 }
 
 /// More of a stream's messages were created than delivered, in both halves of the window.

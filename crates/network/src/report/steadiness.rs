@@ -4,7 +4,7 @@
 
 use warpsim_model::{Time, Warning};
 
-use super::saturation::{Growth, LEAST_GROWTH, Saturation, is_filling_wires};
+use super::saturation::{Growth, LEAST_GROWTH, Saturation, full_link, has_job, is_filling_wires};
 use super::totals::{Messages, Totals};
 use super::window::Window;
 use crate::Network;
@@ -81,7 +81,12 @@ impl Stream<'_> {
             (true, false) => "the warm-up",
             (false, true) => "the drain",
             (false, false) if is_saturated || self.is_disturbed() => return None,
-            (false, false) => return self.slow_growth().or_else(|| self.rising_latency(length)),
+            (false, false) => {
+                return self
+                    .slow_growth()
+                    .or_else(|| self.rising_latency(length))
+                    .or_else(|| self.growth_behind_a_link());
+            }
         };
         Some(format!(
             "The measuring window includes {flaw} of {entry:?}, so loads, utilisations and latencies are not those of its steady state. {}",
@@ -106,19 +111,36 @@ impl Stream<'_> {
     /// Growth that a slight overload would cause, and so would a load that is only just carried.
     fn slow_growth(&self) -> Option<String> {
         let Growth { carried, .. } = Growth::of(&self.messages.quarters, self.load)?;
+        Some(self.near_the_limit(&format!(
+            "{:.0}% of the load of {:?} was carried",
+            100.0 * carried,
+            self.entry
+        )))
+    }
+
+    /// A stream can be too short for an overload to show in its count of messages. But a link is never idle, and they get slower.
+    fn growth_behind_a_link(&self) -> Option<String> {
+        let &Self { entry, load, messages, totals, network } = self;
+        let link = full_link(totals, network).filter(|_| !has_job(entry, totals, network))?;
+        let (edges, [first, .., last]) =
+            (network.recording.quarters[entry.index()].edges, &messages.quarters);
+        let rises = last.exceeds(first, LEAST_GROWTH * (edges[3] - edges[0]).0 as f64, load.sources);
+        rises.then(|| {
+            self.near_the_limit(&format!("{link} was never idle and the messages of {entry:?} got slower"))
+        })
+    }
+
+    fn near_the_limit(&self, sign: &str) -> String {
         let steady = if self.network.recording.seeks_steady_state {
             ""
         } else {
             ", and set `output.measure = \"steady\"`"
         };
-        Some(format!(
-            "Queues had not settled by the end of the measuring window, in which {:.0}% of the load of {:?} was carried. That \
+        format!(
+            "Queues had not settled by the end of the measuring window, in which {sign}. That \
              load is near the network's limit, and only a longer run can tell on which side: raise `traffic.{}.{}`{steady}.",
-            100.0 * carried,
-            self.entry,
-            self.entry.0,
-            self.load.length_key,
-        ))
+            self.entry.0, self.load.length_key,
+        )
     }
 
     /// A warm-up that ends early in the window. In a stream that has long been running, such a step is chance.

@@ -200,7 +200,8 @@ impl Router {
             self.discard(arrived, network, cx);
             return Ok(());
         };
-        if way.leg == Leg::Detour {
+        // That is a detour, or a path with more valleys than there can be channels.
+        if way.class >= network.routing.channels.classes {
             cx.observe(Observation::ChannelsNeeded(network.routing.channels.needed_for(way.class)));
         }
         // Reading a copy that has just been changed stalls the processor, so only a packet that needs one gets it.

@@ -33,8 +33,9 @@ impl Channels {
     ) -> Result<Self, Invalid> {
         let spare = if given.hello.is_some() { FOR_DETOURS } else { 0 };
         let with_detours = classes.saturating_add(spare);
-        let (keys, last) = (Keys("router"), priorities.last_channel().0);
-        let most = last.saturating_add(1);
+        // Classes stop rising at the highest number, so that one never has a channel to itself.
+        let (keys, last) = (Keys("router"), priorities.last_channel().0.min(u8::MAX - 1));
+        let most = last + 1;
         let Some(count) = given.router.virtual_channels else {
             if with_detours > most {
                 let problem = format!(
@@ -73,15 +74,18 @@ impl Channels {
     /// The warning for a run whose detours have needed so many.
     pub fn warning(&self, needed: u16) -> Option<Warning> {
         let (built, others) = (self.built(needed), u16::from(self.classes) * u16::from(self.copies));
-        (needed > built).then(|| Warning {
-            code: "too_few_channels",
-            text: format!(
+        let text = match self.classes {
+            u8::MAX => format!(
+                "A path had more valleys than the routers have virtual channels, which is {built}, so the design may deadlock."
+            ),
+            _ => format!(
                 "Detours needed {} virtual channels of their own, and had {}. Their highest classes shared a channel, so the \
                  design may deadlock. Without `router.virtual_channels`, detours get as many as a router can have.",
-                needed - others,
+                needed.saturating_sub(others),
                 built.saturating_sub(others),
             ),
-        })
+        };
+        (needed > built).then_some(Warning { code: "too_few_channels", text })
     }
 
     /// The channel that a packet takes between two routers.

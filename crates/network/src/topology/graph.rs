@@ -313,6 +313,8 @@ impl Topology for Graph {
 
     fn sole_hop(&self, at: RouterId, to: RouterId, previous: Previous) -> Option<(PortId, u8)> {
         let output = self.table(at).sole_port(to)?;
-        Some((output, self.routers[at.index()].class(previous, output)))
+        let class = self.routers[at.index()].class(previous, output);
+        // A packet that has run out of classes is routed in full, which notes that.
+        (class < u8::MAX).then_some((output, class))
     }
 }

@@ -127,7 +127,7 @@ fn a_trace_with_no_groups_must_have_a_file_for_each_endpoint() {
     }
 }
 
-/// This is still open. Three files of four look just like a whole trace of three ranks.
+/// No program can do this: three files of four are just a whole trace of three ranks, which must run.
 #[test]
 #[should_panic(expected = "it is refused")]
 fn a_trace_with_no_groups_that_lacks_its_last_file_is_refused() {

@@ -107,3 +107,32 @@ fn the_channels_that_detours_use_are_counted_and_a_lack_of_them_is_named() {
     let short = study.with("router.virtual_channels = 6").run();
     assert_eq!((channels(&short), short.warns_of("too_few_channels")), (6, true));
 }
+
+#[test]
+fn a_shortest_path_with_more_valleys_than_there_can_be_channels_is_named() {
+    // Every other router of a line is a leaf of a binary tree, whose branches are too long to be short cuts.
+    let (leaves, mut wiring) = (512, String::new());
+    let (mut level, mut routers) = (vec![0], 1);
+    while level.len() < leaves {
+        let length = leaves / level.len();
+        let branches = level.iter().flat_map(|&fork| [fork, fork]).map(|fork| {
+            let branch = Vec::from_iter([fork].into_iter().chain(routers..routers + length));
+            wiring.extend(branch.windows(2).map(|pair| format!("{},{}\n", pair[0], pair[1])));
+            routers += length;
+            routers - 1
+        });
+        level = branches.collect();
+    }
+    for (pair, between) in level.windows(2).zip(routers..) {
+        wiring += &format!("{},{between}\n{between},{}\n", pair[0], pair[1]);
+    }
+    wiring += &format!("{},e0\n{},e1\n{},e2\n", level[0], level[255], level[256]);
+    let study = Study::new("topology = { kind = 'graph', file = 'wiring' }").file(&wiring);
+    let is_named = |to| {
+        study
+            .flow(0, to, "arrivals = 'together', messages = 1, size = '1B'")
+            .run()
+            .warns_of("too_few_channels")
+    };
+    assert_eq!([1, 2].map(is_named), [false, true]);
+}

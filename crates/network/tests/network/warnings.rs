@@ -312,10 +312,9 @@ fn a_short_overload_over_long_links_is_still_saturation() {
     }
 }
 
-/// This is still open. The queues of so short a stream look like chance, or like wires that fill.
+/// So short a stream can't show on which side of the limit it is, but it does show that it has not settled.
 #[test]
-#[should_panic(expected = "the overload has no warning")]
-fn so_is_a_very_short_and_mild_one() {
+fn a_very_short_and_mild_overload_has_a_warning_too() {
     // Eight endpoints share each global link.
     let study =
         Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '2us'\nrouter.buffer = '1MiB'");
@@ -324,6 +323,18 @@ fn so_is_a_very_short_and_mild_one() {
     };
     assert_eq!(codes(&with(100)), ["saturated"]);
     assert_ne!(codes(&with(20)), NONE, "the overload has no warning");
+}
+
+/// This is still open. A load just under the limit could have drawn the same few arrivals.
+#[test]
+#[should_panic(expected = "an overload has no warning")]
+fn so_has_one_of_a_dozen_messages() {
+    let study =
+        Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '200ns'\nrouter.buffer = '1MiB'");
+    let study = study.traffic("kind = 'shift', by = 8, size = '1200B', messages = 12, load = 0.14");
+    for seed in 0..40 {
+        assert_ne!(codes(&study.with(&format!("seed = {seed}"))), NONE, "an overload has no warning");
+    }
 }
 
 #[test]
