@@ -1,9 +1,10 @@
-# What moved at version 23
+# The model's version 23
 
-| fix | which runs | what moves |
-| --- | --- | --- |
-| [E3](bugs/e3-giving-up.md): a sender gives a message up only for packets that were dropped | Credit routers under `reliable`, if any packet reaches its last four transmissions. With fewer than four retries, all do. | The digest, since those packets are marked, and the maintenance events, by a `loss` for each that is dropped. Messages that failed only for a long queue are delivered. |
-| [Packets sent twice in silence](bugs/packets-sent-twice-in-silence.md) | Those that lose nothing, and send fewer than 1% of their packets twice or have late acknowledgements. | They gain the warning `spurious_retransmissions`. |
+These fixes change some results, and so raised the version from 22.
 
-Of the four kept results, `hyperx-hot-spots` gains that warning: it drops nothing, and 657,250 of its 70.8 million packets arrive twice. None of the four lasts
-long enough for a packet's fifth retry, so E3's fix does not reach them.
+| fix | what moves |
+| --- | --- |
+| N2, short overloads | A stream that keeps a link busy while its messages get slower gains the warning `not_steady`. No figure moves. |
+| N10, paths of 255 valleys | Such a run gains the warning `too_few_channels`, and its 256th class shares the 255th channel. |
+| [E3](bugs/e3-giving-up.md), floods that outlast all retries | Their messages are delivered. Under `reliable`, a packet's last four transmissions are marked, which moves the digest of any run that gets so far, as all do with fewer than four retries. Each that is dropped adds a maintenance event. No kept result lasts long enough for a fifth retry. |
+| [Packets sent twice in silence](bugs/packets-sent-twice-in-silence.md) | A run that loses nothing gains the warning `spurious_retransmissions` if it sends any packet twice. So does the kept `hyperx-hot-spots`, in which 657,250 of 70.8 million arrive twice. No figure moves. |
