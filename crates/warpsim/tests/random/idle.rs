@@ -44,6 +44,11 @@ fn renumbered_flow(dice: &mut Dice, trial: &Trial) {
     let (ends, size) = (pair(dice, numbers.len() as u64), dice.number(1..=400_000));
     let latencies = ["numbered", "renumbered"].map(|name| {
         dice.shuffle(&mut numbers);
+        // A sender's number picks its first plane, and that decides which of two packets that arrive together is first.
+        if keys["topology"]["planes"].as_u64() > Some(1) {
+            let place = numbers.iter().position(|&number| number == 1).unwrap();
+            numbers.swap(place, ends[0] as usize);
+        }
         tree.use_in(&mut keys, &numbers, &format!("{name}.csv"), trial);
         let run = run(trial, name, with_flow(keys.clone(), ends.map(|end| numbers[end as usize]), size));
         run.table("messages").unwrap().column("latency_ps").to_vec()
