@@ -164,6 +164,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [E1: an incast under `rccc` never ended](bugs/e1-rccc-never-ends.md)
 - [E2: timers that guarded nothing kept a run going](bugs/e2-idle-timers.md)
 - [E3: a failed message was still tried, packet by packet](bugs/e3-giving-up.md)
+- [Packets were sent twice with no warning, though nothing was lost](bugs/packets-sent-twice-in-silence.md)
 - [H1: hosts that kept pausing stopped a healthy majority for ever](bugs/h1-waits-put-off-for-ever.md)
 - [H2: each recovery made heartbeats and etcd's value larger](bugs/h2-commits-grow-with-epochs.md)
 - [H3: hosts that listed their disks slowly were left out for ever](bugs/h3-slow-listings.md)
