@@ -13,3 +13,6 @@ The limit does not bind root, so no test sets it.
 
 **Checked independently.** Under real limits of 1 to 60, as an unprivileged user, no run hung or spoke of memory. Each that
 failed had status 1; a few give only the system's own words. The test fails without the fix.
+With `--hosts` it broke: a host now ended with status 1, which its launcher takes for a lost machine, and was started again for 15 minutes
+or more. It now ends with status 11, which counts as a crash. Test: `a_host_that_can_start_too_few_threads_is_not_restarted_for_ever`. The launcher also
+waits for a command whose threads it could not start, since each such child used up a place for good.

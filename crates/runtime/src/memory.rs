@@ -5,6 +5,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::{fs, io, panic};
 
 use crate::procfs::field;
@@ -15,11 +16,14 @@ pub const MEMORY_ADVICE: &str = "That is no verdict on the design, and nothing w
     or more machines, and run it again on the same folder: it goes on from its last checkpoint, if it has one";
 
 /// What a user is told to do when no more threads or processes can be started.
-pub(crate) const PROCESS_ADVICE: &str =
+pub const PROCESS_ADVICE: &str =
     "There are too many processes: raise `ulimit -u` or the container's limit on them, or use fewer workers";
 
 /// The exit status of a worker or a launched host that has run out of memory. It is `ENOMEM`.
 pub const OUT_OF_MEMORY_STATUS: u8 = 12;
+
+/// That of a launched host that can start no more threads. It is `EAGAIN`.
+pub const OUT_OF_THREADS_STATUS: u8 = 11;
 
 /// This much memory is set aside, so that the handler can allocate.
 const RESERVE_BYTES: usize = 4 << 20;
@@ -30,6 +34,13 @@ const ROOM_FOR_STACKS: usize = 64 << 20;
 type Handler = Box<dyn FnOnce() -> u8 + Send>;
 
 static HANDLER: Mutex<Option<(Handler, Vec<u8>)>> = Mutex::new(None);
+
+static STATUS_WITHOUT_THREADS: AtomicU8 = AtomicU8::new(1);
+
+/// Has the process exit with this status, and not 1, if the limit on processes keeps a thread from starting.
+pub fn on_out_of_threads(status: u8) {
+    STATUS_WITHOUT_THREADS.store(status, Relaxed);
+}
 
 /// Has `handler` called if an allocation fails. The process then exits with the status that it returns.
 pub fn on_out_of_memory(handler: impl FnOnce() -> u8 + Send + 'static) {
@@ -54,7 +65,7 @@ pub fn catch_failed_threads() {
             Some(Shortage::Memory) => exit_out_of_memory(),
             Some(Shortage::Processes) => {
                 _ = writeln!(io::stderr(), "warpsim can't start a thread. {PROCESS_ADVICE}.");
-                signal_hook::low_level::exit(1)
+                signal_hook::low_level::exit(STATUS_WITHOUT_THREADS.load(Relaxed).into())
             }
             None => {}
         }

@@ -60,12 +60,17 @@ impl Process {
             unreachable!("all three are piped")
         };
         let ((input, lines), reader) = (mpsc::channel::<Arc<str>>(), Arc::<ReaderState>::default());
-        spawn_thread(move || drop(lines.iter().try_for_each(|line| stdin.write_all(line.as_bytes()))))?;
         let output = events(stdout, Download::new(claim.clone()), reader.clone());
         let (errors, report_error) =
             (events(stderr, Download::new(claim.clone()), Arc::default()), report.clone());
-        spawn_thread(move || output.chain([ProcessEvent::OutputClosed]).for_each(report))?;
-        spawn_thread(move || errors.for_each(report_error))?;
+        let threads =
+            spawn_thread(move || drop(lines.iter().try_for_each(|line| stdin.write_all(line.as_bytes()))))
+                .and_then(|()| {
+                    spawn_thread(move || output.chain([ProcessEvent::OutputClosed]).for_each(report))
+                })
+                .and_then(|()| spawn_thread(move || errors.for_each(report_error)));
+        // A child that was never waited for would count against the limit on processes for good.
+        threads.inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
         let (silence, disk_wait) = Default::default();
         Ok(Self { child, started: Instant::now(), input, reader, has_spoken: false, silence, disk_wait })
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use warpsim_cluster::Error;
 use warpsim_recovery::HostId;
 use warpsim_recovery::timeouts::WAIT_NOTICE;
-use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS};
+use warpsim_runtime::{MEMORY_ADVICE, OUT_OF_MEMORY_STATUS, OUT_OF_THREADS_STATUS, PROCESS_ADVICE};
 
 use super::failures::Failures;
 use super::process::{Process, ProcessEvent};
@@ -186,6 +186,8 @@ impl Supervisor {
         if status.code() == Some(OUT_OF_MEMORY_STATUS.into()) {
             warning = format!("{host} ran out of memory");
             self.count_crash(format!("{warning}. {MEMORY_ADVICE}"));
+        } else if status.code() == Some(OUT_OF_THREADS_STATUS.into()) {
+            self.count_crash(format!("{host} can't start a thread. {PROCESS_ADVICE}"));
         } else if !self.has_ever_run || status.code() == Some(PANIC_STATUS) {
             // A machine that has run the host before may be rebooting, so only a panic is counted there.
             self.count_crash(format!("most hosts can't be started; {host}: {status}"));

@@ -18,3 +18,4 @@ mod stealing;
 mod storms;
 mod suspension;
 mod tables;
+mod thread_limit;
