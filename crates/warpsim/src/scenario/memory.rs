@@ -6,6 +6,8 @@ use warpsim_model::{Bytes, FromScenario};
 
 /// What a process takes before it has a model.
 pub(crate) const PROCESS: Bytes = Bytes(10 << 20);
+/// What the smallest runs take beyond that by the time their files are written.
+const LEAST_RUN: Bytes = Bytes(10 << 20);
 
 #[derive(Default)]
 pub(crate) struct MemoryEstimate {
@@ -26,6 +28,6 @@ impl MemoryEstimate {
 
     /// The peak of a run in one process.
     pub fn total(&self) -> Bytes {
-        Bytes(self.model.0.saturating_add(PROCESS.0))
+        Bytes(self.model.0.saturating_add(PROCESS.0 + LEAST_RUN.0))
     }
 }

@@ -19,7 +19,7 @@ fn check(settings: &str) -> Value {
 fn check_predicts_memory_within_a_factor_of_two() {
     let small_packets = "--set traffic.0.size=64B --set traffic.0.messages=200";
     let all_to_all = "--set traffic=[{kind='alltoall',size='4KiB'}] --set transport.kind=none";
-    for settings in [small_packets, all_to_all] {
+    for settings in ["", small_packets, all_to_all] {
         let predicted = check(settings)["memory_bytes"].as_u64().unwrap();
         let run = Program::warpsim(SCENARIO.as_ref()).run(&format!("--sequential {settings}"));
         let taken = run.count("peak_worker_rss_bytes");
