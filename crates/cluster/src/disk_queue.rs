@@ -1,5 +1,6 @@
 //! Carries out the protocol's actions on the disk and the shared store, one at a time and in order.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -23,6 +24,17 @@ pub(crate) async fn serve(
         if !context.keeps_folder().await {
             continue;
         }
+        if matches!(action, Action::Record(_) | Action::RememberEtcd(_)) {
+            let tenancy = context.tenancy.clone();
+            match offload(move || tenancy.retake()).await {
+                // If it is still being removed, the write fails too, or is removed in its turn.
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    context.fail(format!("can't make {} again: {error}", folder.display()));
+                    continue;
+                }
+                _ => {}
+            }
+        }
         let store = context.shared.as_ref().filter(|_| is_shared);
         let answer = match (action, &context.shared) {
             (Action::ListDisk(epoch), _) => {
@@ -45,8 +57,6 @@ pub(crate) async fn serve(
                 None
             }
             (Action::Record(commit), _) => {
-                let tenancy = context.tenancy.clone();
-                offload(move || tenancy.lock_again()).await;
                 let (written, id) =
                     (record(context, store, plan.as_deref(), &commit).await, commit.checkpoint);
                 Some(

@@ -19,7 +19,7 @@ use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
     saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution, open_store};
+use crate::{disk_probe, disk_queue, distribution, open_store, refuse_removed_run};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -134,6 +134,9 @@ impl Host {
         let etcd = listener.as_ref().map(|listener| &listener.etcd).or(lone_etcd.as_ref());
         let mut config = settings.config(place, &**simulation, etcd.map_or(EtcdMode::None, |etcd| etcd.mode));
         let memory = Memory::recall(settings, place, &job, &mut config, notify)?;
+        // A launcher that knows of a later commit has looked at its own folder.
+        let until = config.until.filter(|&until| place.launcher_floor.is_none_or(|floor| floor <= until));
+        refuse_removed_run(&settings.out, until, config.floor)?;
         let context = Arc::new(Context {
             me,
             config,

@@ -24,6 +24,7 @@ mod parent_death;
 mod peers;
 mod publication;
 mod publication_writer;
+mod removal;
 mod replication;
 mod results;
 mod rows;
@@ -44,10 +45,11 @@ pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
 pub use publication::{Publication, draft_of, drafted_name, write_atomically, write_once};
 pub use publication_writer::{PublicationWriter, TableChunks};
+pub use removal::{note_removal, refuse_removed_run};
 pub use settings::{Place, Settings};
 pub use shared_store::open_store;
 pub use slow_start::say_if_slow;
-pub use tenancy::Tenancy;
+pub use tenancy::{LOCK, Tenancy};
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]

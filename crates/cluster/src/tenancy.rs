@@ -10,9 +10,10 @@ use std::sync::{Mutex, PoisonError};
 
 use warpsim_store::own;
 
-use crate::Error;
+use crate::{Error, note_removal};
 
-pub(crate) const LOCK: &str = ".lock";
+/// The file that is locked, in a run's folder and in a host's.
+pub const LOCK: &str = ".lock";
 
 /// A host's hold on its folder.
 pub struct Tenancy {
@@ -42,15 +43,19 @@ impl Tenancy {
         self.attendants.fetch_sub(1, Relaxed);
     }
 
-    /// Locks the run's folder again if it was removed, so that no other run takes the next commit there for its own while
-    /// this one goes on. A lock that can't be had is this run's, or that of one which will stop this host.
-    pub(crate) fn lock_again(&self) {
-        if !self.lock.exists()
-            && let Ok(file) = own::make(&self.out).and_then(|()| own::lock_file(&self.out.join(LOCK)))
+    /// Readies the run's folder for a commit. If that was removed, it is marked and locked again, so that no other run takes
+    /// the commit for its own. A lock that can't be had is this run's, or that of one which will stop this host.
+    pub(crate) fn retake(&self) -> io::Result<()> {
+        if self.lock.exists() {
+            return Ok(());
+        }
+        note_removal(&self.out)?;
+        if let Ok(file) = own::lock_file(&self.out.join(LOCK))
             && file.try_lock_shared().is_ok()
         {
             *self.new_lock.lock().unwrap_or_else(PoisonError::into_inner) = Some(file);
         }
+        Ok(())
     }
 
     /// Fails if the host must stop. A folder that is only gone is a lost disk to a run that somebody attends. But no

@@ -11,11 +11,11 @@ use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{Folder, Publication, build_hash, saved_name};
+use warpsim_cluster::{Folder, LOCK, Publication, build_hash, note_removal, saved_name};
 use warpsim_runtime::Job;
 use warpsim_store::own;
 
-use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, LOCK, SWEEP, VERDICT, read_json};
+use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
 use crate::failure::{Failure, While};
 use crate::scenario::settings;
 
@@ -77,8 +77,16 @@ impl Claim {
     pub fn confirm(&self) -> Result<(), Failure> {
         match examine(&self.out, &self.job)? {
             Standing::Claimed => Ok(()),
-            _ => Self::new(&self.out, &self.job).map(drop),
+            Standing::Damaged => Self::new(&self.out, &self.job).map(drop),
+            Standing::Free => Self::after_removal(&self.out, &self.job).map(drop),
         }
+    }
+
+    /// Claims a folder again that was removed or emptied while the job's run was going on.
+    pub fn after_removal(out: &Path, job: &Job) -> Result<Self, Failure> {
+        let claim = Self::new(out, job)?;
+        note_removal(out).while_(format_args!("writing in {}", out.display()))?;
+        Ok(claim)
     }
 
     /// Calls `on_loss`, on another thread, if the folder becomes another's. A host that went on would disturb that run's

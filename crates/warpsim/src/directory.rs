@@ -8,7 +8,7 @@ use std::{fs, io};
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_cluster::{Error, drafted_name, write_atomically, write_once};
+use warpsim_cluster::{Error, LOCK, drafted_name, write_atomically, write_once};
 use warpsim_store::own;
 
 use crate::failure::{Failure, While};
@@ -35,7 +35,6 @@ pub(crate) const SWEEP_TABLES: &[&str] =
 pub(crate) const SWEEP_FOLDERS: &[&str] = &["runs", "beginnings"];
 /// What a sweep adds to the folder of each of its runs.
 const SWEEP_NOTES: &[&str] = &["log.txt", "failure.txt", "probe.json"];
-pub(crate) const LOCK: &str = ".lock";
 const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
 
 fn is_output(name: &str) -> bool {
@@ -147,6 +146,11 @@ fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
 /// Where a launcher keeps the run's secret, and the commits that it has heard of.
 pub(crate) fn of_launcher(out: &Path) -> PathBuf {
     warpsim_cluster::Folder::of_launcher(out)
+}
+
+/// The file in which a launcher keeps the secret of hosts that are not its children.
+pub(crate) fn secret(out: &Path) -> PathBuf {
+    of_launcher(out).join("secret")
 }
 
 /// Writes a file that appears whole or not at all.

@@ -54,7 +54,7 @@ pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failu
 }
 
 fn may_be_elsewhere(out: &Path) -> bool {
-    directory::of_launcher(out).join("secret").exists() || Folder::any_has_store(out)
+    directory::secret(out).exists() || Folder::any_has_store(out)
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {

@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use warpsim_cluster::{Folder, Place, Publication, Settings};
+use warpsim_cluster::{Folder, Place, Publication, Settings, refuse_removed_run};
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 
 use crate::arguments::{self, HostsFlag};
@@ -72,6 +73,9 @@ fn run_in_folder(
     if exclusive {
         directory::remove_drafts(&out);
     }
+
+    // Commits are looked at by whoever would announce them.
+    refuse_removed_run(&out, common.until, Time::ZERO)?;
 
     drop(starting);
     let mut display = common.display(&scenario);

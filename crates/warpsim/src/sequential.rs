@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_cluster::Status;
+use warpsim_cluster::{Status, refuse_removed_run};
 use warpsim_engine::sequential::Pause;
 use warpsim_engine::worker::Activity;
 use warpsim_engine::{Diagnostic, check};
@@ -43,6 +43,7 @@ pub(crate) fn run(
     let last =
         Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;
     let floor = last.map_or(Time::ZERO, |last| last.time);
+    refuse_removed_run(&out, arguments.common.until, floor)?;
     let until = arguments.common.until.map_or(Time::MAX, |until| until.max(floor));
     let storing = format!("storing the rows of tables in {}", out.display());
     let mut rows = Sorter::new(scenario.simulation.tables(), &out).while_(&storing)?;
@@ -86,6 +87,7 @@ pub(crate) fn run(
         if let Some(checkpoints) = &mut checkpoints {
             checkpoints.add_rows(&new_rows).while_(&storing)?;
             if matches!(pause, Ok(Pause::Reached)) {
+                claim.confirm()?;
                 checkpoints.keep(replay.cut(stop), replay.totals()).while_("storing a checkpoint")?;
             }
         }

@@ -21,6 +21,7 @@ use super::grace_period::GracePeriod;
 use super::protocol::{self, HostConfig, HostMessage};
 use super::subscribers::Subscribers;
 use crate::claim::{self, Claim};
+use crate::directory::JOB;
 use crate::display::{self, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::host;
@@ -97,7 +98,11 @@ fn serve(
         return Err(Error::BadInput("it has another build of warpsim than its launcher".into()));
     }
     let starting = warn_if_disk_is_slow(&out);
-    let claim = Claim::new(&out, &settings.job)?;
+    // A local host's launcher has claimed this very folder.
+    let claim = match is_local && !out.join(JOB).exists() {
+        true => Claim::after_removal(&out, &settings.job)?,
+        false => Claim::new(&out, &settings.job)?,
+    };
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
     let simulation = scenario::rebuild(&settings.job, models)?;

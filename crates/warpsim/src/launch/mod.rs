@@ -39,7 +39,9 @@ use recorder::Recorder;
 use supervisor::Supervisor;
 use waits::Waits;
 use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent, say_if_slow};
+use warpsim_cluster::{
+    Error, Publication, Settings, Source, Status, StatusEvent, refuse_removed_run, say_if_slow,
+};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_runtime::Simulation;
@@ -52,8 +54,6 @@ use crate::failure::{Failure, While};
 use crate::partial::{self, Parts};
 use crate::preemption::{Preemption, STOPPING, StopAction, StopSignals};
 
-/// In the launcher's folder.
-const SECRET: &str = "secret";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For this long after the leader of a quorum was heard, the output of a minority is not shown.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -100,12 +100,13 @@ pub(crate) fn run(
 ) -> Result<(), Failure> {
     let out = &claim.out;
     let starting = warn_if_disk_is_slow(out);
-    let is_relaunch = directory::of_launcher(out).join(SECRET).exists();
+    let is_relaunch = directory::secret(out).exists();
     let mut config = host_config(&fleet, settings, out)?;
     let recorder = (!fleet.is_local()).then(|| Recorder::open(out, &config.settings.job)).transpose()?;
     drop(starting);
     let floor = recorder.as_ref().map_or(Time::ZERO, Recorder::synced);
     config.floor = recorder.as_ref().map_or(Time::ZERO, |recorder| recorder.hosts_floor);
+    refuse_removed_run(out, config.settings.options.until, floor.max(config.floor))?;
     let mut launcher = Launcher { recorder, floor, ..Launcher::new(fleet, claim, display, signals) };
     let ending = launcher.run_to_end(&mut config, simulation, launch);
     launcher.shut_down();
@@ -124,7 +125,7 @@ fn host_config(fleet: &Fleet, settings: Settings, out: &Path) -> Result<HostConf
     if !is_local {
         let folder = directory::of_launcher(out);
         directory::make(&folder)?;
-        secret = Secret::kept_in(&folder.join(SECRET), secret)
+        secret = Secret::kept_in(&directory::secret(out), secret)
             .while_(format_args!("keeping the secret in {}", folder.display()))?;
     } else if settings.etcd.is_empty() && fleet.hosts.0.len() > 1 {
         warpsim_cluster::require_etcd()?;

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use warpsim_catalog::Commit;
-use warpsim_cluster::{Folder, last_recorded, saved_name};
+use warpsim_cluster::{Folder, last_recorded, note_removal, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
@@ -49,13 +49,20 @@ impl Recorder {
             }
         }
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
-        let runtime = records::runtime()?;
+        let (runtime, out) = (records::runtime()?, out.to_owned());
+        let record = move |commit: &Commit| {
+            // Only a launcher that starts makes the secret, so the folder has been removed since.
+            if !directory::secret(&out).exists() {
+                note_removal(&out).map_err(|error| error.to_string())?;
+            }
+            runtime.block_on(store.record(commit)).map_err(|error| error.to_string())
+        };
         thread::spawn(move || {
             let mut next = to_record.recv().ok();
             while let Some(commit) = next {
-                let written = runtime.block_on(store.record(&commit)).map(|()| commit.time());
+                let written = record(&commit).map(|()| commit.time());
                 let is_written = written.is_ok();
-                if answer.send(written.map_err(|error| error.to_string())).is_err() {
+                if answer.send(written).is_err() {
                     return;
                 }
                 next = if is_written {

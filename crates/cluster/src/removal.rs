@@ -1,0 +1,49 @@
+//! A folder that was removed under its run, which went on and made it anew.
+//!
+//! A run can't tell a removal from a lost disk, so it must go on, and its commits must stay. But its user may have meant to
+//! start afresh. So the folder is marked before anything is committed or published in it again, and a command that would
+//! answer there with a later time than it was asked for is refused.
+
+use std::io;
+use std::path::Path;
+
+use warpsim_model::Time;
+use warpsim_store::own;
+
+use crate::{Error, write_atomically};
+
+/// It is among the hosts' folders, so that it goes when their commits do.
+const MARK: &str = "remade";
+
+/// Marks the run's folder, which is made if need be.
+pub fn note_removal(out: &Path) -> io::Result<()> {
+    let hosts = out.join("hosts");
+    if hosts.join(MARK).try_exists()? {
+        return Ok(());
+    }
+    own::make(out)?;
+    own::make(&hosts)?;
+    write_atomically(&hosts, MARK, b"")
+}
+
+/// Refuses an `until` that is before a marked folder's last commit, which is at `floor`, or before its verdict.
+pub fn refuse_removed_run(out: &Path, until: Option<Time>, floor: Time) -> Result<(), Error> {
+    let Some(until) = until else { return Ok(()) };
+    let unseen = |error| Error::Other(format!("can't look into {}: {error}", out.display()));
+    if !out.join("hosts").join(MARK).try_exists().map_err(unseen)? {
+        return Ok(());
+    }
+    let is_too_late = |(name, key): (&str, &str)| {
+        let verdict = own::read(&out.join(name)).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        verdict.is_some_and(|verdict: serde_json::Value| verdict[key].as_u64() >= Some(until.0))
+    };
+    let verdicts = [("result.json", "end_time_ps"), ("diagnostic.json", "time_ps")];
+    if floor <= until && !verdicts.into_iter().any(is_too_late) {
+        return Ok(());
+    }
+    Err(Error::BadInput(format!(
+        "{} was removed or wiped under a run, which went on there and is past --until {until}. To start afresh, \
+         remove it again, or give --out another folder",
+        out.display()
+    )))
+}
