@@ -10,10 +10,14 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use warpsim_store::{entries_of, own, unless_absent};
 
+use crate::receipts;
+
 /// A run is over once either of these is in its folder, so they are written last.
 const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
 const EARLIER_FILES: [&str; 2] = ["run.json", "summary.txt"];
 pub(crate) const TABLES: &str = "tables";
+/// The page that `warpsim report` draws.
+pub const REPORT: &str = "report.html";
 /// Tells a report from a page of the user's own.
 const REPORTS_MARK: &str = r#"<span class="brand">warpsim</span>"#;
 
@@ -156,15 +160,22 @@ impl Publication {
     /// Removes a page that `warpsim report` drew before the run was over. Call it just before the verdict is written, or a
     /// sweep's table changes.
     pub fn withdraw_report(out: &Path) {
-        let page = out.join("report.html");
-        if !Self::is_in(out) && own::read_to_string(&page).is_ok_and(|text| text.contains(REPORTS_MARK)) {
-            _ = fs::remove_file(page);
+        if !Self::is_in(out) && Self::has_report(out) {
+            _ = fs::remove_file(out.join(REPORT));
         }
+    }
+
+    /// Whether the folder has a page that `warpsim report` drew. A colleague may have, so it has no receipt.
+    pub fn has_report(out: &Path) -> bool {
+        own::read_to_string(&out.join(REPORT)).is_ok_and(|text| text.contains(REPORTS_MARK))
     }
 
     /// Makes a draft folder the run's tables. Any that are there already have the same rows, and are kept.
     pub fn reveal_tables(draft: &Path, out: &Path) -> io::Result<()> {
         let tables = out.join(TABLES);
+        let open =
+            |entry: fs::DirEntry| Ok((Path::new(TABLES).join(entry.file_name()), File::open(entry.path())?));
+        receipts::issue(out, io::Result::<Vec<_>>::from_iter(entries_of(draft)?.into_iter().map(open))?)?;
         match fs::rename(draft, &tables) {
             Err(_) if tables.is_dir() => {}
             renamed => return renamed,

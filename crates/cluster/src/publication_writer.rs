@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use warpsim_store::own;
 
 use crate::publication::{TABLES, TableName};
-use crate::{Publication, draft_of, write_atomically};
+use crate::{Publication, draft_of, write_output};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -118,7 +118,7 @@ impl PublicationWriter {
         }
         Publication::withdraw_report(&self.out);
         let mut files = self.publication.files.iter();
-        files.try_for_each(|(name, contents)| write_atomically(&self.out, name.as_str(), contents))
+        files.try_for_each(|(name, contents)| write_output(&self.out, name.as_str(), contents))
     }
 }
 

@@ -11,11 +11,13 @@ use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{Folder, LOCK, Publication, build_hash, note_removal, saved_name};
+use warpsim_cluster::{Folder, LOCK, Publication, RECEIPTS, build_hash, note_removal, saved_name};
 use warpsim_runtime::Job;
 use warpsim_store::own;
 
-use crate::directory::{self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, VERDICT, read_json};
+use crate::directory::{
+    self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, TABLES, VERDICT, read_json,
+};
 use crate::failure::{Failure, While};
 use crate::scenario::settings;
 
@@ -69,14 +71,23 @@ impl Claim {
                 return Err(directory::occupied(out, "a sweep"));
             }
         }
-        Ok(Self { out: out.to_owned(), job: job.clone() })
+        let claim = Self { out: out.to_owned(), job: job.clone() };
+        claim.require_room().map(|()| claim)
     }
 
-    /// Fails if the folder has become another's, or another user has put a result in it. If it has only been emptied, it is
+    /// Fails if the run has yet to publish, and a file of the user's is in its way.
+    fn require_room(&self) -> Result<(), Failure> {
+        match Publication::is_in(&self.out) {
+            true => Ok(()),
+            false => directory::require_replaceable(&self.out, &[&[TABLES], BY_PRODUCTS].concat()),
+        }
+    }
+
+    /// Fails if the folder has become another's, or somebody has put an output in it. If it has only been emptied, it is
     /// claimed again.
     pub fn confirm(&self) -> Result<(), Failure> {
         match examine(&self.out, &self.job)? {
-            Standing::Claimed => Ok(()),
+            Standing::Claimed => self.require_room(),
             Standing::Damaged => Self::new(&self.out, &self.job).map(drop),
             Standing::Free => Self::after_removal(&self.out, &self.job).map(drop),
         }
@@ -134,7 +145,7 @@ pub(crate) fn require_claimable(out: &Path, job: &Job) -> Result<(), Failure> {
 }
 
 fn examine(out: &Path, job: &Job) -> Result<Standing, Failure> {
-    directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER], VERDICT, BY_PRODUCTS].concat())?;
+    directory::require_own(out, &[&[JOB, HOSTS, LAUNCHER, RECEIPTS], VERDICT, BY_PRODUCTS].concat())?;
     if has_job(out, job) {
         return Ok(Standing::Claimed);
     }

@@ -8,7 +8,9 @@ use std::{fs, io};
 use miette::miette;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use warpsim_cluster::{Error, LOCK, drafted_name, write_atomically, write_once};
+use warpsim_cluster::{
+    Error, LOCK, RECEIPTS, REPORT, drafted_name, require_outputs, write_atomically, write_once, write_output,
+};
 use warpsim_store::own;
 
 use crate::failure::{Failure, While};
@@ -16,7 +18,6 @@ use crate::failure::{Failure, While};
 pub(crate) const JOB: &str = "job.json";
 pub(crate) const TABLES: &str = "tables";
 pub(crate) const PARTIAL: &str = "partial.json";
-pub(crate) const REPORT: &str = "report.html";
 pub(crate) const HOSTS: &str = "hosts";
 pub(crate) const LAUNCHER: &str = "launcher";
 /// Lists the runs in a sweep's folder.
@@ -39,7 +40,7 @@ const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
 
 fn is_output(name: &str) -> bool {
     let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES, LOCKS];
-    [JOB, SWEEP, HOSTS, LAUNCHER].contains(&name) || lists.iter().any(|list| list.contains(&name))
+    [JOB, SWEEP, HOSTS, LAUNCHER, RECEIPTS].contains(&name) || lists.iter().any(|list| list.contains(&name))
 }
 
 fn is_draft(name: &str) -> bool {
@@ -95,6 +96,21 @@ pub(crate) fn require_own(out: &Path, names: &[&str]) -> Result<(), Failure> {
 
 fn foreign(refusal: io::Error) -> Failure {
     Failure::BadInput(miette!(help = "give --out a folder of your own, by its real path", "{refusal}"))
+}
+
+/// Refuses a folder in which the user has put a file under one of these names, or has edited one.
+pub(crate) fn require_replaceable(out: &Path, names: &[&str]) -> Result<(), Failure> {
+    blame_users_file(out, require_outputs(out, names), "looking into")
+}
+
+fn blame_users_file(out: &Path, outcome: io::Result<()>, doing: &str) -> Result<(), Failure> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            let help = "move that file, and give the same command again";
+            Err(Failure::BadInput(miette!(help = help, "in {}, {error}", out.display())))
+        }
+        outcome => outcome.while_(format_args!("{doing} {}", out.display())),
+    }
 }
 
 /// Makes the folder if need be.
@@ -157,6 +173,11 @@ pub(crate) fn secret(out: &Path) -> PathBuf {
 pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
     write_atomically(out, name, contents.as_ref())
         .while_(format_args!("writing {}", out.join(name).display()))
+}
+
+/// Likewise for an output, which never replaces a file of the user's.
+pub(crate) fn publish(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    blame_users_file(out, write_output(out, name, contents.as_ref()), &format!("writing {name} in"))
 }
 
 /// A temporary folder that no other user can look into.

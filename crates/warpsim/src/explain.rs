@@ -142,7 +142,7 @@ fn read<T: DeserializeOwned>(out: &Path, name: &str) -> Result<Option<T>, Failur
 
 /// The answer is still worth printing if the folder is someone else's.
 fn save(out: &Path, name: &str, contents: &impl Serialize) {
-    if let Err(failure) = directory::write(out, name, directory::pretty(contents)) {
+    if let Err(failure) = directory::publish(out, name, directory::pretty(contents)) {
         display::warn(&format!("warning: {failure}"));
     }
 }

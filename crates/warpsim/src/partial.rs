@@ -4,8 +4,8 @@
 //! files is boiled down to a small [`Part`] by whoever can read it, and the parts are then added up.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -124,7 +124,7 @@ pub(crate) fn publish(
 ) -> Result<(), Failure> {
     match conclusion {
         Ok(conclusion) => {
-            directory::write(out, PARTIAL, json(&conclusion, until))?;
+            directory::publish(out, PARTIAL, json(&conclusion, until))?;
             display.partial_result(&conclusion.summary.text, &out.join(PARTIAL));
         }
         Err(why) => {
@@ -138,7 +138,7 @@ pub(crate) fn publish(
 /// Removes `partial.json` from a folder to which another machine has sent the verdict.
 pub(crate) fn withdraw_if_over(out: &Path) {
     if Publication::is_in(out) {
-        _ = fs::remove_file(out.join(PARTIAL));
+        _ = publish::withdraw(out, &[PARTIAL]);
     }
 }
 

@@ -1,12 +1,12 @@
 //! The files that a run leaves. Each appears whole or not at all, and `result.json` comes last.
 
+use std::fs;
 use std::path::Path;
 use std::time::Instant;
-use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use warpsim_cluster::{Outcome, Publication, RunStatistics};
+use warpsim_cluster::{Outcome, Publication, RunStatistics, withdraw_output};
 use warpsim_engine::Diagnostic;
 use warpsim_engine::worker::Activity;
 use warpsim_recovery::HostId;
@@ -14,7 +14,7 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::{Conclusion, Simulation, Usage};
 
 use crate::claim::Claim;
-use crate::directory::{PARTIAL, TABLES, pretty, write};
+use crate::directory::{PARTIAL, TABLES, pretty, publish};
 use crate::failure::{Failure, While};
 use crate::tables;
 use crate::worker_time::WorkerTime;
@@ -148,10 +148,10 @@ pub(crate) fn result(
     claim.confirm().inspect_err(|_| _ = draft.as_ref().map(fs::remove_dir_all))?;
     withdraw(out, &["diagnostic.json", PARTIAL])?;
     draft.map_or(Ok(()), |draft| Publication::reveal_tables(&draft, out)).while_(&doing)?;
-    write(out, "summary.txt", &conclusion.summary.text)?;
+    publish(out, "summary.txt", &conclusion.summary.text)?;
     self::metrics(claim, metrics, launch)?;
     Publication::withdraw_report(out);
-    write(out, "result.json", result_json(conclusion))
+    publish(out, "result.json", result_json(conclusion))
 }
 
 /// Publishes `diagnostic.json`. Running out of virtual time is no bug in the design, so it fails with advice and
@@ -170,25 +170,21 @@ pub(crate) fn diagnostic(
     withdraw(out, &["result.json", PARTIAL, "summary.txt", TABLES])?;
     self::metrics(claim, metrics, launch)?;
     Publication::withdraw_report(out);
-    write(out, "diagnostic.json", pretty(diagnostic))
+    publish(out, "diagnostic.json", pretty(diagnostic))
 }
 
 /// Removes a partial result, and the files of the opposite verdict so that a folder never holds both. Only a model
 /// that is not deterministic can have left those.
 pub(crate) fn withdraw(out: &Path, names: &[&str]) -> Result<(), Failure> {
-    for path in names.iter().map(|name| out.join(name)) {
-        match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            removed => removed.while_(format_args!("removing {}", path.display()))?,
-        }
-    }
-    Ok(())
+    let withdraw =
+        |name| withdraw_output(out, name).while_(format_args!("removing {}", out.join(name).display()));
+    names.iter().copied().try_for_each(withdraw)
 }
 
 /// Publishes `run.json`, with the wall time so far.
 pub(crate) fn metrics(claim: &Claim, metrics: RunMetrics, launch: Instant) -> Result<(), Failure> {
     claim.confirm()?;
-    write(&claim.out, "run.json", pretty(&RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics }))
+    publish(&claim.out, "run.json", pretty(&RunMetrics { wall_s: launch.elapsed().as_secs_f64(), ..metrics }))
 }
 
 /// The text of `result.json`.

@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 
 use miette::miette;
 use warpsim_catalog::CheckpointId;
+use warpsim_cluster::{Publication, REPORT};
 use warpsim_report::{Snapshot, Study};
 use warpsim_rows::Sorter;
 use warpsim_runtime::Simulation;
 use warpsim_store::FileId;
 
-use crate::directory::{PARTIAL, REPORT, TABLES};
+use crate::directory::{PARTIAL, TABLES};
 use crate::failure::{Failure, While};
 use crate::partial::{self, Part, Parts};
 use crate::records::Stores;
@@ -25,6 +26,9 @@ pub(crate) fn report(folders: &[PathBuf], models: &[ModelKind]) -> Result<(), Fa
     let scratch = directory::scratch().while_("making a temporary folder, which TMPDIR chooses")?;
     let study = Study::read(folders, &|out| snapshot(out, scratch.path(), models))
         .map_err(|error| Failure::BadInput(miette!("{error}")))?;
+    if !Publication::has_report(&folders[0]) {
+        directory::require_replaceable(&folders[0], &[REPORT])?;
+    }
     directory::write(&folders[0], REPORT, study.page())?;
     display::print(&folders[0].join(REPORT).display().to_string());
     Ok(())

@@ -15,6 +15,7 @@ use warpsim_rows::Sorter;
 use warpsim_runtime::{ProcessFailure, Progress, Simulation, Usage};
 
 use crate::claim::Claim;
+use crate::directory::{self, BY_PRODUCTS, VERDICT};
 use crate::display::{self, Display, Process};
 use crate::failure::{Failure, While};
 use crate::kept_checkpoints::CheckpointWriter;
@@ -39,6 +40,8 @@ pub(crate) fn run(
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
     let out = arguments.common.out();
+    // It publishes even where the run is over.
+    directory::require_replaceable(&out, &[VERDICT, BY_PRODUCTS].concat())?;
     // It starts afresh, but like any run it announces nothing below the folder's last commit.
     let last =
         Stores::of_run(&out, &scenario.job, None)?.last_commit().while_("looking for the last commit")?;

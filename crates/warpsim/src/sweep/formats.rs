@@ -32,7 +32,7 @@ impl Table {
             warpsim_cluster::Publication::withdraw_report(&plan.out);
         }
         for (name, contents) in Self::FILES.iter().zip(contents) {
-            directory::write(&plan.out, name, contents)?;
+            directory::publish(&plan.out, name, contents)?;
         }
         Ok(table)
     }

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use miette::miette;
 use serde_json::{Map, Value, json};
+use warpsim_cluster::{RECEIPTS, REPORT};
 use warpsim_store::own;
 
 use super::axis::{Axis, MOST_RUNS, combinations};
@@ -15,7 +16,7 @@ use super::flags::Flags;
 use super::inputs::Inputs;
 use super::point::{Point, RUNS, short_hash};
 use super::validation;
-use crate::directory::{self, JOB, REPORT, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
+use crate::directory::{self, JOB, SWEEP, SWEEP_FOLDERS, SWEEP_TABLES};
 use crate::failure::{Failure, While};
 use crate::scenario::{self, ModelKind, Source};
 
@@ -131,7 +132,7 @@ impl Plan {
     /// Refuses a folder that has files which this sweep would write over, and which an earlier one like it did not write.
     fn require_folder(&self) -> Result<(), Failure> {
         let (out, file) = (&self.out, self.out.join(SWEEP));
-        directory::require_own(out, &[&[SWEEP], SWEEP_TABLES, SWEEP_FOLDERS].concat())?;
+        directory::require_own(out, &[&[SWEEP, RECEIPTS], SWEEP_TABLES, SWEEP_FOLDERS].concat())?;
         // Another process may be at work on this sweep, so its tables are looked for before its manifest.
         let taken = directory::first_taken(out, &[SWEEP_TABLES, &[REPORT]].concat())?;
         let earlier = match directory::first_taken(out, &[JOB, SWEEP])? {
@@ -151,7 +152,7 @@ impl Plan {
             }
             (name, _) if *name != self.scenario => format!("a sweep of {name}"),
             (_, command) if command != self.command => format!("the results of `warpsim {command}`"),
-            _ => return Ok(()),
+            _ => return directory::require_replaceable(out, SWEEP_TABLES),
         };
         Err(directory::occupied(out, &what))
     }

@@ -179,7 +179,7 @@ impl Search<'_> {
             .extend(self.tried.into_iter().filter(|(probe, _)| !probe.saturated).map(|(_, point)| point));
         self.plan.publish()?;
         Table::publish(&self.plan)?;
-        directory::write(&self.plan.out, FILE, directory::pretty(&answer))?;
+        directory::publish(&self.plan.out, FILE, directory::pretty(&answer))?;
 
         answer["type"] = "saturation".into();
         let finding = match (low, high) {

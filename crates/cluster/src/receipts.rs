@@ -1,0 +1,88 @@
+//! Telling a run's outputs from files that its user has put in their place, or has edited.
+//!
+//! Before an output gets its name, an empty file that is named for its contents is synced in `DIR/.written`. So whatever a
+//! crash leaves has a receipt, and only a file that has one is ever replaced or removed. Receipts stay, since hosts that
+//! share the folder may be publishing at once.
+
+use std::fs::{self, File};
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+
+use warpsim_store::{entries_of, own, unless_absent};
+
+use crate::write_atomically;
+
+/// The folder that holds them.
+pub const RECEIPTS: &str = ".written";
+/// A table may be huge, and is known well enough by its length and its end, which has its index.
+const MOST_HASHED: u64 = 16 << 20;
+
+fn receipt(out: &Path, name: &Path, mut contents: impl Read + Seek) -> io::Result<PathBuf> {
+    let (mut hasher, length) = (blake3::Hasher::new(), contents.seek(SeekFrom::End(0))?);
+    contents.seek(SeekFrom::Start(length.saturating_sub(MOST_HASHED)))?;
+    hasher.update(&length.to_le_bytes()).update(name.as_os_str().as_encoded_bytes());
+    Ok(out.join(RECEIPTS).join(&hasher.update_reader(contents)?.finalize().to_hex()[..32]))
+}
+
+/// Syncs the receipts of outputs that are about to get these names.
+pub(crate) fn issue(
+    out: &Path,
+    outputs: impl IntoIterator<Item = (PathBuf, impl Read + Seek)>,
+) -> io::Result<()> {
+    let folder = out.join(RECEIPTS);
+    fs::create_dir(&folder).or_else(|error| if folder.is_dir() { Ok(()) } else { Err(error) })?;
+    for (name, contents) in outputs {
+        own::overwrite(&receipt(out, &name, contents)?)?.sync_all()?;
+    }
+    [&folder, out].iter().try_for_each(|folder| File::open(folder)?.sync_all())
+}
+
+/// Whether something that has no receipt has this name.
+fn is_users(out: &Path, name: &Path) -> io::Result<bool> {
+    match unless_absent(own::open(&out.join(name))) {
+        Ok(None) => Ok(false),
+        Ok(Some(file)) => Ok(!receipt(out, name, file)?.try_exists()?),
+        Err(error) if own::is_refusal(&error) => Ok(true),
+        Err(error) => Err(error),
+    }
+}
+
+/// The name itself, or for a folder those of the tables in it.
+fn files_under(out: &Path, name: &str) -> io::Result<Vec<PathBuf>> {
+    if !out.join(name).is_dir() {
+        return Ok(vec![name.into()]);
+    }
+    let files = entries_of(&out.join(name))?.into_iter().map(|entry| Path::new(name).join(entry.file_name()));
+    Ok(files.filter(|file| file.extension().is_some_and(|kind| kind == "parquet")).collect())
+}
+
+/// Fails with [`io::ErrorKind::AlreadyExists`] if a user's file has one of these names.
+pub fn require_outputs(out: &Path, names: &[&str]) -> io::Result<()> {
+    for name in names {
+        for file in files_under(out, name)? {
+            if is_users(out, &file)? {
+                let why = format!("{} is not as warpsim wrote it, and is in the way", file.display());
+                return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Writes an output that appears whole or not at all, unless a user's file has its name.
+pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    issue(out, [(name.into(), Cursor::new(contents))])?;
+    require_outputs(out, &[name])?;
+    write_atomically(out, name, contents)
+}
+
+/// Removes an output or a folder of tables, but for what is the user's.
+pub fn withdraw_output(out: &Path, name: &str) -> io::Result<()> {
+    for file in files_under(out, name)? {
+        if !is_users(out, &file)? {
+            unless_absent(fs::remove_file(out.join(file)))?;
+        }
+    }
+    _ = fs::remove_dir(out.join(name));
+    Ok(())
+}
