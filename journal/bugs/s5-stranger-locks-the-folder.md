@@ -10,9 +10,12 @@ one that is refused gains no file.
 
 **Test.** `folders/other_users.rs`: `another_user_can_lock_nothing_that_a_run_or_a_sweep_needs`.
 
-**Cost.** Folders gain `.lock`, which a colleague's `cp -r` can't read. After `chmod -R a+r` the locks are open to all until the
-next run closes them again.
+**Cost.** Folders gain `.lock`, which a colleague's `cp -r` can't read.
 
 **Checked independently.** A finished, read-only copy without `.lock` was refused, and now tells its result:
-`a_finished_run_that_was_copied_without_its_lock_and_made_read_only_tells_its_result`. After `chmod -R a+r`, another user who locks first
-still keeps a run out. That is open: replacing a locked file could let two of the user's own runs into one folder.
+`a_finished_run_that_was_copied_without_its_lock_and_made_read_only_tells_its_result`. After `chmod -R a+r`, another user who locked first
+still kept a run out.
+
+**So locks are now write locks** (`store/src/lock.rs`), which a reader can't take. If a reader's lock is in the way, the next file is used (`.lock.1`), and whoever gets a lock
+looks for a writer in the others. No file is replaced, since that could let two runs in. Test: `another_user_who_may_read_everything_blocks_no_lock_and_rivals_are_still_kept_out`.
+They are `fcntl`'s locks on open files (Linux 3.15) in place of `flock`'s. Two who come at the same instant by different files may both stand back.

@@ -13,17 +13,16 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
-use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{Store, entries_of, own};
+use warpsim_store::{Lock, Store, entries_of, own};
 use warpsim_transport::Hosts;
 
 use crate::tenancy::LOCK;
@@ -44,25 +43,21 @@ const DYING_TIME: Duration = Duration::from_secs(3);
 /// A host's folder, which no other host may use meanwhile.
 pub struct Folder {
     path: PathBuf,
-    _lock: File,
+    _lock: Lock,
     tenancy: Arc<Tenancy>,
 }
 
-/// Locks a folder until the file is dropped.
-pub fn lock(folder: &Path, exclusive: bool) -> Result<File, Error> {
-    let name = folder.display();
-    let file = own::lock_file(&folder.join(LOCK))
-        .map_err(|error| Error::of_path(format_args!("can't lock {name}"), &error))?;
-    let began = Instant::now();
-    // A file system without locks is no reason to refuse: two runs in one folder only waste work.
-    while let Err(TryLockError::WouldBlock) = if exclusive { file.try_lock() } else { file.try_lock_shared() }
-    {
-        if began.elapsed() > DYING_TIME {
-            return Err(Error::Busy(format!("another warpsim is running in {name}")));
+/// Locks a folder. A file system without locks is no reason to refuse: two runs in one folder only waste work.
+pub fn lock(folder: &Path, exclusive: bool) -> Result<Lock, Error> {
+    let (name, began) = (folder.display(), Instant::now());
+    loop {
+        match Lock::try_take(&folder.join(LOCK), exclusive) {
+            Ok(Some(lock)) => return Ok(lock),
+            Ok(None) if began.elapsed() <= DYING_TIME => std::thread::sleep(Duration::from_millis(20)),
+            Ok(None) => return Err(Error::Busy(format!("another warpsim is running in {name}"))),
+            Err(error) => return Err(Error::of_path(format_args!("can't lock {name}"), &error)),
         }
-        std::thread::sleep(Duration::from_millis(20));
     }
-    Ok(file)
 }
 
 impl Folder {
@@ -198,14 +193,13 @@ impl Folder {
             let is_orphan = name_of(*host).is_none_or(|name| Some(name) != name_of(me) && was_here);
             if is_orphan
                 && own::require(folder, STORE_LEVELS).is_ok()
-                && let Ok(idle) = own::lock_file(&folder.join(LOCK))
+                && let Ok(Some(idle)) = Lock::try_take(&folder.join(LOCK), true)
             {
                 let theirs = folder.join(job);
-                match (idle.try_lock(), name_of(*host)) {
-                    (Err(TryLockError::WouldBlock), _) => continue,
+                match (idle.is_enforced, name_of(*host)) {
                     // If the disk is shared after all, the host that is listed must still find its files.
                     (_, Some(_)) if Store::link_files(&theirs, &mine).is_ok() => {}
-                    (Err(_), Some(_)) => continue,
+                    (false, Some(_)) => continue,
                     _ => {
                         Store::move_files(&theirs, &mine).map_err(unusable)?;
                         _ = fs::remove_dir_all(folder.join(ETCD_DATA));

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
-use warpsim_store::own;
+use warpsim_store::{Lock, own};
 
 use crate::{Error, note_removal};
 
@@ -20,16 +20,16 @@ pub struct Tenancy {
     out: PathBuf,
     lock: PathBuf,
     /// The lock's file is kept open, so no other gets its number.
-    inode: Option<u64>,
+    inode: Option<(u64, File)>,
     /// How many launchers listen to the host. One that has no launcher counts its user as one.
     attendants: AtomicUsize,
     /// The lock on the run's folder, if that has been made anew.
-    new_lock: Mutex<Option<File>>,
+    new_lock: Mutex<Option<Lock>>,
 }
 
 impl Tenancy {
     pub(crate) fn new(out: PathBuf, lock: PathBuf) -> Self {
-        let inode = fs::metadata(&lock).ok().map(|file| file.ino());
+        let inode = own::open(&lock).and_then(|file| Ok((file.metadata()?.ino(), file))).ok();
         Self { out, lock, inode, attendants: 1.into(), new_lock: Mutex::default() }
     }
 
@@ -50,10 +50,8 @@ impl Tenancy {
             return Ok(());
         }
         note_removal(&self.out)?;
-        if let Ok(file) = own::lock_file(&self.out.join(LOCK))
-            && file.try_lock_shared().is_ok()
-        {
-            *self.new_lock.lock().unwrap_or_else(PoisonError::into_inner) = Some(file);
+        if let Ok(Some(lock)) = Lock::try_take(&self.out.join(LOCK), false) {
+            *self.new_lock.lock().unwrap_or_else(PoisonError::into_inner) = Some(lock);
         }
         Ok(())
     }
@@ -66,7 +64,9 @@ impl Tenancy {
             return Err(Error::BadInput(refusal.to_string()));
         }
         let why = match fs::metadata(&self.lock) {
-            Ok(found) if self.inode.is_some_and(|inode| inode != found.ino()) => "another run has taken it",
+            Ok(found) if self.inode.as_ref().is_some_and(|(inode, _)| *inode != found.ino()) => {
+                "another run has taken it"
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.attendants.load(Relaxed) == 0 => {
                 "the launcher is gone"
             }

@@ -133,9 +133,9 @@ pub fn append(path: &Path) -> io::Result<File> {
     open_with(path, OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND, 0o666)
 }
 
-/// Opens a file that is there to be locked. Whoever can open a file can lock it, so only its owner may.
-pub fn lock_file(path: &Path) -> io::Result<File> {
-    // A finished run may be on a disk that can only be read. NFS locks only files that are open for writing.
+/// Opens a file that is there to be locked. Whoever can read a file can get in the way of its lock, so only its owner may.
+pub(crate) fn lock_file(path: &Path) -> io::Result<File> {
+    // A finished run may be on a disk that can only be read.
     let file = open_with(path, OFlags::RDWR | OFlags::CREATE, 0o600)
         .or_else(|error| if is_refusal(&error) { Err(error) } else { open(path).or(Err(error)) })?;
     if file.metadata()?.mode() & 0o077 != 0 {

@@ -13,7 +13,7 @@ use miette::miette;
 use serde::{Deserialize, Serialize};
 use warpsim_cluster::{Folder, LOCK, Publication, RECEIPTS, build_hash, note_removal, saved_name};
 use warpsim_runtime::Job;
-use warpsim_store::own;
+use warpsim_store::{Lock, own};
 
 use crate::directory::{
     self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, TABLES, VERDICT, read_json,
@@ -120,7 +120,7 @@ impl Claim {
 
     /// Locks the folder. An `exclusive` lock keeps every other process out, and a shared one only those that want it
     /// exclusively.
-    pub fn lock(&self, exclusive: bool) -> Result<Option<fs::File>, Failure> {
+    pub fn lock(&self, exclusive: bool) -> Result<Option<Lock>, Failure> {
         match warpsim_cluster::lock(&self.out, exclusive) {
             // A finished run may have been copied without its lock, to where it can only be read.
             Err(_) if Publication::is_in(&self.out) && !self.out.join(LOCK).exists() => Ok(None),

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use warpsim_cluster::{
     Error, LOCK, RECEIPTS, REPORT, drafted_name, require_outputs, write_atomically, write_once, write_output,
 };
-use warpsim_store::own;
+use warpsim_store::{Lock, own};
 
 use crate::failure::{Failure, While};
 
@@ -39,8 +39,10 @@ const SWEEP_NOTES: &[&str] = &["log.txt", "failure.txt", "probe.json"];
 const LOCKS: &[&str] = &[LOCK, ".table", ".claim"];
 
 fn is_output(name: &str) -> bool {
-    let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES, LOCKS];
-    [JOB, SWEEP, HOSTS, LAUNCHER, RECEIPTS].contains(&name) || lists.iter().any(|list| list.contains(&name))
+    let lists = [VERDICT, BY_PRODUCTS, ADDITIONS, SWEEP_TABLES, SWEEP_FOLDERS, SWEEP_NOTES];
+    [JOB, SWEEP, HOSTS, LAUNCHER, RECEIPTS].contains(&name)
+        || LOCKS.contains(&Lock::name_of(name))
+        || lists.iter().any(|list| list.contains(&name))
 }
 
 fn is_draft(name: &str) -> bool {

@@ -10,6 +10,7 @@ use std::{fs, thread};
 
 use rayon::prelude::*;
 use warpsim_model::Time;
+use warpsim_store::Lock;
 
 use super::child::{ChildRun, TICK};
 use super::plan::Plan;
@@ -80,7 +81,7 @@ impl<'a> Beginnings<'a> {
         signals: &StopSignals,
         progress: &Progress,
     ) {
-        let (mut waiting, mut running) = (VecDeque::from_iter(&self.all), Vec::<(ChildRun, fs::File)>::new());
+        let (mut waiting, mut running) = (VecDeque::from_iter(&self.all), Vec::<(ChildRun, Lock)>::new());
         let mut is_preempted = false;
         while !(signals.is_urgent() || waiting.is_empty() && running.is_empty()) {
             if signals.strongest().is_some() && !std::mem::replace(&mut is_preempted, true) {
@@ -114,7 +115,7 @@ impl<'a> Beginnings<'a> {
     }
 
     /// Takes its folder for this process, unless another has it.
-    fn claim(&self, Beginning { trunk, folder, .. }: &Beginning) -> Result<Option<fs::File>, Failure> {
+    fn claim(&self, Beginning { trunk, folder, .. }: &Beginning) -> Result<Option<Lock>, Failure> {
         self.plan.points[*trunk].require_folder(folder)?;
         status::claim(folder).while_(format_args!("writing in {}", folder.display()))
     }

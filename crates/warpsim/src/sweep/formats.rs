@@ -7,6 +7,7 @@ use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::types::Type;
 use serde_json::Value;
 
+use super::child::TICK;
 use super::plan::Plan;
 use super::table::Table;
 use crate::directory;
@@ -20,8 +21,12 @@ impl Table {
     pub fn publish(plan: &Plan) -> Result<Self, Failure> {
         let doing = format!("writing the table in {}", plan.out.display());
         // Of several processes, the last to write must also be the last to read.
-        let turn = warpsim_store::own::lock_file(&plan.out.join(".table")).while_(&doing)?;
-        _ = turn.lock();
+        let _turn = loop {
+            match warpsim_store::Lock::try_take(&plan.out.join(".table"), true).while_(&doing)? {
+                Some(turn) => break turn,
+                None => std::thread::sleep(TICK),
+            }
+        };
         let table = Self::read(plan);
         let contents = [
             csv(&table).while_(&doing)?,

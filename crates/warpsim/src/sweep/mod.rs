@@ -27,7 +27,6 @@ mod validation;
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ffi::OsString;
-use std::fs::File;
 use std::thread;
 
 use beginnings::Beginnings;
@@ -40,6 +39,7 @@ use progress::Progress;
 use scheduler::{Resources, Scheduler};
 use status::Status;
 use table::Table;
+use warpsim_store::Lock;
 
 use crate::failure::{Failure, While};
 use crate::preemption::StopSignals;
@@ -55,7 +55,7 @@ struct Sweep<'a> {
     /// Places in the plan.
     waiting: VecDeque<usize>,
     /// Each run under way, with the locked file that keeps other processes from starting it.
-    running: Vec<(ChildRun, File)>,
+    running: Vec<(ChildRun, Lock)>,
     /// How many runs this process has given up, because of a signal.
     abandoned: usize,
     is_preempted: bool,

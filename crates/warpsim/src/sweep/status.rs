@@ -1,11 +1,10 @@
 //! How far a run has got. That is read from its folder, since other processes may work on the same sweep.
 
-use std::fs::{self, File, TryLockError};
-use std::io;
 use std::path::Path;
+use std::{fs, io};
 
 use serde_json::Value;
-use warpsim_store::own;
+use warpsim_store::{Lock, own};
 
 use crate::directory::{self, read_json};
 use crate::failure::Failure;
@@ -72,14 +71,13 @@ pub(super) fn record_failure(folder: &Path, why: &str) -> Result<(), Failure> {
     directory::write(folder, FAILURE, why)
 }
 
-/// Takes a run for this process, until the file is dropped, unless another has it.
-pub(super) fn claim(folder: &Path) -> io::Result<Option<File>> {
+/// Takes a run for this process, until the lock is dropped, unless another has it.
+pub(super) fn claim(folder: &Path) -> io::Result<Option<Lock>> {
     folder.parent().into_iter().chain([folder]).try_for_each(own::make)?;
     Ok(try_lock(folder)?.inspect(|_| _ = fs::remove_file(folder.join(FAILURE))))
 }
 
 /// Locks the folder of a run or a search, unless another process has.
-pub(super) fn try_lock(folder: &Path) -> io::Result<Option<File>> {
-    let file = own::lock_file(&folder.join(CLAIM))?;
-    Ok((!matches!(file.try_lock(), Err(TryLockError::WouldBlock))).then_some(file))
+pub(super) fn try_lock(folder: &Path) -> io::Result<Option<Lock>> {
+    Lock::try_take(&folder.join(CLAIM), true)
 }

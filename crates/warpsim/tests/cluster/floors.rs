@@ -186,8 +186,17 @@ fn a_launch_with_fewer_lines_stops_every_host_of_the_last() {
 fn fewer_hosts_find_the_checkpoint_on_a_file_system_without_locks() {
     let mut site = Site::new(Wiring::loopback(1));
     let (source, library) = (site.path("no-locks.c"), site.path("no-locks.so"));
-    fs::write(&source, "#include <errno.h>\nint flock(int file, int how) { errno = ENOSYS; return -1; }")
-        .unwrap();
+    let no_locks = "#define _GNU_SOURCE
+        #include <errno.h>
+        #include <linux/fcntl.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int flock(int file, int how) { errno = ENOSYS; return -1; }
+        int fcntl(int file, int command, long argument) {
+            if (command == F_OFD_SETLK || command == F_OFD_GETLK) return flock(file, 0);
+            return syscall(SYS_fcntl, file, command, argument);
+        }";
+    fs::write(&source, no_locks).unwrap();
     shell(&format!("cc -shared -fPIC -o {library:?} {source:?}"));
     site.run(&["--hosts", "5", "--workers", "5", "--until", "50us"]);
     assert_eq!(site.await_exit(0), Some(0));

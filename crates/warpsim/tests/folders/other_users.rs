@@ -8,6 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::thread;
 
+use rustix::fs::FlockOperation;
 use rustix::process::{Uid, geteuid};
 
 use crate::desk::{Desk, wait_until};
@@ -288,4 +289,36 @@ fn a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_o
     });
     run.finish().ends_with(2, "another user");
     assert!(desk.files("scratch/theirs/out").is_empty());
+}
+
+#[test]
+fn another_user_who_may_read_everything_blocks_no_lock_and_rivals_are_still_kept_out() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    let sweep = "sweep design.toml --seeds 1 --workers 1 --out sweep";
+    desk.run("--workers 1 --out run --until 5us");
+    desk.call(sweep).ends_with(0, "");
+    // The files that take the place of the first are opened to all in their turn.
+    let mut locks = Vec::new();
+    for until in [6, 7] {
+        desk.shell("rm sweep/runs/*/result.json; chmod -R a+rX run sweep");
+        let files = ["run", "sweep"].map(|out| desk.files(out).into_keys().map(move |file| (out, file)));
+        let paths = Vec::from_iter(files.into_iter().flatten().map(|(out, file)| desk.path(out).join(file)));
+        for file in as_stranger(|| Vec::from_iter(paths.iter().map(|path| File::open(path).unwrap()))) {
+            _ = file.try_lock();
+            rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockShared).unwrap();
+            locks.push(file);
+        }
+        desk.run(&format!("--workers 1 --out run --until {until}us"));
+        desk.call(sweep).ends_with(0, "");
+        assert!(desk.read("sweep/results.csv").contains(",done,"));
+    }
+
+    desk.write("leash", "10us");
+    let run = desk.start("run design.toml --json --workers 1 --out run --leash leash --checkpoint-every 1h");
+    run.await_line("started");
+    drop(locks);
+    desk.call("run design.toml --workers 1 --out run").ends_with(2, "another warpsim is running");
 }

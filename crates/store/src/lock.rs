@@ -1,0 +1,111 @@
+//! Locks that a user who can only read a folder can neither take nor block.
+//!
+//! Every lock is a write lock on a range of a file, which takes the right to write: all of it to be alone, and one byte to
+//! share. A reader's lock can still be in the way. Then the next file is used, `NAME.1` and so on, which is new and closed to
+//! others. So whoever gets a lock also looks for a writer in all the other files.
+
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc::{self, c_short, flock, off_t};
+
+use crate::{own, unless_absent};
+
+/// A range's length, for all from its start on.
+const TO_THE_END: off_t = 0;
+
+/// A lock, which lasts until it is dropped.
+pub struct Lock {
+    _file: File,
+    /// Not on a file system that has no locks, or can only be read.
+    pub is_enforced: bool,
+}
+
+fn range(kind: libc::c_int, l_start: off_t, l_len: off_t) -> flock {
+    flock { l_type: kind as c_short, l_whence: libc::SEEK_SET as c_short, l_start, l_len, l_pid: 0 }
+}
+
+/// The kind of lock that is in the way of this one, or `F_UNLCK`.
+fn obstacle(file: &File, mut wanted: flock) -> io::Result<libc::c_int> {
+    fcntl(file, FcntlArg::F_OFD_GETLK(&mut wanted))?;
+    Ok(wanted.l_type.into())
+}
+
+fn numbered(path: &Path, number: u32) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    if number > 0 {
+        name.push(format!(".{number}"));
+    }
+    name.into()
+}
+
+impl Lock {
+    /// Takes the lock at this path, unless it is held. A shared one is held only against those who want it `exclusive`.
+    pub fn try_take(path: &Path, exclusive: bool) -> io::Result<Option<Self>> {
+        // Sharers keep off the first byte, so a lock on that is an exclusive one.
+        let own_byte = (RandomState::new().hash_one(()) >> 2) as off_t + 1;
+        let (wanted, rivals) = match exclusive {
+            true => (range(libc::F_WRLCK, 0, TO_THE_END), range(libc::F_RDLCK, 0, TO_THE_END)),
+            false => (range(libc::F_WRLCK, own_byte, 1), range(libc::F_RDLCK, 0, 1)),
+        };
+        let mut number = 0;
+        let file = loop {
+            let file = own::lock_file(&numbered(path, number))?;
+            match fcntl(&file, FcntlArg::F_OFD_SETLK(&wanted)) {
+                Ok(_) => break file,
+                Err(Errno::EAGAIN | Errno::EACCES) if obstacle(&file, rivals)? == libc::F_WRLCK => {
+                    return Ok(None);
+                }
+                // It is a reader, or a writer that has only just let go.
+                Err(Errno::EAGAIN | Errno::EACCES)
+                    if fcntl(&file, FcntlArg::F_OFD_SETLK(&wanted)).is_ok() =>
+                {
+                    break file;
+                }
+                Err(Errno::EAGAIN | Errno::EACCES) => number += 1,
+                Err(_) => return Ok(Some(Self { _file: file, is_enforced: false })),
+            }
+        };
+        for other in (0..).filter(|&other| other != number) {
+            let Some(other) = unless_absent(own::open(&numbered(path, other)))? else { break };
+            if obstacle(&other, rivals)? == libc::F_WRLCK {
+                return Ok(None);
+            }
+        }
+        Ok(Some(Self { _file: file, is_enforced: true }))
+    }
+
+    /// The name of the lock that a file of this name would be for.
+    pub fn name_of(file: &str) -> &str {
+        file.rsplit_once('.')
+            .filter(|(_, number)| number.parse::<u32>().is_ok())
+            .map_or(file, |(name, _)| name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_readers_lock_keeps_nobody_out_and_lets_no_rival_in_when_it_goes() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(".lock");
+        let take = |exclusive| Lock::try_take(&path, exclusive).unwrap();
+        for exclusive in [false, true] {
+            drop(take(true).unwrap());
+            let reader = File::open(&path).unwrap();
+            fcntl(&reader, FcntlArg::F_OFD_SETLK(&range(libc::F_RDLCK, 0, TO_THE_END))).unwrap();
+            let _held = take(exclusive).unwrap();
+            for reader in [Some(reader), None] {
+                assert!(take(true).is_none());
+                assert_eq!(take(false).is_none(), exclusive);
+                drop(reader);
+            }
+        }
+    }
+}
