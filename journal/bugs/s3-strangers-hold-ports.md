@@ -9,7 +9,11 @@
 **Test.** `a_port_that_a_stranger_keeps_silent_does_not_hide_the_host`, `the_ports_of_etcd_are_held_while_no_member_runs`, `a_run_commits_in_a_folder_that_can_hold_no_sockets`.
 
 **Cost.** A dial to a silent machine takes twice as long now and then. Where DIR can hold no socket files they go in a temporary folder, which a host that is killed leaves behind. A member is out of reach while its host is paused.
-Someone who takes all 16 of a host's ports before it starts still keeps it waiting, as it says; a port in the hosts file gets round that.
 
 **Checked independently.** Two things broke, and are mended. One silent port of a follower still stopped every commit, since only control links looked further, and followers have none between them.
 And nothing committed where DIR can hold no sockets. Two paused hosts of five, and 15 silent ports, did no harm.
+
+**Whoever held all 16** still kept a host out. It now takes the first free one of 4,096 spare ports that are derived from the secret (`transport/src/spare_ports.rs`), and calls its peers, whose hellos
+have gained the sender's port. Peers that miss it also try 16 of those, in case all have moved. etcd's ports go on above their range. Test: `folders/held_ports.rs`.
+A peer that is down costs twice the dials. A stranger who has watched those dials and holds hundreds of the ports, on every machine, delays the start by minutes. A port that the hosts file names
+is still waited for, and so is one that a firewall lets through. Nothing can listen on a machine all of whose ports are held.

@@ -27,6 +27,8 @@ pub struct Credentials {
     key: KeyPair,
     /// For the passes that hellos carry.
     pub passes: PassKey,
+    /// For the hosts' spare ports.
+    pub(crate) port_key: [u8; 32],
 }
 
 /// Credentials as the text of files, for etcd.
@@ -54,7 +56,12 @@ impl Credentials {
         params.distinguished_name.push(DnType::CommonName, "warpsim run");
         let authority =
             CertifiedIssuer::self_signed(params, key_pair(secret, "authority")).expect(WELL_FORMED);
-        Self { authority, key: key_pair(secret, "host"), passes: PassKey(secret.key("passes")) }
+        Self {
+            authority,
+            key: key_pair(secret, "host"),
+            passes: PassKey(secret.key("passes")),
+            port_key: secret.key("ports"),
+        }
     }
 
     fn certificate(&self, names: Vec<String>) -> Certificate {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -54,34 +55,36 @@ pub enum DialError {
 
 impl Network {
     /// Opens a link. The peer's machine gets `limit` to answer, and the handshake twice that.
-    pub async fn dial(&self, peer: HostId, channel: Channel, limit: Duration) -> Result<Link, DialError> {
+    pub async fn dial(
+        self: &Arc<Self>,
+        peer: HostId,
+        channel: Channel,
+        limit: Duration,
+    ) -> Result<Link, DialError> {
         let (location, ports) = (&self.locations[peer.index()], &self.hosts[peer].ports);
         let failed_scan = || location.failed_scan.lock().expect("nothing panics with the lock");
         let was_scanned = |interval| failed_scan().is_some_and(|at| at.elapsed() < interval);
-        let attempt =
-            async |choice: usize| (choice, self.dial_port(peer, ports[choice], channel, limit).await);
-        let expected = location.choice.load(Relaxed);
-        let scan = || FuturesUnordered::from_iter((0..ports.len()).filter(|&at| at != expected).map(attempt));
-        let found = |choice, link| {
-            location.choice.store(choice, Relaxed);
-            Ok(link)
+        let attempt = |port| self.dial_port(peer, port, channel, limit);
+        let expected = location.port.load(Relaxed);
+        let scan = || {
+            FuturesUnordered::from_iter(ports.iter().copied().filter(|&port| port != expected).map(attempt))
         };
         // A port may be silent because a stranger holds it. Links for events and bulk go to hosts that are known to be
         // up, and must not be slow to fail, so they try the other ports meanwhile.
         let early_scan = async {
             tokio::time::sleep(limit / 4).await;
             let mut others = scan();
-            while let Some((choice, outcome)) = others.next().await {
+            while let Some(outcome) = others.next().await {
                 if let Ok(link) = outcome {
-                    return Some((choice, link));
+                    return Some(link);
                 }
             }
             None
         };
         let outcome = tokio::select! {
             biased;
-            (_, outcome) = attempt(expected) => outcome,
-            Some((choice, link)) = early_scan, if channel != Channel::Control => return found(choice, link),
+            outcome = attempt(expected) => outcome,
+            Some(link) = early_scan, if channel != Channel::Control => return Ok(link),
         };
         let mut error = match outcome {
             Err(DialError::NotRunning) if was_scanned(SCAN_INTERVAL) => return outcome,
@@ -97,15 +100,16 @@ impl Network {
             Err(error) => error,
         };
         let mut others = scan();
-        while let Some((choice, outcome)) = others.next().await {
+        while let Some(outcome) = others.next().await {
             match (outcome, &error) {
-                (Ok(link), _) => return found(choice, link),
+                (Ok(link), _) => return Ok(link),
                 // A port that does not answer may be the peer's, so the peer is not reported as not running.
                 (Err(other @ DialError::Other(_)), DialError::NotRunning | DialError::Stranger { .. })
                 | (Err(other @ DialError::Stranger { .. }), DialError::NotRunning) => error = other,
                 _ => {}
             }
         }
+        self.search_spare_ports(peer, limit);
         *failed_scan() = Some(Instant::now());
         Err(error)
     }
@@ -145,10 +149,12 @@ impl Network {
         }
         let handshake = timeout(limit * 2, self.handshake(stream, self.hello(peer, channel)));
         let verdict = handshake.await.map_err(io::Error::from)??;
-        verdict.map_err(|mismatch| DialError::Stranger {
+        let link = verdict.map_err(|mismatch| DialError::Stranger {
             address: self.hosts[peer].name.with_port(port),
             mismatch,
-        })
+        })?;
+        self.locations[peer.index()].port.store(port, Relaxed);
+        Ok(link)
     }
 
     async fn connect(&self, peer: HostId, port: u16, limit: Duration) -> io::Result<TcpStream> {

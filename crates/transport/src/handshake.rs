@@ -26,6 +26,8 @@ pub(crate) struct Hello {
     pub from: HostId,
     pub to: HostId,
     pub channel: Channel,
+    /// Where the sender listens.
+    pub port: u16,
 }
 
 /// How the program at an address differs from the host that was looked for.

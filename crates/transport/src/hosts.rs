@@ -78,7 +78,7 @@ pub struct Host {
 pub struct Hosts(pub Vec<Host>);
 
 impl Hosts {
-    /// How many ports a host can choose from, and so how many runs can share its machine.
+    /// How many ports a host can choose from, before it turns to its spare ones.
     pub const PORT_CHOICES: usize = 16;
 
     /// Gives each host that has no port its own choice of ports, counting up from `first_port`.

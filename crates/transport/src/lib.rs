@@ -23,6 +23,7 @@ mod network;
 mod relay;
 mod round_trip;
 mod secret;
+mod spare_ports;
 
 pub use credentials::{Credentials, Pem};
 pub use dial::DialError;

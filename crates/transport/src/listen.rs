@@ -2,8 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 use warpsim_engine::HostId;
@@ -14,6 +16,8 @@ use crate::{Channel, Link, Network, Secret, round_trip};
 
 /// How long the holder of a port gets to say who it is.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each takes a file.
+const MOST_PROBES: usize = 64;
 
 /// Why a host can't listen.
 #[derive(Debug, thiserror::Error)]
@@ -34,18 +38,17 @@ pub enum BindError {
 }
 
 impl Network {
-    /// Listens on the first of this host's ports that is free.
+    /// Listens on the first of this host's ports that is free, or else on a spare one.
     pub async fn bind(&self) -> Result<TcpListener, BindError> {
-        let host = &self.hosts[self.me];
-        for &port in &host.ports {
+        let (host, mut held, mut free) = (&self.hosts[self.me], Vec::new(), None);
+        for port in host.ports.iter().copied().chain(self.spare_ports()) {
             let address = host.name.with_port(port);
             match self.socket(Some(port)).and_then(|socket| socket.listen(4096)) {
-                Ok(listener) => return Ok(listener),
-                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-                    if self.dial_port(self.me, port, Channel::Control, PROBE_TIMEOUT).await.is_ok() {
-                        return Err(BindError::Duplicate(address));
-                    }
+                Ok(listener) => {
+                    free = Some((port, listener));
+                    break;
                 }
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => held.push(port),
                 Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
                     let why = format!("{} is not an address of this machine", self.interface().address);
                     return Err(BindError::Other(address, io::Error::new(error.kind(), why)));
@@ -53,7 +56,18 @@ impl Network {
                 Err(error) => return Err(BindError::Other(address, error)),
             }
         }
-        Err(BindError::InUse(host.name.with_port(host.ports[0])))
+        // The holders are asked together, since each may be silent.
+        let find_copy = async |&port: &u16| {
+            self.dial_port(self.me, port, Channel::Control, PROBE_TIMEOUT).await.ok().map(|_| port)
+        };
+        if let Some(port) =
+            join_all(held.iter().take(MOST_PROBES).map(find_copy)).await.into_iter().flatten().next()
+        {
+            return Err(BindError::Duplicate(host.name.with_port(port)));
+        }
+        let (port, listener) = free.ok_or_else(|| BindError::InUse(host.name.with_port(host.ports[0])))?;
+        self.locations[self.me.index()].port.store(port, Relaxed);
+        Ok(listener)
     }
 
     /// Calls `on_link` with every link that another host of this run opens. It never returns.
@@ -62,6 +76,11 @@ impl Network {
         listener: TcpListener,
         on_link: impl Fn(HostId, Channel, Link) + Send + Sync + 'static,
     ) {
+        if !self.hosts[self.me].ports.contains(&self.locations[self.me.index()].port.load(Relaxed)) {
+            for peer in (0..self.hosts.0.len() as u32).map(HostId).filter(|&peer| peer != self.me) {
+                tokio::spawn(self.clone().keep_calling(peer));
+            }
+        }
         let on_link = Arc::new(on_link);
         let gate = self.gate.clone();
         let on_admitted = move |stream| async move {
@@ -82,6 +101,10 @@ impl Network {
         let ours = self.hello(theirs.from, theirs.channel);
         link.send_value(&ours).await?;
         let is_peer = theirs.from != self.me && theirs.from.index() < self.hosts.0.len();
-        Ok((is_peer && ours.check(&theirs).is_ok()).then_some((theirs, link)))
+        if !is_peer || ours.check(&theirs).is_err() {
+            return Ok(None);
+        }
+        self.locations[theirs.from.index()].port.store(theirs.port, Relaxed);
+        Ok(Some((theirs, link)))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -26,6 +26,7 @@ pub struct Network {
     pub(crate) locations: Vec<PeerLocation>,
     pub(crate) connector: TlsConnector,
     pub(crate) passes: PassKey,
+    pub(crate) port_key: [u8; 32],
     pub(crate) gate: Arc<Gate>,
     pub(crate) counters: Arc<Counters>,
     /// See [`Self::round_trip`].
@@ -38,8 +39,9 @@ pub struct Network {
 #[derive(Default)]
 pub(crate) struct PeerLocation {
     pub address: OnceLock<IpAddr>,
-    /// An index into the peer's ports.
-    pub choice: AtomicUsize,
+    pub port: AtomicU16,
+    /// Whether its spare ports are being tried now.
+    pub is_searched: AtomicBool,
     /// When all its ports were last tried in vain.
     pub failed_scan: Mutex<Option<Instant>>,
 }
@@ -54,7 +56,9 @@ impl Network {
     ) -> io::Result<Arc<Self>> {
         let (client, server) = credentials.tls();
         let interface = Interface::find(&hosts, me)?;
-        let locations = Vec::from_iter(hosts.0.iter().map(|_| PeerLocation::default()));
+        let locations = Vec::from_iter(
+            hosts.0.iter().map(|host| PeerLocation { port: host.ports[0].into(), ..Default::default() }),
+        );
         for (location, _) in locations.iter().zip(&hosts.0).filter(|(_, host)| host.name == hosts[me].name) {
             location.address.get_or_init(|| interface.address);
         }
@@ -64,6 +68,7 @@ impl Network {
             locations,
             connector: Arc::new(client).into(),
             passes: credentials.passes,
+            port_key: credentials.port_key,
             gate: Gate::new(server, credentials.passes, STRANGERS),
             counters: Arc::default(),
             round_trip_us: AtomicU64::new(u64::MAX),
@@ -102,6 +107,7 @@ impl Network {
     }
 
     pub(crate) fn hello(&self, to: HostId, channel: Channel) -> Hello {
-        Hello { identity: self.identity.clone(), from: self.me, to, channel }
+        let port = self.locations[self.me.index()].port.load(Relaxed);
+        Hello { identity: self.identity.clone(), from: self.me, to, channel, port }
     }
 }

@@ -21,7 +21,8 @@ use super::sockets::{CLIENT_SOCKET, PEER_SOCKET, Sockets};
 use crate::context::Context;
 use crate::{Error, Folder, die_with_parent};
 
-/// Members take free ports from here: below those of outgoing connections, and above the hosts' own.
+/// Members take free ports from here: below those of outgoing connections, and above the hosts' own. Peers are
+/// told of them, so if a stranger holds all these, any higher ones do.
 const PORTS: Range<u16> = 12_000..16_000;
 /// A founding member waits a second for each peer that listens but does not answer yet, so they start in turn.
 const STAGGER: Duration = Duration::from_millis(80);
@@ -82,11 +83,14 @@ impl MemberRunner {
     ) -> Result<Self, Error> {
         require_program()?;
         let first = (warpsim_transport::random() % PORTS.len() as u64) as usize;
-        let candidates = PORTS.cycle().skip(first).take(PORTS.len());
+        let candidates = PORTS.cycle().skip(first).take(PORTS.len()).chain(PORTS.end..=u16::MAX);
         let unlisted = candidates.filter(|port| hosts.0.iter().all(|host| !host.ports.contains(port)));
         let mut free = unlisted.filter_map(|port| Some((port, Relay::bind((address, port).into()).ok()?)));
         let Some(((client, one), (peer, other))) = free.next().zip(free.next()) else {
-            return Err(Error::Other(format!("there are no two free ports for etcd in {PORTS:?}")));
+            return Err(Error::Other(format!(
+                "there are no two free ports for etcd from {} up",
+                PORTS.start
+            )));
         };
         let sockets = Arc::new(Sockets::new(folder.clone()));
         for (relay, socket, protocols) in [(one, CLIENT_SOCKET, &["h2"][..]), (other, PEER_SOCKET, &[])] {

@@ -2,6 +2,7 @@
 
 mod bad_paths;
 mod desk;
+mod held_ports;
 mod other_runs;
 mod other_users;
 mod removal;

@@ -17,7 +17,7 @@ const STRANGER: u32 = 65534;
 const PRIVATE: &str = "b6f1c07a9d3e45e2a8c4917f0b5d62e3";
 
 /// If not, it says so where the harness does not hide it.
-fn has_root() -> bool {
+pub fn has_root() -> bool {
     if !geteuid().is_root() {
         assert!(std::env::var_os("CI").is_none(), "it needs root, and CI may skip no test");
         _ = writeln!(std::io::stderr(), "SKIPPED, for it needs root: {}", thread::current().name().unwrap());
@@ -25,7 +25,7 @@ fn has_root() -> bool {
     geteuid().is_root()
 }
 
-fn as_stranger<T: Send>(act: impl FnOnce() -> T + Send) -> T {
+pub fn as_stranger<T: Send>(act: impl FnOnce() -> T + Send) -> T {
     let act = || {
         rustix::thread::set_thread_uid(Uid::from_raw(STRANGER)).unwrap();
         act()
