@@ -18,4 +18,9 @@ user's own too, and it takes over no other user's checkpoints, but for a what-if
 
 **Checked independently.** The owner of the folder above swapped a live run's folder for their own, and the run went on storing and pruning there.
 A host now looks each second and before each commit, and stops with status 2:
-`a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_own`. A swap just after a look still gets the next write.
+`a_run_stores_nothing_in_a_folder_that_another_user_puts_in_the_place_of_its_own`.
+
+**A swap just after a look** still got the next write: a link took a checkpoint into the user's home. Where another user can change a folder above, a run now holds its own open and uses it
+through `/proc` (`store/src/held.rs`). Refusing such folders would have shut out project folders. Tests: `nor_anywhere_else_if_that_happens_just_after_it_has_looked`,
+`a_run_in_a_colleagues_project_folder_is_like_any_other`. Such a run stops if its folder is moved, and a host's log has the path through `/proc`.
+A `--store`, and the tables and notes that a sweep itself writes, are still reached by name.

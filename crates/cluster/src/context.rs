@@ -108,7 +108,9 @@ impl Context {
     }
 
     pub fn notice(&self, text: impl ToString) {
-        self.raise(Event::Show(Status::Announcement(Announcement::Notice(text.to_string()))));
+        self.raise(Event::Show(Status::Announcement(Announcement::Notice(warpsim_store::held::named(
+            &text.to_string(),
+        )))));
     }
 
     /// Waits for a task. If that takes seconds, it tells the user what the run is waiting for.

@@ -52,6 +52,7 @@ pub use settings::{Place, Settings};
 pub use shared_store::open_store;
 pub use slow_start::say_if_slow;
 pub use tenancy::{LOCK, Tenancy};
+use warpsim_store::{held, own};
 
 /// Why a host stopped before its run did.
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
@@ -81,6 +82,21 @@ impl Error {
                 Self::BadInput(format!("{what}: {error}"))
             }
             _ => Self::Other(format!("{what}: {error}")),
+        }
+    }
+
+    /// The loss of a folder that was held open. It is bad input if it was moved.
+    pub fn of_lost_folder(error: std::io::Error) -> Self {
+        if own::is_refusal(&error) { Self::BadInput(error.to_string()) } else { Self::other(error) }
+    }
+
+    /// The same, for another process, which does not know the path of a folder that this one holds open.
+    pub fn named(self) -> Self {
+        match self {
+            Self::BadInput(text) => Self::BadInput(held::named(&text)),
+            Self::Busy(text) => Self::Busy(held::named(&text)),
+            Self::Other(text) => Self::Other(held::named(&text)),
+            Self::Stopped => Self::Stopped,
         }
     }
 

@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 use warpsim_model::Time;
-use warpsim_store::own;
+use warpsim_store::{held, own};
 
 use crate::{Error, write_atomically};
 
@@ -17,6 +17,7 @@ const MARK: &str = "remade";
 
 /// Marks the run's folder, which is made if need be.
 pub fn note_removal(out: &Path) -> io::Result<()> {
+    held::confirm(out)?;
     let hosts = out.join("hosts");
     if hosts.join(MARK).try_exists()? {
         return Ok(());

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
-use warpsim_store::{Lock, own};
+use warpsim_store::{Lock, held, own};
 
 use crate::{Error, note_removal};
 
@@ -59,7 +59,8 @@ impl Tenancy {
     /// Fails if the host must stop. A folder that is only gone is a lost disk to a run that somebody attends. But no
     /// launcher could ever reach a host that is left alone without one, to attach to it or to stop it.
     pub fn confirm(&self) -> Result<(), Error> {
-        // Whoever owns a folder above can put one of their own in its place, with links in it.
+        held::confirm(&self.out).map_err(Error::of_lost_folder)?;
+        // Root, or this user, may have let another put a folder of their own in its place.
         if let Some(refusal) = own::open_folder(&self.out).err().filter(own::is_refusal) {
             return Err(Error::BadInput(refusal.to_string()));
         }

@@ -16,6 +16,7 @@ mod checksum;
 mod error;
 mod file;
 mod folder;
+pub mod held;
 mod lock;
 mod name;
 pub mod own;

@@ -12,7 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use rustix::fs::{CWD, Mode, OFlags, fstat, openat, readlinkat};
+use rustix::fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC, Stat, fstat, fstatfs, openat, readlinkat};
 use rustix::io::Errno;
 
 use crate::make_folder;
@@ -20,6 +20,7 @@ use crate::make_folder;
 /// The kernel's own limit on the links in one path.
 const MOST_LINKS: usize = 40;
 const OTHERS_MAY_WRITE: u32 = 0o022;
+const ALL_MAY_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
 
 /// Why a file breaks the rule.
@@ -27,7 +28,7 @@ const STICKY: u32 = 0o1000;
 #[error("{0}")]
 struct Foreign(String);
 
-fn refuse<T>(path: &Path, why: &str) -> io::Result<T> {
+pub(crate) fn refuse<T>(path: &Path, why: &str) -> io::Result<T> {
     Err(io::Error::new(io::ErrorKind::PermissionDenied, Foreign(format!("{} {why}", path.display()))))
 }
 
@@ -45,15 +46,38 @@ pub fn is_trusted(user: u32) -> bool {
 struct Reached {
     folder: OwnedFd,
     guides: Vec<u32>,
+    /// Whether another user can rename what is in any folder on the way.
+    is_exposed: bool,
+}
+
+/// A group with its user's number is that user's alone.
+fn others_can_rename_in(folder: &Stat) -> bool {
+    let writers = if folder.st_gid == folder.st_uid { ALL_MAY_WRITE } else { OTHERS_MAY_WRITE };
+    !is_trusted(folder.st_uid) || (folder.st_mode & writers != 0 && folder.st_mode & STICKY == 0)
+}
+
+/// Whether another user can make this path lead elsewhere.
+pub(crate) fn is_exposed(path: &Path) -> bool {
+    std::path::absolute(path).and_then(|path| reach(&path)).map_or(true, |reached| reached.is_exposed)
 }
 
 fn reach(path: &Path) -> io::Result<Reached> {
     let steps = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
     let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let mut folder = openat(CWD, if path.is_absolute() { "/" } else { "." }, flags, Mode::empty())?;
-    let (mut to_come, mut owners) = (steps(path), Vec::new());
+    let (mut to_come, mut owners, mut is_exposed) = (steps(path), Vec::new(), false);
     while let Some(step) = to_come.pop() {
+        is_exposed |= others_can_rename_in(&fstat(&folder)?);
         match openat(&folder, &step, flags | OFlags::DIRECTORY, Mode::empty()) {
+            // The kernel's link to an open folder leads to that folder, and its text may not.
+            Err(Errno::NOTDIR) if is_own_part_of_proc(&folder)? => {
+                folder = openat(
+                    &folder,
+                    &step,
+                    flags.difference(OFlags::NOFOLLOW) | OFlags::DIRECTORY,
+                    Mode::empty(),
+                )?
+            }
             Err(Errno::NOTDIR) if owners.len() < MOST_LINKS => {
                 let link = openat(&folder, &step, flags, Mode::empty())?;
                 let target = readlinkat(&link, "", Vec::new()).map_err(|_| Errno::NOTDIR)?;
@@ -64,7 +88,11 @@ fn reach(path: &Path) -> io::Result<Reached> {
         }
     }
     owners.retain(|&owner| !is_trusted(owner));
-    Ok(Reached { folder, guides: owners })
+    Ok(Reached { folder, guides: owners, is_exposed })
+}
+
+fn is_own_part_of_proc(folder: &OwnedFd) -> io::Result<bool> {
+    Ok(fstatfs(folder)?.f_type == PROC_SUPER_MAGIC && is_trusted(fstat(folder)?.st_uid))
 }
 
 const BEHIND_A_LINK: &str = "is reached through another user's link";
@@ -75,7 +103,7 @@ fn open_with(path: &Path, flags: OFlags, mode: u32) -> io::Result<File> {
     let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else {
         return Err(Errno::ISDIR.into());
     };
-    let (Reached { folder, guides }, writes) = (reach(parent)?, flags != OFlags::RDONLY);
+    let (Reached { folder, guides, .. }, writes) = (reach(parent)?, flags != OFlags::RDONLY);
     if writes && !guides.is_empty() {
         return refuse(path, BEHIND_A_LINK);
     }
@@ -146,7 +174,7 @@ pub(crate) fn lock_file(path: &Path) -> io::Result<File> {
 
 /// Opens a folder that must be the user's own, and reached through no other user's link.
 pub fn open_folder(path: &Path) -> io::Result<File> {
-    let Reached { folder, guides } = reach(path)?;
+    let Reached { folder, guides, .. } = reach(path)?;
     match () {
         () if !is_trusted(fstat(&folder)?.st_uid) => refuse(path, ANOTHER_USERS),
         () if !guides.is_empty() => refuse(path, BEHIND_A_LINK),

@@ -68,6 +68,13 @@ impl Store {
         let place = folder.display().to_string();
         // A writer syncs only the folders that it makes, and another may have died half way through that.
         make_folder_with(folder, parts).map_err(|error| explain(place.clone(), error.into()))?;
+        // A prefix of its own would be resolved to the folder's name.
+        if crate::held::is_held(folder) {
+            let prefix =
+                Path::from_absolute_path(folder).map_err(|error| explain(place.clone(), error.into()))?;
+            let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+            return Ok(Self::new(files, Some(folder.into()), place));
+        }
         match LocalFileSystem::new_with_prefix(folder) {
             Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),

@@ -11,9 +11,11 @@ use std::{fs, thread};
 
 use miette::miette;
 use serde::{Deserialize, Serialize};
-use warpsim_cluster::{Folder, LOCK, Publication, RECEIPTS, build_hash, note_removal, saved_name};
+use warpsim_cluster::{
+    Error, Folder, LOCK, Publication, RECEIPTS, Settings, build_hash, note_removal, saved_name,
+};
 use warpsim_runtime::Job;
-use warpsim_store::{Lock, own};
+use warpsim_store::{Lock, held, own};
 
 use crate::directory::{
     self, ADDITIONS, BY_PRODUCTS, HOSTS, JOB, LAUNCHER, SWEEP, TABLES, VERDICT, read_json,
@@ -75,6 +77,22 @@ impl Claim {
         claim.require_room().map(|()| claim)
     }
 
+    /// Likewise for this process's own run. From then on the folder must be used by the claim's path, since that of its name
+    /// may be another user's to change.
+    pub fn hold(name: &Path, job: &Job) -> Result<Self, Failure> {
+        // One that is refused must not be made, or made sticky.
+        examine(name, job)?;
+        let out = held::hold(name).map_err(|error| {
+            directory::unusable(format_args!("can't make the folder {}", name.display()), error)
+        })?;
+        Self::new(&out, job)
+    }
+
+    /// The settings for this process, which uses the folder by the claim's path.
+    pub fn localise(&self, settings: Settings) -> Settings {
+        if held::is_held(&self.out) { Settings { out: self.out.clone(), ..settings } } else { settings }
+    }
+
     /// Fails if the run has yet to publish, and a file of the user's is in its way.
     fn require_room(&self) -> Result<(), Failure> {
         match Publication::is_in(&self.out) {
@@ -86,18 +104,17 @@ impl Claim {
     /// Fails if the folder has become another's, or somebody has put an output in it. If it has only been emptied, it is
     /// claimed again.
     pub fn confirm(&self) -> Result<(), Failure> {
+        held::confirm(&self.out).map_err(Error::of_lost_folder)?;
         match examine(&self.out, &self.job)? {
             Standing::Claimed => self.require_room(),
             Standing::Damaged => Self::new(&self.out, &self.job).map(drop),
-            Standing::Free => Self::after_removal(&self.out, &self.job).map(drop),
+            Standing::Free => Self::new(&self.out, &self.job)?.note_removal(),
         }
     }
 
-    /// Claims a folder again that was removed or emptied while the job's run was going on.
-    pub fn after_removal(out: &Path, job: &Job) -> Result<Self, Failure> {
-        let claim = Self::new(out, job)?;
-        note_removal(out).while_(format_args!("writing in {}", out.display()))?;
-        Ok(claim)
+    /// Marks the folder as one that was removed or emptied while the job's run was going on.
+    pub fn note_removal(&self) -> Result<(), Failure> {
+        note_removal(&self.out).while_(format_args!("writing in {}", self.out.display()))
     }
 
     /// Calls `on_loss`, on another thread, if the folder becomes another's. A host that went on would disturb that run's

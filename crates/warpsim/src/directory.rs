@@ -1,6 +1,7 @@
 //! The folder of a run or a sweep, and the names of the files that they leave in it. `claim` says whose it is.
 
 use std::fmt::Display;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -154,7 +155,10 @@ pub(crate) fn remove_run(out: &Path) {
 }
 
 fn remove_where(out: &Path, is_unwanted: impl Fn(&str) -> bool) {
-    for entry in fs::read_dir(out).into_iter().flatten().flatten() {
+    // It is listed and emptied as the open folder, since its name may be made to lead to another.
+    let Ok(folder) = own::open_folder(out) else { return };
+    for entry in fs::read_dir(format!("/proc/self/fd/{}", folder.as_raw_fd())).into_iter().flatten().flatten()
+    {
         if entry.file_name().to_str().is_some_and(&is_unwanted) {
             _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
         }

@@ -1,7 +1,7 @@
 //! What a run shows as it goes: a progress bar, or JSON lines.
 
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,7 @@ use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, Move};
 use warpsim_runtime::Progress;
+use warpsim_store::held;
 use warpsim_transport::Hosts;
 
 use crate::directory;
@@ -47,7 +48,7 @@ pub(crate) fn check_output() -> Result<(), Failure> {
 
 /// Prints a line on standard error, and ignores errors.
 pub(crate) fn warn(line: &str) {
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = writeln!(io::stderr(), "{}", held::named(line));
 }
 
 /// Says that the disk of a folder is being waited for, unless the guard is dropped within seconds.
@@ -213,6 +214,7 @@ impl Display {
     /// Prints a partial result's summary, and where the result is.
     pub fn partial_result(&self, summary: &str, file: &Path) {
         summary.lines().for_each(|line| self.print_final(line));
+        let file = &*PathBuf::from(held::named(&file.to_string_lossy()));
         let file = std::env::current_dir().ok().and_then(|here| file.strip_prefix(here).ok()).unwrap_or(file);
         self.print_final(&format!("These figures are partial, and are in {}", file.display()));
     }
@@ -240,8 +242,8 @@ impl Display {
             return Err(Failure::Impossible(read_json(&out.join("diagnostic.json"))?));
         }
         let read = |name: &str| warpsim_store::own::read(&out.join(name)).ok();
-        let location_json = ("result", json!(result.to_string_lossy()));
-        self.summarise(&read_json(&result)?, read, location_json, &format!("in {}", result.display()));
+        let name = held::named(&result.to_string_lossy());
+        self.summarise(&read_json(&result)?, read, ("result", json!(name)), &format!("in {name}"));
         Ok(())
     }
 

@@ -38,7 +38,8 @@ pub(crate) fn command(arguments: &arguments::Host, models: &[ModelKind]) -> Resu
     scenario.require_memory(count_machines(&hosts))?;
     let out = common.out();
     let starting = warn_if_disk_is_slow(&out);
-    let claim = Claim::new(&out, &scenario.job)?;
+    let claim = Claim::hold(&out, &scenario.job)?;
+    let out = claim.out.clone();
     let _lock = claim.lock(false)?;
     let secret =
         Secret::for_hosts_file(&arguments.hosts).map_err(|why| Failure::BadInput(miette!("{why}")))?;
@@ -94,6 +95,7 @@ pub(crate) fn supervise(
     launch: Instant,
     signals: StopSignals,
 ) -> Result<Ending, Failure> {
+    let settings = claim.localise(settings);
     let (mut preemption, mut led_last_commit) = (Preemption::new(signals), false);
     let on_status = |event: Option<StatusEvent>, stop_handle: &StopHandle| {
         if let Some(StatusEvent { status, source }) = event

@@ -68,7 +68,8 @@ fn run_in_folder(
     // A what-if that has begun can do without its parent.
     let parent = parent
         .or_else(|failure| if claim::has_job(&out, &scenario.job) { Ok(None) } else { Err(failure) })?;
-    let claim = Claim::new(&out, &scenario.job)?;
+    let claim = Claim::hold(&out, &scenario.job)?;
+    let out = claim.out.clone();
     let _lock = claim.lock(exclusive)?;
     if exclusive {
         directory::remove_drafts(&out);
@@ -111,7 +112,8 @@ fn run_in_folder(
     if arguments.from.is_some()
         && has_no_commit()?
         && let Some(branch) = branch(&display)
-        && let Err(failure) = branch.install(&settings, fleet.as_ref().map_or(1, Fleet::count_hosts))
+        && let Err(failure) =
+            branch.install(&claim.localise(settings.clone()), fleet.as_ref().map_or(1, Fleet::count_hosts))
     {
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }

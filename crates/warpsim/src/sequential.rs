@@ -39,7 +39,7 @@ pub(crate) fn run(
     watch_handlers(scenario.simulation.clone(), arguments.common.handler_limit)?;
     let me = [Process { host: 0, pid: std::process::id() }];
     display.started(HostId(0), &me, &me);
-    let out = arguments.common.out();
+    let out = claim.out.clone();
     // It publishes even where the run is over.
     directory::require_replaceable(&out, &[VERDICT, BY_PRODUCTS].concat())?;
     // It starts afresh, but like any run it announces nothing below the folder's last commit.

@@ -60,7 +60,7 @@ pub(crate) fn run_host(me: HostId, models: &[ModelKind]) -> Result<(), Failure> 
         true => Err(Error::Stopped),
         false => serve(me, config, &launchers, &grace_period, models),
     };
-    launchers.broadcast(&HostMessage::Finished(ending));
+    launchers.broadcast(&HostMessage::Finished(ending.map_err(Error::named)));
     launchers.close();
     Ok(())
 }
@@ -99,10 +99,13 @@ fn serve(
     }
     let starting = warn_if_disk_is_slow(&out);
     // A local host's launcher has claimed this very folder.
-    let claim = match is_local && !out.join(JOB).exists() {
-        true => Claim::after_removal(&out, &settings.job)?,
-        false => Claim::new(&out, &settings.job)?,
-    };
+    let was_removed = is_local && !out.join(JOB).exists();
+    let claim = Claim::hold(&out, &settings.job)?;
+    if was_removed {
+        claim.note_removal()?;
+    }
+    let settings = claim.localise(settings);
+    let out = settings.out.clone();
     let _lock = (!is_local).then(|| claim.lock(false)).transpose()?;
     drop(starting);
     let simulation = scenario::rebuild(&settings.job, models)?;

@@ -45,6 +45,7 @@ use warpsim_cluster::{
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
 use warpsim_runtime::Simulation;
+use warpsim_store::held;
 use warpsim_transport::Secret;
 
 use crate::claim::Claim;
@@ -199,7 +200,7 @@ impl<'a> Launcher<'a> {
                     partial::publish_checkpoint(
                         checkpoint,
                         (parts, false),
-                        &config.settings,
+                        &self.claim.localise(config.settings.clone()),
                         simulation,
                         self.display,
                     )?;
@@ -379,6 +380,8 @@ impl<'a> Launcher<'a> {
                 return Err(Error::Stopped);
             }
             Err(error) => {
+                // Starting it again would not bring this launcher's own folder back.
+                held::confirm(self.out).map_err(Error::of_lost_folder)?;
                 self.display.warn(&format!("{host}: {error}"));
                 supervisor.count_failure(error);
             }

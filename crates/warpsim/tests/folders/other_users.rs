@@ -9,7 +9,7 @@ use std::process::Command;
 use std::thread;
 
 use rustix::fs::FlockOperation;
-use rustix::process::{Uid, geteuid};
+use rustix::process::{Pid, Signal, Uid, geteuid, kill_process};
 
 use crate::desk::{Desk, wait_until};
 
@@ -321,4 +321,61 @@ fn another_user_who_may_read_everything_blocks_no_lock_and_rivals_are_still_kept
     run.await_line("started");
     drop(locks);
     desk.call("run design.toml --workers 1 --out run").ends_with(2, "another warpsim is running");
+}
+
+#[test]
+fn nor_anywhere_else_if_that_happens_just_after_it_has_looked() {
+    if !has_root() {
+        return;
+    }
+    for way in ["", "--hosts 1", "--hosts hosts.txt --launch env"] {
+        let desk = shared_desk();
+        desk.write("hosts.txt", "127.0.0.1\n");
+        desk.write("leash", "10us");
+        as_stranger(|| fs::create_dir(desk.path("scratch/theirs")).unwrap());
+        let flags = format!("--workers 1 --leash leash --checkpoint-every 1h --until 11us {way}");
+        let run = desk.start(&format!("run design.toml --json --out scratch/theirs/out {flags}"));
+        run.await_line("started");
+        // The run reaches its checkpoint well within the second that it leaves between two looks.
+        let out = desk.path("scratch/theirs/out");
+        as_stranger(|| {
+            fs::rename(&out, out.with_file_name("moved"))
+                .and_then(|()| symlink(desk.path("home"), &out))
+                .unwrap()
+        });
+        fs::remove_file(desk.path("leash")).unwrap();
+        let run = run.finish();
+        assert_eq!(desk.files("home").len(), 1, "{way}");
+        assert!(run.status != Some(0) && run.stderr.contains("scratch/theirs/out"), "{}", run.stderr);
+    }
+}
+
+#[test]
+fn a_run_in_a_colleagues_project_folder_is_like_any_other() {
+    if !has_root() {
+        return;
+    }
+    let desk = shared_desk();
+    desk.shell(&format!(
+        "mkdir project; chown {STRANGER}:{STRANGER} project; chmod 2775 project; echo 10us > leash"
+    ));
+    desk.run("--sequential --out right");
+    desk.run("--workers 3 --hosts 3 --out project/out --until 5us");
+    let held = "--workers 1 --leash leash --checkpoint-every 1h --until 20us";
+    let run = desk.start(&format!("run design.toml --json --out project/out {held}"));
+    assert_eq!(run.await_line("resumed")["time_ps"], 5_000_000);
+    desk.call("run design.toml --out project/out").ends_with(2, "another warpsim is running in project/out");
+
+    // Its disk may be wiped under it.
+    let signal = |signal| kill_process(Pid::from_child(&run.child), signal).unwrap();
+    signal(Signal::STOP);
+    desk.shell("until rm -rf project/out; do :; done");
+    signal(Signal::CONT);
+    wait_until("it has a folder again", || desk.path("project/out").exists().then_some(()));
+    desk.shell("rm leash");
+    assert_eq!(run.finish().ends_with(0, "").times("commit").last(), Some(&20));
+
+    assert!(desk.run("--workers 1 --out project/out").stdout.contains(r#""project/out/result.json""#));
+    assert_eq!(desk.read("project/out/result.json"), desk.read("right/result.json"));
+    assert!(desk.files("project/out/tables") == desk.files("right/tables"));
 }
