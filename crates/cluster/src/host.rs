@@ -174,13 +174,8 @@ impl Host {
     }
 
     fn show(&self, source: Source, status: Status, deadline: Option<Instant>) {
-        match &status {
-            // Its list of rows grows with every epoch, and would fill the disk.
-            Status::Announcement(Announcement::Commit(commit)) => {
-                tracing::info!("Commit({:?}, {:?})", commit.checkpoint, commit.totals)
-            }
-            Status::Announcement(announcement) => tracing::info!("{announcement:?}"),
-            _ => {}
+        if let Status::Announcement(announcement) = &status {
+            tracing::info!("{announcement:?}");
         }
         // If nobody listens, the run goes on all the same.
         _ = self.status_events.send((StatusEvent { source, status }, deadline));

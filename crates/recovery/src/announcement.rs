@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::Commit;
+use warpsim_catalog::CommitDelta;
 use warpsim_model::Time;
 
 use crate::HostId;
@@ -39,7 +39,7 @@ pub enum Announcement {
         to: Time,
     },
     /// A checkpoint is durable, and etcd has accepted it.
-    Commit(Commit),
+    Commit(CommitDelta),
     /// Work is about to be divided afresh, though nothing has failed.
     Moving(Move),
     /// Something went wrong, and the run copes.
@@ -65,7 +65,7 @@ pub enum Ending {
     /// With a result or a diagnostic: the bytes of [`Input::Published`](crate::Input::Published).
     Published(Vec<u8>),
     /// With this commit, at or past the time to stop at.
-    Reached(Commit),
+    Reached(CommitDelta),
     /// It can't go on, for this reason.
     Failed(String),
     /// It can't do what was asked, for this reason, and trying again won't help.

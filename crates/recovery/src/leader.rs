@@ -387,7 +387,7 @@ impl Leader {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
         let stop = epoch.plan.stop(cx.config.until);
         if let Some(commit) = epoch.committed.clone().filter(|commit| Some(commit.time()) == stop) {
-            return Err(Ending::Reached(epoch.plan.record_of(&commit)));
+            return Err(Ending::Reached(commit));
         }
         let is_at_stop = stop.is_some() && epoch.recorded_time() == stop;
         let [in_one_epoch, in_all] = timeouts::LAST_COMMIT;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointId, Commit, CommitDelta, EpochId, Retention};
+use warpsim_catalog::{CheckpointId, CommitDelta, EpochId, Retention};
 use warpsim_model::Time;
 
 use crate::etcd::LocalMember;
@@ -258,11 +258,11 @@ impl Participant {
         }
         match commit.filter(|commit| self.announced < Some(commit.time())) {
             Some(commit) if Some(commit.time()) == plan.stop(config.until) => {
-                self.announce_last_commit(&plan.record_of(commit), out)
+                self.announce_last_commit(commit, out)
             }
             Some(commit) => {
                 self.announced = Some(commit.time());
-                self.print(Announcement::Commit(plan.record_of(commit)), config, out);
+                self.print(Announcement::Commit(commit.clone()), config, out);
             }
             None => {}
         }
@@ -270,7 +270,7 @@ impl Participant {
     }
 
     /// The commit that the run stops at can't be late, since none follows it.
-    pub fn announce_last_commit(&mut self, commit: &Commit, out: &mut Outbox) {
+    pub fn announce_last_commit(&mut self, commit: &CommitDelta, out: &mut Outbox) {
         if self.announced < Some(commit.time()) {
             self.announced = Some(commit.time());
             out.announce(Announcement::Commit(commit.clone()));

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use miette::miette;
-use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{
     Completion, Error, Folder, Host, Place, Publication, Settings, Source, Status, StatusEvent, StopHandle,
 };
@@ -128,7 +128,7 @@ pub(crate) fn supervise(
         ending => ending?,
     };
     claim.confirm()?;
-    if let Ending::Reached(Commit { checkpoint, .. }) = ending
+    if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending
         && (!has_peers || writes_partial_result(me, led_last_commit, checkpoint, folder, &settings)?)
     {
         let parts = (Parts::default(), has_peers && settings.store.is_none());

@@ -214,7 +214,7 @@ impl Preemption {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use warpsim_catalog::{CheckpointId, Commit, EpochId};
+    use warpsim_catalog::{CheckpointId, CommitDelta, EpochId};
     use warpsim_recovery::HostId;
     use warpsim_runtime::Progress;
 
@@ -231,7 +231,7 @@ pub(crate) mod tests {
 
     pub fn commit(time: u64) -> Status {
         let checkpoint = CheckpointId { time: Time(time), epoch: EpochId::default() };
-        let commit = Commit { checkpoint, totals: Default::default(), rows: Vec::new() };
+        let commit = CommitDelta { checkpoint, totals: Default::default(), pieces: Vec::new() };
         Status::Announcement(Announcement::Commit(commit))
     }
 

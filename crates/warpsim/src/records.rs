@@ -81,21 +81,27 @@ fn unless_missing<T>(read: Result<T, Error>) -> Result<(), Error> {
 /// Some of the places that hold a run's checkpoints, read as one.
 pub(crate) struct Stores {
     stores: Vec<Store>,
+    /// A launcher's records say which commits there are, but not which rows belong to them.
+    launcher: Option<Store>,
     runtime: Runtime,
 }
 
 impl Stores {
     /// Those in the run's folder on this machine, or the run's part of a `shared` store if it has one.
     pub fn of_run(out: &Path, job: &Job, shared: Option<Store>) -> Result<Self, Failure> {
+        let mut launcher = None;
         let stores = match shared {
             Some(store) => vec![store],
             None => {
-                let folders = stores(out, job)?;
+                let mut folders = stores(out, job)?;
+                if let Some(folder) = folders.pop_if(|last| last.starts_with(directory::of_launcher(out))) {
+                    launcher = Some(Store::folder(&folder).while_(OPENING)?);
+                }
                 Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::folder(folder)))
                     .while_(OPENING)?
             }
         };
-        Ok(Self { stores, runtime: runtime()? })
+        Ok(Self { stores, launcher, runtime: runtime()? })
     }
 
     /// Those in the run's folder, and those of the job's runs in the `shared` store if there is one. Of the latter only
@@ -113,7 +119,7 @@ impl Stores {
     /// Just one host's own.
     pub fn of_host(folder: &Folder, job: &Job) -> Result<Self, Failure> {
         let store = Store::folder(&folder.path().join(saved_name(job))).while_(OPENING)?;
-        Ok(Self { stores: vec![store], runtime: runtime()? })
+        Ok(Self { stores: vec![store], launcher: None, runtime: runtime()? })
     }
 
     /// The one that a host will look in. It is made if need be.
@@ -122,7 +128,11 @@ impl Stores {
             Some(store) => Ok(store),
             None => Store::folder(&Folder::make(out, host)?.join(saved_name(job))),
         };
-        Ok(Self { stores: vec![store.while_("preparing to store checkpoints")?], runtime: runtime()? })
+        Ok(Self {
+            stores: vec![store.while_("preparing to store checkpoints")?],
+            launcher: None,
+            runtime: runtime()?,
+        })
     }
 
     pub fn put(&self, file: &DataFile) -> Result<(), Error> {
@@ -168,7 +178,7 @@ impl Stores {
         list: impl AsyncFn(&Store) -> Result<BTreeSet<T>, Error>,
     ) -> Result<BTreeSet<T>, Error> {
         let mut all = BTreeSet::new();
-        for store in &self.stores {
+        for store in self.stores.iter().chain(&self.launcher) {
             all.extend(self.runtime.block_on(list(store))?);
         }
         Ok(all)

@@ -41,9 +41,7 @@ fn neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs() {
     }
 }
 
-/// This is still open. The notice carries the commit's whole record, which has a range of rows for each host and epoch.
 #[test]
-#[should_panic(expected = "the notice has grown")]
 fn nor_does_the_notice_that_ends_a_run_at_until() {
     let setup =
         Setup { has_site_etcd: true, checkpoint_every: Some(SECOND / 5), end: Time::MAX, ..Setup::of(7) };

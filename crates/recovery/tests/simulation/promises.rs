@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use warpsim_catalog::{CheckpointId, Commit, EpochId};
+use warpsim_catalog::{CheckpointId, CommitDelta, EpochId};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, EtcdMember, HostId, Location, Plan, RunState};
@@ -62,7 +62,13 @@ impl Promises {
     }
 
     /// Each commit is later than those before it. Only the one that a run stops at may be announced again.
-    pub fn check_commit_line(&mut self, now: Duration, host: HostId, commit: &Commit, until: Option<Time>) {
+    pub fn check_commit_line(
+        &mut self,
+        now: Duration,
+        host: HostId,
+        commit: &CommitDelta,
+        until: Option<Time>,
+    ) {
         let (time, epoch) = (commit.time(), commit.checkpoint.epoch);
         let floor = self.floors[&epoch].max(self.by_host.insert(host, time).unwrap_or_default());
         let may_repeat = until.is_some_and(|until| time >= until);
@@ -109,7 +115,7 @@ impl Promises {
             .unwrap_or_default()
     }
 
-    fn check_commit(&self, commit: &Commit) {
+    fn check_commit(&self, commit: &CommitDelta) {
         let (id, time) = (commit.checkpoint, commit.time());
         assert_eq!(commit.totals, totals(time, 0, 1), "wrong totals at {time}");
         assert!(self.locations.len() == 1 || self.accepted.contains_key(&id), "etcd never took {time}");

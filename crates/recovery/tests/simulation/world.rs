@@ -450,6 +450,8 @@ impl World {
             },
             Action::AnnounceOrDrop(line, within) => self.print_within(host, line, within),
             Action::Announce(Announcement::Commit(commit)) => {
+                // A launcher is sent it.
+                self.largest_message = self.largest_message.max(postcard::to_stdvec(&commit).unwrap().len());
                 let machine = &mut self.machines[host.index()];
                 if machine.backup.commits.is_empty() || self.random.chance(0.02) {
                     machine.backup = machine.disk.clone();

@@ -38,7 +38,7 @@ use protocol::{HostConfig, HostMessage};
 use recorder::Recorder;
 use supervisor::Supervisor;
 use waits::Waits;
-use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_catalog::{CheckpointId, CommitDelta};
 use warpsim_cluster::{Error, Publication, Settings, Source, Status, StatusEvent, say_if_slow};
 use warpsim_model::Time;
 use warpsim_recovery::{Announcement, Ending, HostId, timeouts};
@@ -75,7 +75,7 @@ struct Launcher<'a> {
     /// The last commit that any launcher is known to have recorded. It may not have been shown, but no earlier one may be.
     floor: Time,
     /// A commit that is to be shown once it is recorded.
-    held_back: Option<Commit>,
+    held_back: Option<CommitDelta>,
     partial_result: Parts,
     preemption: Preemption,
     /// Each leader's last start of an epoch, in the order in which they were shown.
@@ -193,7 +193,7 @@ impl<'a> Launcher<'a> {
             }
             if let Some(ending) = self.handle_events()? {
                 self.claim.confirm()?;
-                if let Ending::Reached(Commit { checkpoint, .. }) = ending {
+                if let Ending::Reached(CommitDelta { checkpoint, .. }) = ending {
                     let parts = self.await_partial_result(checkpoint);
                     partial::publish_checkpoint(
                         checkpoint,
@@ -448,15 +448,15 @@ impl<'a> Launcher<'a> {
         self.floor = self.floor.max(self.recorder.as_mut().and_then(Recorder::look).unwrap_or_default());
     }
 
-    fn is_news(&self, commit: &Commit) -> bool {
+    fn is_news(&self, commit: &CommitDelta) -> bool {
         commit.time() >= self.floor && Some(commit.time()) > self.last_commit
     }
 
     /// Records a commit and then shows it, unless a later one has been shown already.
-    fn show_commit(&mut self, commit: Commit) {
+    fn show_commit(&mut self, commit: CommitDelta) {
         if self.is_news(&commit) {
             // Lines keep their order while the disk is well. One that is not must not hold up all else.
-            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(commit.clone()));
+            let is_well = self.recorder.as_mut().is_none_or(|recorder| recorder.record(&commit));
             self.held_back = Some(commit);
             self.release_commit(if is_well { timeouts::WAIT_NOTICE } else { Duration::ZERO });
         }
@@ -464,7 +464,7 @@ impl<'a> Launcher<'a> {
 
     /// Shows the commit that is held back, if it is recorded within this time. Returns whether none is left.
     fn release_commit(&mut self, wait: Duration) -> bool {
-        let Some(time) = self.held_back.as_ref().map(Commit::time) else { return true };
+        let Some(time) = self.held_back.as_ref().map(CommitDelta::time) else { return true };
         let warn = |text: &str| self.display.warn(text);
         let is_recorded = self.recorder.as_mut().is_none_or(|recorder| recorder.await_sync(time, wait, warn));
         if is_recorded {

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use warpsim_catalog::Commit;
+use warpsim_catalog::{Commit, CommitDelta};
 use warpsim_cluster::{Folder, last_recorded, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
@@ -97,8 +97,10 @@ impl Recorder {
     }
 
     /// Begins to record a commit. Returns whether the disk has been keeping up.
-    pub fn record(&self, commit: Commit) -> bool {
-        self.commits.send(commit).is_ok() && !self.has_complained
+    ///
+    /// The record lists no rows, since a floor needs none. So no checkpoint may be loaded by it.
+    pub fn record(&self, &CommitDelta { checkpoint, totals, .. }: &CommitDelta) -> bool {
+        self.commits.send(Commit { checkpoint, totals, rows: Vec::new() }).is_ok() && !self.has_complained
     }
 
     /// Waits at most this long for a commit of this time to be recorded, and says so if it is not.

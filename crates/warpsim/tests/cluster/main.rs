@@ -15,6 +15,7 @@ mod floors;
 mod keepers;
 mod launch_commands;
 mod launcher;
+mod long_records;
 mod moves;
 mod neighbours;
 mod one_machine;
