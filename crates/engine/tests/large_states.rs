@@ -27,8 +27,8 @@ fn clock() -> Instant {
     *START + Duration::from_nanos(NANOSECONDS.get())
 }
 
-/// Two queues that only ever grow.
-struct Overload;
+/// Two queues that only ever grow, from this length to twice that.
+struct Overload(usize);
 
 #[derive(Debug, Deserialize, Portable)]
 struct Queue(Vec<u64>);
@@ -62,12 +62,12 @@ impl Model for Overload {
 
     fn start(&self, cx: &mut Context<Self>) -> Queue {
         cx.schedule(LOOKAHEAD, Arrival);
-        Queue(vec![0; ARRIVALS])
+        Queue(vec![0; self.0])
     }
 
     fn handle(&self, queue: &mut Queue, _: &Arrival, cx: &mut Context<Self>) -> Result<(), Impossible> {
         queue.0.push(cx.now().0);
-        if queue.0.len() < 2 * ARRIVALS {
+        if queue.0.len() < 2 * self.0 {
             cx.schedule(LOOKAHEAD, Arrival);
         }
         Ok(())
@@ -75,8 +75,8 @@ impl Model for Overload {
 }
 
 /// How long a run takes by the made-up clock, if workers wait for nine tenths of it, as they do for each other's saving.
-fn time_of(optimism: Optimism) -> Duration {
-    with_worker(optimism, |worker| {
+fn time_of(model: &Overload, optimism: Optimism) -> Duration {
+    with_worker(model, optimism, |worker| {
         worker.set_clock(clock);
         let start = clock();
         loop {
@@ -91,16 +91,16 @@ fn time_of(optimism: Optimism) -> Duration {
     })
 }
 
-fn with_worker<T>(optimism: Optimism, run: impl FnOnce(&mut Worker<Overload>) -> T) -> T {
-    let plan = Partition::new(&Overload.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
+fn with_worker<T>(model: &Overload, optimism: Optimism, run: impl FnOnce(&mut Worker<Overload>) -> T) -> T {
+    let plan = Partition::new(&model.layout(), &ClusterShape::even(1, 1)).plan(0, 1);
     let options = Options { optimism, ..Options::default() };
-    let pool = Pool::new(&Overload.layout(), &plan, Grid::new(1), &options, Time::ZERO);
-    run(&mut Worker::new(&Overload, &pool, 0, None))
+    let pool = Pool::new(&model.layout(), &plan, Grid::new(1), &options, Time::ZERO);
+    run(&mut Worker::new(model, &pool, 0, None))
 }
 
 #[test]
 fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare() {
-    let saved_per_event = with_worker(Optimism::Auto, |worker| {
+    let saved_per_event = with_worker(&Overload(ARRIVALS), Optimism::Auto, |worker| {
         while !matches!(worker.step(&mut NoPeers, false).unwrap(), Step::Outcome(_)) {
             worker.note_wait(Duration::from_millis(1));
         }
@@ -111,6 +111,18 @@ fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare
 
 #[test]
 fn saving_a_long_queue_does_not_slow_a_run_down_however_long_the_workers_wait() {
-    let [cautious, adaptive] = [Optimism::None, Optimism::Auto].map(time_of);
+    assert_is_not_slowed_down(&Overload(ARRIVALS));
+}
+
+/// A block does not hold back after saving one of these, so only the measured time of saving keeps it in bounds.
+#[test]
+fn nor_does_saving_a_state_of_8_to_64_kib() {
+    for kib in [8, 16, 32] {
+        assert_is_not_slowed_down(&Overload((kib << 10) / size_of::<u64>()));
+    }
+}
+
+fn assert_is_not_slowed_down(model: &Overload) {
+    let [cautious, adaptive] = [Optimism::None, Optimism::Auto].map(|optimism| time_of(model, optimism));
     assert!(adaptive < cautious.mul_f64(1.25), "it took {adaptive:?}, and {cautious:?} with no speculation");
 }

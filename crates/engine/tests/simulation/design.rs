@@ -7,6 +7,10 @@ use warpsim_model::{LpId, Random, Segment, Time};
 
 use crate::dice::{BALLAST_STREAM, DESIGN_STREAM, Dice, LANES_STREAM};
 
+/// Earlier seeds have small credits, which often meet a limit exactly. From here on hardly two are alike, so a wallet's
+/// sum is a hash of them all, and one that is lost can't be made up for by another that is counted twice.
+pub const FIRST_DISTINCT_SEED: u64 = 1 << 40;
+
 #[derive(Debug)]
 pub struct Design {
     pub seed: u64,
@@ -49,6 +53,8 @@ pub struct Design {
     pub spending: f64,
     /// The chance that it makes the LP look at exactly how much it has.
     pub auditing: f64,
+    /// The most that a credit or a purchase is worth.
+    pub largest_credit: u32,
 }
 
 /// An event that is scheduled at the start, and is impossible in any state.
@@ -107,6 +113,7 @@ impl Design {
             earning: random.pick(&[0.0, 0.0, 0.2, 1.0]),
             spending: random.pick(&[0.0, 0.2, 1.0]),
             auditing: random.pick(&[0.0, 0.1, 0.5]),
+            largest_credit: if seed < FIRST_DISTINCT_SEED { 8 } else { (1 << 20) - 1 },
         };
         // A few designs have states of up to 64 KiB and more, which are slow to save.
         let heavy = &mut Random::new(seed, BALLAST_STREAM);

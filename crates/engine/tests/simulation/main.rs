@@ -21,6 +21,7 @@ mod tangle;
 mod trial;
 mod wallet;
 
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, panic, thread};
@@ -37,13 +38,21 @@ fn time_warp_commits_exactly_what_the_sequential_reference_does() {
         return;
     }
     let seeds = number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS);
-    let (coverage, failures) = try_seeds(seeds);
+    let (coverage, failures) = try_seeds(0..seeds);
     println!("{coverage}");
     if let Some(first) = failures.iter().min() {
         panic!("{} of {seeds} seeds failed; replay the first with WARPSIM_SEED={first}", failures.len());
     }
     if seeds >= DEFAULT_SEEDS {
         coverage.assert_complete();
+    }
+}
+
+#[test]
+fn no_credit_is_lost_or_counted_twice() {
+    let (first, seeds) = (design::FIRST_DISTINCT_SEED, number_in("WARPSIM_SEEDS").unwrap_or(DEFAULT_SEEDS));
+    if number_in("WARPSIM_SEED").is_none() {
+        assert_eq!(try_seeds(first..first + seeds / 5).1, [0; 0], "replay one with WARPSIM_SEED");
     }
 }
 
@@ -55,12 +64,15 @@ fn the_test_model_keeps_the_rules_of_the_model_api() {
     }
 }
 
-/// Runs the first `seeds` trials on all cores. Returns what they reached, and the seeds that failed.
-fn try_seeds(seeds: u64) -> (Coverage, Vec<u64>) {
-    let next = AtomicU64::new(0);
+/// Runs the trials of these seeds on all cores. Returns what they reached, and the seeds that failed.
+fn try_seeds(seeds: Range<u64>) -> (Coverage, Vec<u64>) {
+    let next = AtomicU64::new(seeds.start);
     let (coverage, failures) = (Mutex::new(Coverage::default()), Mutex::new(Vec::new()));
     let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&seed| seed < seeds) {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&seed| seed < seeds.end) {
+            if seed >= design::FIRST_DISTINCT_SEED && !tangle::Tangle::new(seed).has_credits() {
+                continue;
+            }
             match panic::catch_unwind(|| trial::run(seed)) {
                 Ok(reached) => coverage.lock().unwrap().merge(reached),
                 Err(_) => {

@@ -214,7 +214,11 @@ impl Tangle {
         if matches!(message, Message::Token { hops: 1.., .. }) && dice.chance(self.design.earning) {
             let to = self.design.destination(cx.me(), dice);
             for _ in 0..dice.size(8) {
-                cx.send_credit(cx.link_to(to), self.design.delay(cx.me(), to, dice), random_sum(dice));
+                cx.send_credit(
+                    cx.link_to(to),
+                    self.design.delay(cx.me(), to, dice),
+                    random_sum(self.design.largest_credit, dice),
+                );
             }
             // It comes among them, so that a handler meets credits that were counted early.
             self.send(to, Message::Token { hops: 0, stamp: node.stamp, padding: Padding(0) }, dice, cx);
@@ -224,7 +228,7 @@ impl Tangle {
             node.stamp ^= hash(&node.wallets.each_ref().map(|wallet| wallet.audit(cx)));
         }
         if dice.chance(self.design.spending) {
-            let (purchase, was_ahead) = (random_sum(dice), node.is_ahead(cx));
+            let (purchase, was_ahead) = (random_sum(self.design.largest_credit, dice), node.is_ahead(cx));
             node.wallets[usize::from(purchase.port())].buy(purchase, cx);
             self.witness().recalled |= was_ahead && !node.is_ahead(cx);
         }
@@ -274,7 +278,7 @@ impl Model for Tangle {
             stamp: 0,
             acknowledged: 0,
             served: BTreeMap::new(),
-            wallets: std::array::from_fn(|_| Wallet::new()),
+            wallets: std::array::from_fn(|_| Wallet::new(design.largest_credit)),
         };
         for _ in 0..(design.tokens + dice.fraction()) as usize {
             self.send_token(&node, design.hops, dice, cx);

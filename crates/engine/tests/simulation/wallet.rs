@@ -8,14 +8,13 @@ use crate::dice::Dice;
 /// An LP has this many wallets, so that it can wait for one while the other's credits are counted early.
 pub const WALLETS: usize = 2;
 const CHANNELS: usize = 2;
-/// The most that a credit is worth, and that a channel may owe.
-const LARGEST_CREDIT: u64 = 8;
-const OVERDRAFT: u32 = 40;
+/// A channel may owe as much as this many of the largest credits.
+const OVERDRAFT: u32 = 5;
 
 /// A credit or a purchase.
-pub fn random_sum(dice: &mut Random) -> Credit {
+pub fn random_sum(largest: u32, dice: &mut Random) -> Credit {
     let (wallet, channel) = (dice.index(WALLETS), dice.index(CHANNELS));
-    Credit::new(wallet as u16, channel as u8, 1 + dice.below(LARGEST_CREDIT) as u32).unwrap()
+    Credit::new(wallet as u16, channel as u8, 1 + dice.below(largest.into()) as u32).unwrap()
 }
 
 #[derive(Debug, Serialize, Deserialize, Portable)]
@@ -23,14 +22,15 @@ pub struct Wallet {
     pub credits: Credits,
     /// A purchase that waits for more credit.
     waiting: Option<Credit>,
+    overdraft: u32,
 }
 
 impl Wallet {
     /// One that is deep in debt.
-    pub fn new() -> Self {
-        let mut credits = Credits::default();
-        (0..CHANNELS as u8).for_each(|channel| credits.spend(channel, OVERDRAFT - LARGEST_CREDIT as u32));
-        Self { credits, waiting: None }
+    pub fn new(largest_credit: u32) -> Self {
+        let (mut credits, overdraft) = (Credits::default(), OVERDRAFT * largest_credit);
+        (0..CHANNELS as u8).for_each(|channel| credits.spend(channel, overdraft - largest_credit));
+        Self { credits, waiting: None, overdraft }
     }
 
     /// Pays, or waits until it can.
@@ -44,7 +44,7 @@ impl Wallet {
     /// Takes a credit that was awaited, or that is more than is owed. Returns whether a purchase has now been paid.
     pub fn deposit<M: Model>(&mut self, credit: Credit, cx: &mut Context<M>) -> bool {
         if self.credits.refund(credit.channel(), credit.amount(), cx).is_err() {
-            self.credits.spend(credit.channel(), OVERDRAFT / 2);
+            self.credits.spend(credit.channel(), self.overdraft / 2);
         }
         let has_paid = self.waiting.is_some_and(|purchase| self.try_pay(purchase, cx));
         if has_paid {
@@ -65,7 +65,7 @@ impl Wallet {
     }
 
     fn try_pay<M: Model>(&mut self, purchase: Credit, cx: &Context<M>) -> bool {
-        let fits = self.credits.owed(purchase.channel(), cx) + purchase.amount() <= OVERDRAFT;
+        let fits = self.credits.owed(purchase.channel(), cx) + purchase.amount() <= self.overdraft;
         if fits {
             self.credits.spend(purchase.channel(), purchase.amount());
         }
