@@ -168,6 +168,12 @@ impl Stores {
         Ok(recorded.into_iter().max_by_key(|&checkpoint| (checkpoint.time, count(checkpoint))))
     }
 
+    /// How many of them list a record of this checkpoint.
+    pub fn count_records(&self, checkpoint: CheckpointId) -> Result<usize, Error> {
+        let listings = self.stores.iter().map(|store| self.runtime.block_on(store.checkpoints()));
+        listings.map(|listed| Ok(usize::from(listed?.contains(&checkpoint)))).sum()
+    }
+
     /// The checkpoint files that they list.
     pub fn listing(&self) -> Result<BTreeSet<CheckpointFileId>, Error> {
         self.in_any(Store::checkpoint_files)

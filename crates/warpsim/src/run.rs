@@ -11,7 +11,6 @@ use crate::display::{Display, warn_if_disk_is_slow};
 use crate::failure::{Failure, While};
 use crate::launch::{self, Fleet};
 use crate::preemption::{StopSignals, explain_interrupt};
-use crate::records::Stores;
 use crate::scenario::{ModelKind, Scenario};
 use crate::slurm::Allocation;
 use crate::what_if::Parent;
@@ -75,7 +74,7 @@ fn run_in_folder(
 
     drop(starting);
     let mut display = common.display(&scenario);
-    let branch = |display: &Display| {
+    let branch = |parent: Option<Parent>, display: &Display| {
         parent?.branch((&scenario.job, &*scenario.simulation), common.until, models, display)
     };
     // A sequential run computes a whole result again, as a reference. It does not go back on one with a part.
@@ -86,7 +85,7 @@ fn run_in_folder(
             arguments,
             (&scenario, models),
             &claim,
-            branch(&display),
+            branch(parent, &display),
             &mut display,
             launch,
         );
@@ -100,14 +99,10 @@ fn run_in_folder(
     }
     let full_path = std::fs::canonicalize(&out).while_("finding --out")?;
     let settings = Settings { cores, ..common.settings(&scenario, &full_path.to_string_lossy())? };
-    let has_no_commit = || {
-        let own = Stores::of_run(&out, &scenario.job, settings.own_store()?)?;
-        own.last_commit().map(|last| last.is_none()).while_("looking for checkpoints")
-    };
-    if arguments.from.is_some()
-        && has_no_commit()?
-        && let Some(branch) = branch(&display)
-        && let Err(failure) = branch.install(&settings, fleet.as_ref().map_or(1, Fleet::count_hosts))
+    let hosts = fleet.as_ref().map_or(1, Fleet::count_hosts);
+    if parent.as_ref().map_or(Ok(false), |parent| parent.is_needed(&settings, hosts))?
+        && let Some(branch) = branch(parent, &display)
+        && let Err(failure) = branch.install(&settings, hosts)
     {
         display.warn(&format!("The run starts from zero after all: {failure}"));
     }

@@ -63,6 +63,15 @@ impl<'a> Parent<'a> {
         Ok(Self { folder, job, stores })
     }
 
+    /// Whether a run has yet to be given the checkpoint to start from, or was stopped before that had all its copies.
+    pub fn is_needed(&self, settings: &Settings, hosts: usize) -> Result<bool, Failure> {
+        let own = Stores::of_run(&settings.out, &settings.job, settings.own_store()?)?;
+        let Some(last) = own.last_commit().while_("looking for checkpoints")? else { return Ok(true) };
+        let copies = if settings.store.is_some() { 1 } else { hosts.min(COPIES) };
+        Ok(self.stores.commit(last).is_ok()
+            && own.count_records(last).while_("looking for checkpoints")? < copies)
+    }
+
     /// Converts its latest checkpoint up to `until` that the new job's differences can't have affected, and tells the user
     /// where the run starts.
     pub fn branch(

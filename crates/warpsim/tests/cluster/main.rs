@@ -1,7 +1,7 @@
 //! Real hosts, workers, etcd members, sockets and disks, and what becomes of a run when they fail.
 //!
 //! Each test ends in [`Site::finish`](site::Site::finish), which holds all that was printed and
-//! published to the promises. No test measures time: they wait for what the run says.
+//! published to the promises. Only `promptness` measures time: the rest wait for what the run says.
 
 mod crashes;
 #[path = "../deadline/mod.rs"]
@@ -11,6 +11,7 @@ mod endings;
 mod etcd;
 mod failing_calls;
 mod files;
+mod first_checkpoint;
 mod floors;
 mod keepers;
 mod launch_commands;
@@ -23,6 +24,7 @@ mod partitions;
 mod passing_faults;
 mod preemption;
 mod promises;
+mod promptness;
 mod rows;
 mod sick_hosts;
 mod site;

@@ -1,0 +1,32 @@
+//! The checkpoint that a what-if starts from has as many copies as any other before work begins.
+
+use std::fs;
+
+use crate::files::{flip_a_bit, records_in};
+use crate::site::Site;
+use crate::wiring::Wiring;
+
+#[test]
+fn a_what_if_that_was_killed_while_it_copied_its_first_checkpoint_copies_it_again() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.checkpoint_every = "1h";
+    site.run(&["--workers", "2", "--until", "20us"]);
+    assert_eq!(site.await_exit(0), Some(0));
+    let (parent, hosts) = (site.path("parent"), site.disk(0).join("hosts"));
+    fs::rename(site.disk(0), &parent).unwrap();
+    let what_if = ["--workers", "3", "--from", parent.to_str().unwrap()];
+    site.run(&[&what_if[..], &["--until", "20us"]].concat());
+    assert_eq!(site.await_exit(0), Some(0));
+
+    // Only the first host has its copy, and that is damaged.
+    let inherited = records_in(&parent).pop().unwrap();
+    for record in records_in(&hosts) {
+        match record.file_name() == inherited.file_name() {
+            true => flip_a_bit(&record),
+            false => fs::remove_file(record).unwrap(),
+        }
+    }
+    site.run(&[&what_if[..], &["--hosts", "3"]].concat());
+    site.finish();
+    assert!(!site.has_recomputed());
+}
