@@ -60,3 +60,22 @@ fn nor_does_the_notice_that_ends_a_run_at_until() {
     assert!(world.promises.has_stopped);
     assert!(world.largest_message < 10_000, "the notice has grown to {} bytes", world.largest_message);
 }
+
+#[test]
+fn nor_do_they_with_the_runs_own_etcd_while_hosts_keep_falling_silent() {
+    let mut world =
+        World::new(1, Setup { checkpoint_every: Some(SECOND / 5), end: Time::MAX, ..Setup::of(7) });
+    world.has_tables = true;
+    world.boot_all();
+    while world.promises.plans.len() < 300 {
+        assert!(world.commits_within(100 * SECOND), "after {} epochs", world.promises.plans.len());
+        let (host, plan) = (world.pick_host(), world.last_plan());
+        match world.random.below(10) {
+            0 => world.cut_power(),
+            1..5 => world.pause(host, 2 * SECOND),
+            _ => world.kill_worker(plan.leader),
+        }
+        world.boot_all();
+    }
+    assert!(world.largest_message < 10_000, "{}", world.largest_message);
+}

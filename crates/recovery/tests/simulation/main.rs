@@ -20,6 +20,7 @@ mod recoveries;
 mod regressions;
 mod sick_hosts;
 mod storms;
+mod surroundings;
 mod unrest;
 mod workers;
 mod world;
