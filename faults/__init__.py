@@ -8,6 +8,7 @@
       network     a namespace for each machine;  processes: who belongs to which machine
       services    the site's etcd, and disks that can hang
     what_ifs    plans of two trials, of which the second starts from the first one's checkpoints
+    sites       plans with crowded machines, lost disks, changing hosts files, a shared store and failing calls
     gathered    makes a record from the logs and folders of real machines
     promises    checks a record against the sequential reference
     campaign    many trials side by side

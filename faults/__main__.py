@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign, gathered, plan, sweeps, test_checker, what_ifs
+from . import campaign, gathered, plan, sites, sweeps, test_checker, what_ifs
 from .reference import Reference
 
 CORES = len(os.sched_getaffinity(0))
@@ -30,6 +30,10 @@ CAMPAIGNS = {
     "resizing": (plan.resizing, "any faults, while a run gives up hosts by itself"),
     "slow-stop": (plan.stopping_slowly, "pre-empt a run whose disks are all slow"),
     "slow-keeping": (plan.keeping_slowly, "keep every checkpoint on disks that are all slow"),
+    "lost-disks": (sites.losing_disks, "lose any number of disks, on machines that run several hosts"),
+    "rehosting": (sites.rehosting, "change the hosts file between launches"),
+    "neighbours": (sites.sharing_a_store, "let another run use the same store"),
+    "failing-calls": (sites.with_failing_calls, "make calls on the disks fail once"),
 }
 
 
@@ -90,7 +94,7 @@ def main():
     if options.command in CAMPAIGNS:
         draw, _ = CAMPAIGNS[options.command]
         return campaign.run(tools, [draw(seed) for span in options.seeds for seed in span], options.jobs)
-    plans = [*plan.SHORT_SET, what_ifs.draw(SHORT_WHAT_IF)]
+    plans = [*plan.SHORT_SET, *sites.SHORT_SET, what_ifs.draw(SHORT_WHAT_IF)]
     return (
         test_checker.run(tools)
         and campaign.run(tools, plans, options.jobs)

@@ -15,6 +15,11 @@ from .record import VERDICTS, partial_in, published_in
 from .services import SITE_ETCD, Services
 
 PARENT = "parent"  # The folder, within the scratch folder, from which a what-if starts.
+# Runs a command on the machine of an address, which has a disk of its own where the launcher has its folder.
+SSH = """machine=$((${{1##*.}} - 1)); shift
+exec nsenter --net=/run/netns/host$machine unshare --mount \\
+    sh -c 'mount --bind $0 {root}/shared && exec "$@"' {root}/machine$machine "$@"
+"""
 
 
 @dataclass
@@ -40,11 +45,12 @@ class Cluster:
         self.plan, self.program, self.scratch, self.record, self.moments = plan, tools.program, scratch, record, moments
         self.other_build = tools.other_build
         self.hosts, self.workers = plan.hosts, plan.workers
+        self.machines = list(plan.machines)
         self.root = scratch / "disks"
         self.disks = Disks(self.root, record)
         self.gate = Gate(self, tools.shim)
         self.processes = Processes()
-        self.network = network.Network(plan.hosts) if plan.has_network else None
+        self.network = network.Network(plan.site_size) if plan.has_network else None
         self.running, self.finished, self.launches = {}, set(), 0
         self.down = Counter()  # How many faults keep each seat from starting.
         self.excuses = []  # Patterns for what a process may say as it gives up.
@@ -60,10 +66,18 @@ class Cluster:
     def seats(self):
         return range(self.hosts) if self.plan.mode == "by-hand" else [LAUNCHER]
 
+    def machine(self, host):
+        return self.machines[host] if self.machines else host
+
+    def machine_disk(self, machine):
+        return self.root / f"machine{machine}"
+
     def out(self, seat):
-        return self.root / (f"machine{seat}" if self.plan.mode == "by-hand" else "shared")
+        return self.machine_disk(self.machine(seat)) if self.plan.mode == "by-hand" else self.root / "shared"
 
     def disk(self, host):
+        if self.machines:
+            return self.machine_disk(self.machines[host])
         return self.out(host) if self.plan.mode in ("by-hand", "single") else self.out(host) / f"hosts/{host}"
 
     def is_on(self, host):
@@ -71,10 +85,11 @@ class Cluster:
 
     def command(self, seat, out=None, program=None):
         mode, hosts_file = self.plan.mode, self.scratch / "hosts"
+        template = ["sh", str(self.scratch / "ssh"), "{host}"] if self.machines else network.enter("{index}")
         shape = {
             "single": [],
             "local": ["--hosts", self.hosts],
-            "launch": ["--hosts", hosts_file, "--launch", " ".join(network.enter("{index}"))],
+            "launch": ["--hosts", hosts_file, "--launch", " ".join(template)],
             "by-hand": ["--hosts", hosts_file, "--index", seat],
         }[mode]
         start = [program or self.program, "host" if mode == "by-hand" else "run", *self.plan.arguments]
@@ -85,7 +100,7 @@ class Cluster:
         start += ["--from", self.scratch / PARENT] if self.plan.parent else []
         out = out or self.services.as_mounted(self.out(seat))
         workers = ["--workers", self.workers] if self.plan.workers else []
-        place = network.enter(seat) if mode == "by-hand" else []
+        place = network.enter(self.machine(seat)) if mode == "by-hand" else []
         return [*place, *start, *shape, *store, *workers, "--out", out, "--json"]
 
     def spawn(self, command, log):
@@ -100,7 +115,7 @@ class Cluster:
         name = f"{self.launches}-{'run' if seat == LAUNCHER else f'host{seat}'}"
         log = self.scratch / f"logs/{name}.jsonl"
         self.read_streams()
-        copies = 1 if self.plan.store else min(COPIES, self.hosts)
+        copies = 1 if self.plan.store else min(COPIES, len(set(self.machines)) or self.hosts)
         shape = {"seat": seat, "copies": copies, "hosts": self.hosts, "store": self.plan.store, "racks": self.plan.racks}
         shape["site_etcd"] = self.plan.site_etcd
         self.record.add("launched", stream=name, cold=self.cold and not excuses, **shape)
@@ -176,10 +191,23 @@ class Cluster:
                 self.cold |= was_preempted and not self.running and not self.plan.has_network
                 yield stream
 
+    def list_machines(self, machines):
+        """Changes the hosts file, while nothing runs."""
+        self.machines, self.hosts = machines, len(machines)
+        self._write_hosts_file()
+
+    def _write_hosts_file(self):
+        racks = [f" rack={rack}" for rack in self.plan.racks] or [""] * self.hosts
+        lines = [f"{network.address(self.machine(host))}{rack}\n" for host, rack in enumerate(racks)]
+        (self.scratch / "hosts").write_text("".join(lines))
+
     def _prepare_folders(self):
         (self.scratch / "logs").mkdir()
-        racks = [f" rack={rack}" for rack in self.plan.racks] or [""] * self.hosts
-        (self.scratch / "hosts").write_text("".join(f"{network.address(host)}{rack}\n" for host, rack in enumerate(racks)))
+        self._write_hosts_file()
+        if self.machines:
+            (self.scratch / "ssh").write_text(SSH.format(root=self.root))
+            for machine in range(self.plan.site_size):
+                self.machine_disk(machine).mkdir(parents=True)
         for folder in [*map(self.out, self.seats), self.root / "store"]:
             folder.mkdir(parents=True, exist_ok=True)
         if self.plan.leash:

@@ -17,12 +17,15 @@ class Gate:
         self.cluster = cluster
         self.sync_delay_s = defaultdict(float)
         self.hung = set()  # The hosts whose syncs do not return.
+        self.failing = set()  # The calls that are to fail once: each a host, a call and a part of the path.
         self.address = cluster.scratch / "gate"
         clocks = cluster.scratch / "clocks"
         clocks.write_bytes(bytes(CLOCKS_BYTES))
         with clocks.open("r+b") as file:
             self.clock_errors_s = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
         self.environment = {"LD_PRELOAD": shim, "FAULTS_GATE": self.address, "FAULTS_CLOCKS": clocks}
+        if cluster.plan.fails_calls:
+            self.environment["FAULTS_DISKS"] = cluster.root
         if cluster.plan.robbed:
             self.environment["FAULTS_STAT"] = cluster.scratch / "stat"
             for host in range(cluster.hosts):
@@ -51,6 +54,14 @@ class Gate:
         while self.cluster.down[host] and self.cluster.plan.mode == "local":
             await asyncio.sleep(0.02)
         return not (self.cluster.down[host] and self.cluster.plan.mode == "launch")
+
+    async def _call(self, host, _, subject):
+        call, path = subject.split(" ", 1)
+        for failure in sorted(self.failing):
+            if failure[:2] == (host, call) and failure[2] in path:
+                self.failing.remove(failure)
+                self.cluster.record.add("call-failed", host=host, call=call, path=path)
+                return False
 
     async def _rename(self, host, _, target):
         await self.cluster.moments.writing(host, target)

@@ -44,6 +44,7 @@ LOAD = {
     "classes-bug": ("uneven.toml", [*IN_CLASSES, BUG.format("duplicate-credit", 200, "router")], 10, []),
     "classes-training": ("training.toml", ["traffic.1.class=1"], 4, []),
     "many-pieces": ("uneven.toml", [], 30, []),
+    "long": ("uneven.toml", ["traffic.0.load=0.008"], 0, []),
     "thin": ("keep-alives.toml", ["traffic.0.messages=1500", "faults.1.at=1s"], 0, []),
     "corvane-1k": ("../../scenarios/corvane-1k.toml", [], 0, []),
 }
@@ -52,13 +53,14 @@ ETHERNET_LOADS = [load for load in LOAD if load.startswith(("uet", "roce"))]
 AI_LOADS = ETHERNET_LOADS + [load for load in LOAD if load.startswith("training")]
 CLASS_LOADS = [load for load in LOAD if load.startswith("classes")]
 # The main job in small runs at full speed, with large checkpoints. It is costly to check, so it is run only on request.
-AIMED_LOADS = ["corvane-1k", "every-event", "many-pieces", "thin"]
+AIMED_LOADS = ["corvane-1k", "every-event", "many-pieces", "long", "thin"]
 DRAWN_LOADS = [load for load in LOAD if load not in AIMED_LOADS + LATER_LOADS + AI_LOADS + CLASS_LOADS]
 FIRST_MOMENTS = ["start-up", "under-way", "under-way", "mid-checkpoint", "mid-checkpoint", "last-stretch", "publishing"]
 LATER_MOMENTS = ["together", *["mid-recovery"] * 2, "mid-checkpoint", "under-way", "last-stretch", "publishing"]
 # A seed's plan never changes. So moves of work, pre-emption and the later loads are drawn only from this seed on.
 FIRST_LATER_SEED = 2001
 FIRST_TRAINING_SEED = 101  # Likewise, among the seeds of sick hosts and of old disks.
+SPARE_MACHINES = 6
 STARVING = ["starve-host", "starve-host", "starve-leader", "starve-leader", "stutter"]
 PREEMPTING = ["preempt", "preempt", "preempt-every-process", "preempt-hosts", "preempt-and-cut-short"]
 PASSING = [
@@ -80,6 +82,7 @@ class Plan:
     leash: float | None = None  # The share of its virtual time at which the run is held, until it has shown commits.
     until: float | None = None  # The share at which `--until` stops it, before it is launched to its end.
     racks: tuple = ()  # Each host's rack, if the hosts file names any.
+    machines: tuple = ()  # Each host's machine, if those have disks of their own and may run several hosts.
     site_etcd: bool = False
     loses_most_disks: bool = False  # Whether all but one of the disks that know the last commit come back old.
     once_founded: bool = False  # Whether faults wait for the first commit, which by hand takes every host.
@@ -113,6 +116,15 @@ class Plan:
         return self.mode in NETWORKED
 
     @property
+    def site_size(self):
+        """How many machines there are, counting those that a later hosts file may add."""
+        return max(self.machines) + 1 + SPARE_MACHINES if self.machines else self.hosts
+
+    @property
+    def fails_calls(self):
+        return any(fault.endswith("fail-once") for fault, _ in self.steps)
+
+    @property
     def fills_disks(self):
         return any(fault == "full-disk" for fault, _ in self.steps)
 
@@ -128,6 +140,7 @@ class Plan:
         faults = ", ".join(f"{fault} {moment}" for fault, moment in self.steps)
         options = " store" * self.store + f" every {self.checkpoint_every}" * (self.checkpoint_every != "200ms")
         options += f" racks {''.join(self.racks)}" * bool(self.racks)
+        options += f" machines {''.join(map(str, self.machines))}" * bool(self.machines)
         options += " site-etcd" * self.site_etcd + " leashed" * bool(self.leash) + " until" * bool(self.until)
         options += " keeping" * self.keeps_checkpoints + f" robbed {list(self.robbed)}" * bool(self.robbed)
         text = f"{self.seed}: {self.mode} {self.hosts}x{self.workers}{options}, {self.load}; {faults}"

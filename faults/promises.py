@@ -114,7 +114,9 @@ def commits_are_synced_before_they_are_announced(record, reference):
         if entry["kind"] == "launched":
             needed[entry["stream"]] = entry["copies"]
         elif entry["kind"] == "synced" and (shard := SHARD.search(entry["path"])):
-            shards[int(shard["time"])].append((shard["disk"], range(int(shard["first"]), int(shard["end"]))))
+            # The hosts of one machine share its disk.
+            disk = entry["path"].split("/")[0] if entry["path"].startswith("machine") else shard["disk"]
+            shards[int(shard["time"])].append((disk, range(int(shard["first"]), int(shard["end"]))))
         elif entry["kind"] == "commit":
             lps = range(record.of("watching-disks")[0]["lps"])
             copies = min(len({disk for disk, held in shards[entry["time_ps"]] if lp in held}) for lp in lps)
@@ -178,21 +180,12 @@ def work_resumes_from_the_last_commit(record, _):
 
 @check
 def only_lost_checkpoints_are_recomputed(record, _):
-    """Faults must have hidden as many disks as there are copies.
-
-    The checkpoint that a what-if starts from has fewer while it is being copied. Then they must have hidden them all.
-    """
-    hidden, copies, holders = set(), COPIES, defaultdict(set)
-    inherited = {branch["time_ps"] for branch in record.of("branched")}
+    """Faults must have hidden as many disks as there are copies."""
+    hidden, copies = set(), COPIES
     for entry in record.entries:
         hidden.update(entry.get("hides", []))
         copies = min(copies, entry.get("copies", COPIES))
-        if entry["kind"] == "synced" and (file := COMMIT_RECORD.search(entry["path"])):
-            holders[int(file["time"])].add(file["disk"])
-        elif entry["kind"] == "recomputing" and len(hidden) < copies:
-            disks = holders[entry["to_ps"]]
-            if entry["to_ps"] in inherited and disks and disks <= {f"hosts/{host}" for host in hidden}:
-                continue
+        if entry["kind"] == "recomputing" and len(hidden) < copies:
             yield f"{entry['stream']} recomputed {entry['to_ps']} ps with only disks {sorted(hidden)} out of reach"
 
 
@@ -377,6 +370,17 @@ def a_what_if_leaves_its_parent_untouched(record, _):
     for parent in record.of("parent"):
         if parent["touched"]:
             yield f"it changed {parent['touched'][:4]}"
+
+
+@check
+def runs_on_one_store_leave_each_other_alone(record, reference):
+    for entry in record.of("in-store"):
+        # A file's name has its time, its epoch, its rank and the number of files.
+        if not entry["files"] or len(entry["files"]) < int(entry["files"][0].split("-")[3]):
+            yield f"{entry['run']} recorded {entry['checkpoint']}, of which the store has only {entry['files']}"
+    for entry in record.of("neighbour-stopped"):
+        if entry["partial"] != reference.partial(entry["until_ps"]):
+            yield f"the second run stopped at {entry['until_ps']} ps with the partial result {entry['partial']}"
 
 
 @check

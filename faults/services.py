@@ -41,7 +41,8 @@ class Services:
         """The file that a process's descriptor stands for, by a path that does not hang."""
         if self.mounts and (path := Path(os.readlink(descriptor))).is_relative_to(self.mounts):
             return self.cluster.root / path.relative_to(self.mounts)
-        return descriptor
+        # In the root a launched host may see its own disk under the name of the launcher's.
+        return self.cluster.root if Path(os.readlink(descriptor)) == self.cluster.root else descriptor
 
     @contextmanager
     def hanging(self, host):

@@ -1,7 +1,9 @@
 // Preloaded into the program under test. It asks the harness before a host starts and before each
 // sync or rename, so that the harness can note it, delay it, or strike at that very moment.
 // It also gives each machine a wall clock of its own, and on request its own count of stolen time.
+// On request it asks before other calls on the disks too, and fails those that the harness refuses.
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -15,6 +17,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -62,7 +65,45 @@ static int ask(const char *verb, const char *subject) {
     return answer == 'y';
 }
 
+static int fails(const char *call, const char *path) {
+    const char *disks = getenv("FAULTS_DISKS");
+    if (!disks || strncmp(path, disks, strlen(disks))) return 0;
+    char subject[4200];
+    snprintf(subject, sizeof subject, "%s %.4096s", call, path);
+    if (ask("call", subject)) return 0;
+    errno = EIO;
+    return 1;
+}
+
+static int fails_on(const char *call, int file) {
+    struct stat status;
+    if (!getenv("FAULTS_DISKS") || fstat(file, &status) || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) return 0;
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && fails(call, path);
+}
+
+ssize_t read(int file, void *into, size_t size) {
+    return fails_on("read", file) ? -1 : syscall(SYS_read, file, into, size);
+}
+
+ssize_t pread64(int file, void *into, size_t size, off64_t offset) {
+    return fails_on("read", file) ? -1 : syscall(SYS_pread64, file, into, size, offset);
+}
+
+ssize_t write(int file, const void *from, size_t size) {
+    return fails_on("write", file) ? -1 : syscall(SYS_write, file, from, size);
+}
+
+int unlink(const char *path) { return fails("remove", path) ? -1 : unlinkat(AT_FDCWD, path, 0); }
+
+DIR *opendir(const char *path) {
+    int folder = fails("list", path) ? -1 : open(path, O_RDONLY | O_DIRECTORY | O_NONBLOCK | O_CLOEXEC);
+    return folder < 0 ? NULL : fdopendir(folder);
+}
+
 static int announced_sync(long call, int file) {
+    if (fails_on("sync", file)) return -1;
     char number[16];
     snprintf(number, sizeof number, "%d", file);
     ask("sync", number);
@@ -74,6 +115,7 @@ int fsync(int file) { return announced_sync(SYS_fsync, file); }
 int fdatasync(int file) { return announced_sync(SYS_fdatasync, file); }
 
 int rename(const char *from, const char *to) {
+    if (fails("rename", to)) return -1;
     ask("rename", to);
     return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
@@ -89,6 +131,7 @@ int open64(const char *path, int flags, ...) {
     va_start(rest, flags);
     mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
     va_end(rest);
+    if (fails("open", path)) return -1;
     char own[4200];
     if (host >= 0 && !strcmp(path, "/proc/stat") && getenv("FAULTS_STAT")) {
         snprintf(own, sizeof own, "%s%d", getenv("FAULTS_STAT"), host);

@@ -260,14 +260,27 @@ class Checker(unittest.TestCase):
             record.add("parent", checkpoints=[5], is_whole=True, touched=touched)
             self.assertEqual(self.caught(), caught)
 
-    def test_a_what_if_may_recompute_its_start_only_if_every_copy_so_far_is_hidden(self):
-        for holders, caught in ([0], set()), ([0, 1], {"only_lost_checkpoints_are_recomputed"}):
+    def test_a_what_if_may_not_recompute_its_start_though_every_copy_so_far_is_hidden(self):
+        for holders in [0], [0, 1]:
             record = self.given(CRASHED)
             record.add("branched", stream="1-run", time_ps=5, reason=None)
             for host in holders:
                 record.add("synced", path=f"hosts/{host}/commits/5-1")
             record.add("fault", hides=[0])
             record.add("recomputing", stream="1-run", from_ps=0, to_ps=5)
+            self.assertEqual(self.caught(), {"only_lost_checkpoints_are_recomputed"})
+
+    def test_copies_on_one_machine_count_once(self):
+        record = self.given(CRASHED)
+        for entry in record.of("synced"):
+            entry["path"] = entry["path"].replace("shared/", "machine0/")
+        self.assertEqual(self.caught(), {SHARDS_UNSYNCED})
+
+    def test_a_checkpoint_that_another_run_has_taken_from_the_store_is_caught(self):
+        harmed = {"runs_on_one_store_leave_each_other_alone"}
+        for ranks, caught in ([0, 1], set()), ([1], harmed), ([], harmed):
+            files = [f"5-1-{rank}-2-0-0" for rank in ranks]
+            self.given(CRASHED).add("in-store", run="the first run", checkpoint="5-1", files=files)
             self.assertEqual(self.caught(), caught)
 
     def prefix(self, time_ps):

@@ -11,7 +11,3 @@ comparison with another build is marked as ignored, and fails if it is asked for
 **Test.** None of its own. They were run as a user without root, with `CI` set and without.
 
 **Cost.** CI needs root, and the right to make network namespaces.
-
-**Not restored.** The wallet's hash of each credit has no place to go, since the engine now adds credits up by itself. The limit of 240 s on a
-leashed commit stays, since a shorter one would depend on the machine's load. A what-if may still compute its first checkpoint again if
-its only copy so far is lost.

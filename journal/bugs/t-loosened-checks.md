@@ -1,0 +1,14 @@
+# T: checks that had been loosened
+
+| what was lost | how it is checked now |
+| --- | --- |
+| The simulation's wallet had a hash of each credit (81ab11e). The engine now adds credits up by itself, and they were worth 1 to 8, so one that was lost could hide behind one that was doubled. | `no_credit_is_lost_or_counted_twice` runs further seeds, whose credits are random numbers of 20 bits. The sum is then the hash. The old seeds stay, since only small credits meet a limit exactly. |
+| The harness let a what-if compute its first checkpoint again, if all copies so far were lost (751962f). | The exception is gone. It hid [a bug](what-if-with-too-few-copies.md). |
+| A commit of a leashed cluster could be 240 s late (0464b28). Before, it had to come before the run's end, some 5 s away. | `cluster/promptness.rs` demands a commit within 5 s and twice the time of the run's own start, after a host's return and after a power cut. |
+| Nothing tested states of 8 to 64 KiB (2b92eb0). | `nor_does_saving_a_state_of_8_to_64_kib` bounds their cost, and one design in 200 of the engine's simulation has states that large. |
+
+**Why not the old limit in every test.** It was a race that nothing promises to win: with a load of 350, a sound etcd [lost it](../fault-findings.md#a-partition-test-that-raced-a-lone-host).
+A busy machine can hold up any one recovery for any time. So the new tests take the quickest of up to six, each of a new run, and a delay that is built in fails them all.
+A delay that comes only now and then is left to the recovery simulation, whose limits are in simulated time.
+
+**Cost.** None but the tests' time.
