@@ -11,3 +11,6 @@ comparison with another build is marked as ignored, and fails if it is asked for
 **Test.** None of its own. They were run as a user without root, with `CI` set and without.
 
 **Cost.** CI needs root, and the right to make network namespaces.
+
+**Checked independently.** One later test skipped itself unseen on a kernel without Landlock, and now says so. That does not fail under `CI`,
+since no package can mend it. No other test returns early.

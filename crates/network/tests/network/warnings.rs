@@ -234,6 +234,19 @@ fn a_timer_that_congestion_sets_off_is_named_but_one_that_losses_do_is_not() {
 }
 
 #[test]
+fn where_nothing_is_lost_a_single_packet_that_is_sent_twice_is_named() {
+    // Only the one message to the far end outlasts the timer.
+    let study = mesh("[9]").with("topology.endpoints_per_router = 2\ntransport.retransmit_after = '1us'");
+    let entry = |to, size| {
+        format!(
+            "{{ kind = 'incast', endpoints.count = 1, to = [{to}], arrivals = 'together', messages = 1, size = '{size}' }}"
+        )
+    };
+    let outcome = study.with(&format!("traffic = [{}, {}]", entry(17, "1B"), entry(1, "1MB"))).run();
+    assert!(outcome.count("packets/retransmitted") == 1 && outcome.warns_of("spurious_retransmissions"));
+}
+
+#[test]
 fn unwired_global_ports_are_known_without_running() {
     let warnings = |groups: u32| {
         let sizes =
@@ -312,10 +325,9 @@ fn a_short_overload_over_long_links_is_still_saturation() {
     }
 }
 
-/// This is still open. The queues of so short a stream look like chance, or like wires that fill.
+/// So short a stream can't show on which side of the limit it is, but it does show that it has not settled.
 #[test]
-#[should_panic(expected = "the overload has no warning")]
-fn so_is_a_very_short_and_mild_one() {
+fn a_very_short_and_mild_overload_has_a_warning_too() {
     // Eight endpoints share each global link.
     let study =
         Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '2us'\nrouter.buffer = '1MiB'");
@@ -324,6 +336,18 @@ fn so_is_a_very_short_and_mild_one() {
     };
     assert_eq!(codes(&with(100)), ["saturated"]);
     assert_ne!(codes(&with(20)), NONE, "the overload has no warning");
+}
+
+/// This is still open. A load just under the limit could have drawn the same few arrivals.
+#[test]
+#[should_panic(expected = "an overload has no warning")]
+fn so_has_one_of_a_dozen_messages() {
+    let study =
+        Study::new(DRAGONFLY).with(STEADY).with("links.latency.global = '200ns'\nrouter.buffer = '1MiB'");
+    let study = study.traffic("kind = 'shift', by = 8, size = '1200B', messages = 12, load = 0.14");
+    for seed in 0..40 {
+        assert_ne!(codes(&study.with(&format!("seed = {seed}"))), NONE, "an overload has no warning");
+    }
 }
 
 #[test]
