@@ -213,6 +213,8 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Q11: panics on bad input, and exit 0 with nothing written](bugs/q11-exit-statuses.md)
 - [Q11: paths that can't be used gave status 1, or a panic](bugs/q11-paths-that-cannot-be-used.md)
 - [T: tests that failed now and then](bugs/t-flaky-tests.md)
+- [T: faults that no test made](bugs/t-blind-spots.md)
+- [T: checks that had been loosened](bugs/t-loosened-checks.md)
 - [T: tests that were skipped counted as passed](bugs/t-skipped-tests.md)
 - [T: a spare that had been silent was in no list of `run.json`](bugs/t-spare-in-no-list.md)
 - [D: traces from PyTorch were refused with advice that could not help](bugs/d-advice-for-pytorch-traces.md)
@@ -220,4 +222,5 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
+- [A what-if that was killed at its start went on with too few copies of its checkpoint](bugs/what-if-with-too-few-copies.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)
