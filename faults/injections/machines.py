@@ -55,10 +55,10 @@ async def change_the_hosts_file(strike):
         await more_commits(cluster, 3)
         await blackout(strike)
         former = random.sample(listed(cluster), len(listed(cluster)))
-        kept = former[: random.randint(0, len(former))]
+        others = [machine for machine in range(cluster.plan.site_size) if machine not in former]
+        kept = former[: random.randint(max(0, COPIES - len(others)), len(former))]
         while cluster.plan.mode == "by-hand" and 2 * len(hosts_on(cluster, kept)) < cluster.hosts:
             kept = former[: len(kept) + 1]
-        others = [machine for machine in range(cluster.plan.site_size) if machine not in former]
         added = random.sample(others, min(len(others), max(random.choice([0, 1, 6, 6]), COPIES - len(kept))))
         lines = kept + added + random.sample(kept + added, random.choice([0, 0, 2]))
         cluster.list_machines(random.sample(lines, len(lines)))
