@@ -12,7 +12,7 @@ The recovery simulation has calls that fail and another run's checkpoints (`surr
 | family | runs that fail on d49f008 | what they show |
 | --- | --- | --- |
 | `lost-disks` | 4 of 12 | commits go back |
-| `rehosting` | 2 of 12 | commits go back |
+| `rehosting` | 5 of 12 | commits go back |
 | `neighbours` | 12 of 12 | one run deletes the checkpoints of the other |
 | `failing-calls` | 5 of 12 | a checkpoint is computed again, or a launcher gives up |
 

@@ -11,4 +11,6 @@
 A busy machine can hold up any one recovery for any time. So the new tests take the quickest of up to six, each of a new run, and a delay that is built in fails them all.
 A delay that comes only now and then is left to the recovery simulation, whose limits are in simulated time.
 
+**Test.** Each failed with a bug planted: a credit that is taken back loses a bit; checkpoints wait 30 s after a recovery; events share no snapshot under 64 KiB.
+
 **Cost.** None but the tests' time.

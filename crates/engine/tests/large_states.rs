@@ -98,14 +98,20 @@ fn with_worker<T>(model: &Overload, optimism: Optimism, run: impl FnOnce(&mut Wo
     run(&mut Worker::new(model, &pool, 0, None))
 }
 
-#[test]
-fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare() {
-    let saved_per_event = with_worker(&Overload(ARRIVALS), Optimism::Auto, |worker| {
+/// How many items are saved for each event, if the worker always has time to spare.
+fn saved_per_event(model: &Overload) -> u64 {
+    ITEMS_SAVED.set(0);
+    with_worker(model, Optimism::Auto, |worker| {
         while !matches!(worker.step(&mut NoPeers, false).unwrap(), Step::Outcome(_)) {
             worker.note_wait(Duration::from_millis(1));
         }
         ITEMS_SAVED.get() / worker.activity().processed
-    });
+    })
+}
+
+#[test]
+fn a_long_queue_is_not_saved_in_every_round_even_if_the_worker_has_time_to_spare() {
+    let saved_per_event = saved_per_event(&Overload(ARRIVALS));
     assert!(saved_per_event < 10, "{saved_per_event} items were saved for each event");
 }
 
@@ -114,11 +120,14 @@ fn saving_a_long_queue_does_not_slow_a_run_down_however_long_the_workers_wait() 
     assert_is_not_slowed_down(&Overload(ARRIVALS));
 }
 
-/// A block does not hold back after saving one of these, so only the measured time of saving keeps it in bounds.
+/// A block does not hold back after saving one of these, but many events share each snapshot.
 #[test]
 fn nor_does_saving_a_state_of_8_to_64_kib() {
     for kib in [8, 16, 32] {
-        assert_is_not_slowed_down(&Overload((kib << 10) / size_of::<u64>()));
+        let model = Overload((kib << 10) / size_of::<u64>());
+        assert_is_not_slowed_down(&model);
+        let saved_per_event = saved_per_event(&model);
+        assert!(saved_per_event < 50, "at {kib} KiB, {saved_per_event} items were saved for each event");
     }
 }
 
