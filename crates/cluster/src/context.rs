@@ -14,6 +14,7 @@ use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Network, PendingLinks};
 
+use crate::hangs::Hangs;
 use crate::keepers::Keepers;
 use crate::memory::Memory;
 use crate::outcome::{HostResult, Outcome};
@@ -61,6 +62,8 @@ pub(crate) enum Event {
     HostResult(EpochId, HostId, Box<HostResult>),
     /// All that is needed to publish has been collected.
     Collected(EpochId, Outcome),
+    /// The writing of that outcome is overdue.
+    PublishingHangs(EpochId, Failure),
     Show(Status),
     Fatal(Error),
 }
@@ -86,6 +89,7 @@ pub(crate) struct Context {
     pub shared: Option<Store>,
     pub all_runs: Option<SharedStore>,
     pub store_health: StoreHealth,
+    pub hangs: Hangs,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,

@@ -40,6 +40,7 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
             context.tell(Input::DiskSilent(silence));
         }
         context.tell(Input::DiskSilent(Duration::ZERO));
+        context.hangs.note_answer();
     }
 }
 

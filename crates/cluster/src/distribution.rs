@@ -4,6 +4,7 @@
 //! host to a hundred could take longer than the run. So some hosts fetch all the files, and the rest
 //! [wait for that](crate::keepers), and then only learn who has them.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::task::JoinHandle;
@@ -14,22 +15,35 @@ use crate::bulk::{self, Request};
 use crate::context::{Context, Event, offload};
 use crate::keepers::Verdict;
 use crate::transfer::{self, Failure};
-use crate::{Completion, Error, Publication, PublicationWriter, Status};
+use crate::{Completion, Error, Publication, PublicationWriter, Status, hangs};
 
 /// How many hosts get the files, however large.
 const KEEPERS: usize = 3;
 /// Further hosts get the files too, as long as their copies of the tables add up to no more than this many bytes.
 const TABLE_BUDGET: u64 = 8 << 20;
 
-/// Publishes here with `write`, and then lets the protocol tell all hosts.
+/// Publishes here with `write`, which has so many bytes to sum up, and then lets the protocol tell all hosts.
+///
+/// If that is overdue, another epoch computes the result again. This try goes on meanwhile, and the first to finish wins.
 pub(crate) async fn publish(
     context: Arc<Context>,
     plan: Arc<Plan>,
+    bytes: u64,
     write: impl FnOnce() -> Result<(), String> + Send + 'static,
 ) {
     let here = context.clone();
-    let publish = offload(move || write().map_err(Error::Other).and_then(|()| show_published(&here)));
-    match context.say_if_slow(format!("{} to write the run's files", context.me), publish).await {
+    let mut publish =
+        pin!(offload(move || write().map_err(Error::Other).and_then(|()| show_published(&here))));
+    let task = "write the run's files";
+    let in_time = hangs::limit(&context, task, bytes, &mut publish);
+    let published = match context.say_if_slow(format!("{} to {task}", context.me), in_time).await {
+        Ok(published) => published,
+        Err(hung) => {
+            context.raise(Event::PublishingHangs(plan.epoch, hung.blame(&context)));
+            publish.await
+        }
+    };
+    match published {
         Ok(mut completion) => {
             tracing::info!("published");
             let members = plan.members.iter().map(|member| member.host).take(completion.quota());
@@ -130,7 +144,7 @@ impl Completion {
         if self.table_bytes == 0 {
             let (out, summary) = (context.settings.out.clone(), self.summary.clone());
             let write = move || PublicationWriter::begin(summary, &out)?.finish();
-            return offload(write).await.map_err(Failure::Disk);
+            return transfer::on_disk(context, 0, write).await;
         }
         for &keeper in sources {
             let fetch = async {

@@ -20,7 +20,7 @@ use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::context::{Context, Event, offload};
 use crate::rows::{self, Entry};
-use crate::{Status, replication, results};
+use crate::{Status, hangs, replication, results};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -192,7 +192,7 @@ impl Work {
         self.subtasks.spawn(async move {
             if context.network.is_some() {
                 // A disk that can't be written to is dealt with at the first checkpoint.
-                _ = context.disk.note_joining().await;
+                _ = hangs::limit(&context, "note that it has joined", 0, context.disk.note_joining()).await;
             }
             context.tell(Input::Started(epoch, own_pids(workers)));
             report.send_replace(true);

@@ -146,6 +146,7 @@ impl Host {
             shared: settings.own_store()?,
             all_runs,
             store_health: Default::default(),
+            hangs: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),
@@ -249,10 +250,17 @@ impl Supervisor {
                     self.collector.take(epoch, &self.node).filter(|_| !self.is_publishing)
                 {
                     let (plan, publisher) = (statistics.plan.clone(), self.host.publisher.clone());
+                    let ledgers = statistics.worker_result.ledgers.iter().map(|it| it.len() as u64);
+                    let rows = if let Outcome::Ended(rows) = &outcome { rows.packed_bytes() } else { 0 };
+                    let bytes = rows + ledgers.sum::<u64>();
                     let write = move || publisher(outcome, statistics);
-                    self.context.spawn(distribution::publish(self.context.clone(), plan, write));
+                    self.context.spawn(distribution::publish(self.context.clone(), plan, bytes, write));
                     self.is_publishing = true;
                 }
+            }
+            Event::PublishingHangs(epoch, failure) => {
+                self.is_publishing = false;
+                return Ok(Input::Failed(epoch, failure));
             }
         }
         Ok(Input::Tick)

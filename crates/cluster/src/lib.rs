@@ -16,6 +16,7 @@ mod epoch_task;
 #[cfg_attr(not(feature = "etcd"), path = "without_etcd.rs")]
 mod etcd;
 mod folder;
+mod hangs;
 mod host;
 mod keepers;
 mod memory;

@@ -10,6 +10,7 @@ use warpsim_store::{Damaged, DataFile, Error, FileId, Store};
 
 use crate::bulk::{self, Request};
 use crate::context::{Context, offload};
+use crate::hangs;
 use crate::shared_store::persist;
 
 /// How many files a host fetches at once.
@@ -29,7 +30,7 @@ pub(crate) fn holders_for(context: &Context, plan: &Plan, writer: HostId) -> Vec
 pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[HostId]) -> Result<(), Failure> {
     let copy = async |holder: HostId| {
         match context.shared.as_ref().filter(|_| holders.is_empty()) {
-            Some(shared) => context.check_write(persist(context, || shared.put(file)).await)?,
+            Some(shared) => write(context, shared, file, persist(context, || shared.put(file))).await?,
             None if holder == context.me => put(context, file).await?,
             None => _ = bulk::ask(context, holder, Request::Put(file.id()), file.bytes()).await?,
         }
@@ -46,20 +47,35 @@ pub(crate) async fn replicate(context: &Context, file: &DataFile, holders: &[Hos
 
 /// Syncs a file to this host's disk. A checkpoint counts on the pieces before it, so it fails if any has vanished.
 pub(crate) async fn put(context: &Context, file: &DataFile) -> Result<(), Failure> {
-    context.check_write(context.disk.put(file).await)?;
-    if let FileId::Checkpoint(_) = file.id()
-        && context.disk.has_lost_pieces().await.map_err(|error| Failure::Transient(error.to_string()))?
-    {
-        return Err(Failure::Transient("stored rows have vanished from its disk".into()));
+    write(context, &context.disk, file, context.disk.put(file)).await?;
+    if let FileId::Checkpoint(_) = file.id() {
+        let look = hangs::limit(context, "list its rows", 0, context.disk.has_lost_pieces());
+        let has_lost = look.await.map_err(|hung| hung.blame(context))?;
+        if has_lost.map_err(|error| Failure::Transient(error.to_string()))? {
+            return Err(Failure::Transient("stored rows have vanished from its disk".into()));
+        }
     }
     Ok(())
+}
+
+/// Waits for the `call` that writes a file to a store.
+pub(crate) async fn write(
+    context: &Context,
+    store: &Store,
+    file: &DataFile,
+    call: impl Future<Output = Result<(), Error>>,
+) -> Result<(), Failure> {
+    let task = format!("write {}", store.name_of(file.id()));
+    let written = hangs::limit(context, &task, file.bytes().len() as u64, call).await;
+    context.check_write(written.map_err(|hung| hung.blame(context))?)
 }
 
 /// Reads a file. The next view change does not count on one that is damaged or stays unreadable, but only a damaged one
 /// is removed.
 pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<DataFile, Failure> {
     let is_own_disk = std::ptr::eq(store, &context.disk);
-    let file = if is_own_disk { store.get(id).await } else { persist(context, || store.get(id)).await };
+    let read = || hangs::get(context, store, id);
+    let file = if is_own_disk { read().await } else { persist(context, read).await };
     let error = match file {
         Ok(file) => return Ok(file),
         Err(error @ Error::Other(..)) if !is_own_disk => return Err(context.fail(error)),
@@ -71,7 +87,7 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
         store.pass_over(id);
     }
     if let Error::Damaged(_) = error {
-        store.remove([id]).await;
+        _ = hangs::limit(context, &format!("remove {}", store.name_of(id)), 0, store.remove([id])).await;
     }
     Err(Failure::Transient(error.to_string()))
 }
@@ -79,6 +95,7 @@ pub(crate) async fn get(context: &Context, store: &Store, id: FileId) -> Result<
 /// Tries this host's disk, then each other holder's, then the shared store. With `lps`, only their shards may come.
 ///
 /// A holder that could not be reached is tried last from then on, or each of a run's files would wait for it in vain.
+/// So is this host's disk, once a file has hung.
 pub(crate) async fn fetch(
     context: &Context,
     leader: HostId,
@@ -87,7 +104,8 @@ pub(crate) async fn fetch(
     lps: Option<Vec<Range<u32>>>,
 ) -> Result<DataFile, Failure> {
     let mut file = Err(Failure::Transient("a file is on no disk".into()));
-    if holders.contains(&context.me) {
+    let (is_here, is_suspect) = (holders.contains(&context.me), context.hangs.are_known());
+    if is_here && !is_suspect {
         file = get(context, &context.disk, id).await;
     }
     let unreachable = || context.unreachable_holders.lock().expect("nothing panics while it is locked");
@@ -103,6 +121,9 @@ pub(crate) async fn fetch(
             };
             file = bytes.and_then(|bytes| DataFile::check(id, bytes.into()).map_err(garbled));
         }
+    }
+    if is_here && is_suspect && file.is_err() {
+        file = get(context, &context.disk, id).await;
     }
     let Some(shared) = context.shared.as_ref().filter(|_| file.is_err()) else { return file };
     match get(context, shared, id).await {

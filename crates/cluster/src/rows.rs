@@ -20,6 +20,7 @@ use warpsim_runtime::RowBatch;
 use warpsim_store::{DataFile, FileId};
 
 use crate::context::{Context, offload};
+use crate::hangs;
 use crate::replication::{self, FETCHES};
 
 /// The leader holds the rows that come with the hosts' results in memory, packed. They have at most this many cells.
@@ -94,19 +95,24 @@ pub(crate) async fn gather(
     let fatal = |error| {
         context.fail(format!("collecting the rows of tables in {}: {error}", context.settings.out.display()))
     };
+    let task = format!("sort rows in {}", out.display());
+    let last_bytes = last_rows.iter().map(|piece| piece.len() as u64).sum();
     let start = move || {
         warpsim_store::make_folder(&out)?;
         let mut sorter = Sorter::new(tables, &out)?;
         last_rows.iter().try_for_each(|piece| sorter.add_piece(piece)).map(|()| sorter)
     };
-    let mut sorter = offload(start).await.map_err(fatal)?;
+    let started = hangs::limit(context, &task, last_bytes, offload(start)).await;
+    let mut sorter = started.map_err(|hung| hung.blame(context))?.map_err(fatal)?;
     let fetches = Vec::from_iter(stored.iter().flat_map(|(range, holders)| {
         range.ids().map(|id| replication::fetch(context, context.me, FileId::Piece(id), holders, None))
     }));
     let mut pieces = stream::iter(fetches).buffer_unordered(FETCHES).boxed();
     while let Some(piece) = pieces.try_next().await? {
+        let bytes = piece.bytes().len() as u64;
         let add = move || sorter.add_piece(piece.rows().map_err(io::Error::other)?).map(|()| sorter);
-        sorter = offload(add).await.map_err(fatal)?;
+        let added = hangs::limit(context, &task, bytes, offload(add)).await;
+        sorter = added.map_err(|hung| hung.blame(context))?.map_err(fatal)?;
     }
     Ok(sorter)
 }

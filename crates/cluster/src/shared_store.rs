@@ -14,7 +14,7 @@ use warpsim_runtime::Job;
 use warpsim_store::{Error, FileId, SharedStore, Store};
 
 use crate::context::{Context, offload};
-use crate::{Settings, build_hash};
+use crate::{Settings, build_hash, hangs};
 
 /// How many of another run's files are copied at once.
 const COPIES_AT_ONCE: usize = 8;
@@ -170,8 +170,10 @@ async fn copy(
 ) -> Result<(), Error> {
     context.disk.claim(commit.checkpoint.epoch).await?;
     let copy = async |id| {
-        let file = persist(context, || from.get(id)).await?;
-        persist(context, || to.put(&file)).await
+        let file = persist(context, || hangs::get(context, from, id)).await?;
+        let (task, put) = (format!("write {}", to.name_of(id)), persist(context, || to.put(&file)));
+        let written = hangs::limit(context, &task, file.bytes().len() as u64, put).await;
+        written.map_err(|hung| Error::Other(to.name_of(id), hung.into()))?
     };
     let ids = files.iter().copied().map(FileId::Checkpoint).chain(pieces_of(commit).map(FileId::Piece));
     stream::iter(Vec::from_iter(ids.map(copy))).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;

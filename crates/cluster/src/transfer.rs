@@ -9,7 +9,7 @@ use warpsim_recovery::timeouts;
 use warpsim_transport::Link;
 
 use crate::context::{Context, offload};
-use crate::{Publication, PublicationWriter};
+use crate::{Publication, PublicationWriter, hangs};
 
 /// Why files did not arrive.
 pub(crate) enum Failure {
@@ -39,15 +39,17 @@ pub(crate) async fn send(mut link: Link, context: &Context, on_progress: impl Fn
 
 /// Publishes in this host's folder what the other host sends.
 pub(crate) async fn receive(mut link: Link, context: &Context) -> Result<(), Failure> {
-    let (publication, out) = (on_link(link.receive_value()).await?, context.settings.out.clone());
-    let mut writer = on_disk(move || PublicationWriter::begin(publication, &out)).await?;
+    let publication: Publication = on_link(link.receive_value()).await?;
+    let (bytes, out) = (publication.table_bytes(), context.settings.out.clone());
+    let mut writer = on_disk(context, 0, move || PublicationWriter::begin(publication, &out)).await?;
     on_link(link.send_value(&writer.needs_chunk())).await?;
     while writer.needs_chunk() {
         let chunk = on_link(link.receive()).await?;
-        writer = on_disk(move || writer.write(&chunk).map(|()| writer)).await?;
+        // The last chunk of a table waits for all of it to be synced.
+        writer = on_disk(context, bytes, move || writer.write(&chunk).map(|()| writer)).await?;
     }
     confirm_claim(context).await.map_err(Failure::Disk)?;
-    on_disk(move || writer.finish()).await
+    on_disk(context, 0, move || writer.finish()).await
 }
 
 pub(crate) async fn confirm_claim(context: &Context) -> io::Result<()> {
@@ -59,8 +61,11 @@ async fn on_link<T>(step: impl Future<Output = io::Result<T>>) -> Result<T, Fail
     timeout(timeouts::TABLE_CHUNK, step).await.ok().and_then(Result::ok).ok_or(Failure::Sender)
 }
 
-async fn on_disk<T: Send + 'static>(
+pub(crate) async fn on_disk<T: Send + 'static>(
+    context: &Context,
+    bytes: u64,
     step: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T, Failure> {
-    offload(step).await.map_err(Failure::Disk)
+    let done = hangs::limit(context, "write its copy of the run's files", bytes, offload(step)).await;
+    done.map_err(io::Error::other).flatten().map_err(Failure::Disk)
 }

@@ -38,6 +38,8 @@ pub enum Failure {
     },
     /// One that every epoch would meet.
     Fatal(String),
+    /// A call on one of this host's files has not returned, though its disk answers.
+    Hung(HostId, String),
 }
 
 /// The failures since the last checkpoint. Heartbeats carry it, since a leader that is to blame is replaced.
@@ -104,6 +106,7 @@ impl FailurePolicy {
                 Ok((format!("its link to {peer} was closed"), unless_by_chance(&[host, peer])))
             }
             Failure::Crashed(why) => Ok((why, vec![host])),
+            Failure::Hung(culprit, why) => Ok((why, vec![culprit])),
             Failure::Unreachable(peer) => Ok((format!("it can't reach {peer}"), vec![host, peer])),
             Failure::Unshared(peer) => {
                 let whose = if peer == host { "the other hosts".into() } else { peer.to_string() };

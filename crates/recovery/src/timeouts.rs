@@ -26,6 +26,11 @@ pub fn to_receive(bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64)
 }
 
+/// The time that a host allows for a file of this many bytes to be read or synced, on a slow disk that answers all else.
+pub fn for_file(bytes: u64) -> Duration {
+    millis(30_000) + Duration::from_micros(bytes)
+}
+
 /// How many times its usual length a wait may stretch to.
 pub(crate) const MOST_STRETCH: u32 = 12;
 /// A link that is silent for this many times the [`suspicion`] timeout is broken.

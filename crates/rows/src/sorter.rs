@@ -17,6 +17,7 @@ pub struct Sorter {
     runs: Vec<Runs>,
     /// Rows that are too few for a piece.
     unpacked: Rows,
+    packed_bytes: u64,
 }
 
 /// All the rows of one table.
@@ -31,7 +32,7 @@ impl Sorter {
     pub fn new(tables: Vec<Table>, folder: &Path) -> io::Result<Self> {
         let empty = |table: &Table| Ok(Runs::new(tempfile::tempfile_in(folder)?, table.columns.len()));
         let runs = tables.iter().map(empty).collect::<io::Result<_>>()?;
-        Ok(Self { tables, runs, unpacked: Rows::default() })
+        Ok(Self { tables, runs, unpacked: Rows::default(), packed_bytes: 0 })
     }
 
     /// Adds rows.
@@ -46,7 +47,13 @@ impl Sorter {
         if parts.len() != self.runs.len() {
             return Err(damaged());
         }
+        self.packed_bytes += piece.len() as u64;
         self.runs.iter_mut().zip(parts).try_for_each(|(runs, run)| runs.add(run))
+    }
+
+    /// The size of the pieces that have been added.
+    pub fn packed_bytes(&self) -> u64 {
+        self.packed_bytes
     }
 
     /// The tables, in the order in which they were given.

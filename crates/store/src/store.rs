@@ -226,6 +226,16 @@ impl Store {
         self.read(&name::of_file(id), |bytes| DataFile::check(id, bytes)).await
     }
 
+    /// How users know a file.
+    pub fn name_of(&self, id: FileId) -> String {
+        format!("{}/{}", self.place, name::of_file(id))
+    }
+
+    /// How many bytes a file has, or zero if that can't be found out.
+    pub async fn size_of(&self, id: FileId) -> u64 {
+        self.objects.head(&name::of_file(id)).await.map_or(0, |file| file.size)
+    }
+
     /// Reads a commit record.
     pub async fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
         let open = |file: Bytes| {

@@ -12,6 +12,7 @@ mod etcd;
 mod failing_calls;
 mod files;
 mod floors;
+mod hung_files;
 mod keepers;
 mod launch_commands;
 mod launcher;

@@ -1,0 +1,44 @@
+// Makes HANGING_CALL (read, write, sync or rename) hang for ever, for the paths that contain HANGING_PATH.
+// It does so while the file HANGING_ALWAYS is there, and once for the file HANGING_ONCE, which it removes.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define NEXT(call) ((__typeof__(&call))dlsym(RTLD_NEXT, #call))
+
+static void hang_on_path(const char *call, const char *path) {
+    if (strcmp(call, getenv("HANGING_CALL")) || !strstr(path, getenv("HANGING_PATH"))) return;
+    if (access(getenv("HANGING_ALWAYS"), F_OK) && unlink(getenv("HANGING_ONCE"))) return;
+    for (;;) pause();
+}
+
+static void hang(const char *call, int file) {
+    if (strcmp(call, getenv("HANGING_CALL"))) return;
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0) hang_on_path(call, path);
+}
+
+ssize_t read(int file, void *bytes, size_t count) {
+    hang("read", file);
+    return NEXT(read)(file, bytes, count);
+}
+
+ssize_t write(int file, const void *bytes, size_t count) {
+    hang("write", file);
+    return NEXT(write)(file, bytes, count);
+}
+
+int fsync(int file) {
+    hang("sync", file);
+    return NEXT(fsync)(file);
+}
+
+int rename(const char *from, const char *to) {
+    hang_on_path("rename", to);
+    return NEXT(rename)(from, to);
+}

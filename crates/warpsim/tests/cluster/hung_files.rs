@@ -1,0 +1,79 @@
+//! Calls on one file that never return, on a disk that answers all else.
+
+use std::fs;
+use std::process::Command;
+
+use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::wiring::{Wiring, shell};
+
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hung_files.c");
+/// The files that make the calls hang.
+const ONCE: &str = "hang-once";
+const ALWAYS: &str = "hang-always";
+
+fn recording_site(hosts: usize) -> Site {
+    let mut site = Site::new(Wiring::loopback(hosts));
+    site.overrides.push(r#"output.records=["messages"]"#);
+    shell(&format!("cc -shared -fPIC {SOURCE:?} -o {:?} -ldl", site.path("hung-files.so")));
+    site
+}
+
+/// Starts a command whose `call` hangs for the paths that contain `part`, when [`hang`] says so.
+fn spawn_sick(site: &mut Site, mut command: Command, host: usize, call: &str, part: &str) {
+    command.env("LD_PRELOAD", site.path("hung-files.so")).env("HANGING_CALL", call).env("HANGING_PATH", part);
+    command.env("HANGING_ONCE", site.path(ONCE)).env("HANGING_ALWAYS", site.path(ALWAYS));
+    site.spawn(command, site.disk(host));
+}
+
+fn hang(site: &Site, how: &str) {
+    fs::write(site.path(how), "").unwrap();
+}
+
+/// Starts all hosts, with the same fault on each of the `sick` ones.
+fn start(site: &mut Site, sick: &[usize], call: &str, part: &str) {
+    for host in 0..site.wiring.hosts() {
+        match sick.contains(&host) {
+            true => spawn_sick(site, site.host_command(host), host, call, part),
+            false => site.start(host),
+        }
+    }
+}
+
+fn await_words(site: &mut Site, words: &str) {
+    site.wait_until("the run says why", |site| site.stderr().contains(words).then_some(()));
+}
+
+#[test]
+fn a_lone_host_gets_past_the_write_of_a_piece_that_hangs() {
+    let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
+    command.args(["run", SCENARIO, "--workers", "2"]);
+    spawn_sick(&mut site, command, 0, "write", "/rows/");
+    site.await_commit();
+    site.survive(1, |site| hang(site, ONCE));
+    assert!(site.stderr().contains("waiting for host 0 to write"));
+    site.finish();
+}
+
+#[test]
+fn another_copy_is_used_if_the_read_of_a_checkpoint_hangs() {
+    let mut site = recording_site(3);
+    site.start_all();
+    site.survive(3, |site| {
+        site.cut_power();
+        hang(site, ALWAYS);
+        start(site, &[1], "read", "/checkpoints/");
+    });
+    assert!(site.stderr().contains("waiting for host 1 to read") && !site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn another_host_publishes_if_the_leaders_tables_hang() {
+    let mut site = recording_site(3);
+    start(&mut site, &[0, 1, 2], "sync", ".parquet");
+    site.await_commit();
+    hang(&site, ONCE);
+    site.unleash();
+    await_words(&mut site, "s to write the run's files");
+    site.finish();
+}
