@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::EpochId;
+use warpsim_catalog::{CheckpointId, EpochId};
 use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::FileId;
 use warpsim_transport::{Channel, Link};
@@ -28,6 +28,8 @@ pub(crate) enum Request {
     Kept,
     /// Tell me, once you know, whether I may leave without them: see [`keepers`](crate::keepers).
     Verdict,
+    /// Send me this commit's record, since mine is damaged.
+    GetRecord(CheckpointId),
 }
 
 /// Opens a link, and sends the request alone.

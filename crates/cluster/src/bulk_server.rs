@@ -10,7 +10,7 @@ use warpsim_transport::Link;
 
 use crate::bulk::Request;
 use crate::context::{Context, Event, offload};
-use crate::{replication, transfer};
+use crate::{hangs, replication, transfer};
 
 pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -> io::Result<()> {
     let garbled = |error: &dyn ToString| {
@@ -35,7 +35,13 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
             Request::Get(id, lps) => {
                 let file = replication::get(&context, &context.disk, id).await?;
                 let excerpt = offload(move || lps.map_or(Ok(file.clone()), |lps| file.excerpt(&lps)));
-                excerpt.await.map(Some).map_err(|error| garbled(&error))
+                excerpt.await.map(|file| Some(file.bytes().clone())).map_err(|error| garbled(&error))
+            }
+            Request::GetRecord(checkpoint) => {
+                let read = hangs::limit(&context, "read a record", 0, context.disk.commit(checkpoint)).await;
+                let commit = read.map_err(|hung| hung.blame(&context))?;
+                let commit = commit.map_err(|error| Failure::Transient(error.to_string()))?;
+                Ok(Some(postcard::to_stdvec(&commit).expect("it is plain data").into()))
             }
             Request::Check(id) => match &context.shared {
                 Some(shared) => replication::get(&context, shared, id).await.map(|_| None),
@@ -53,9 +59,9 @@ pub(crate) async fn serve(context: Arc<Context>, from: HostId, mut link: Link) -
             Request::Publication | Request::Verdict => unreachable!("it has no payload"),
         }
     };
-    let answer: Result<Option<DataFile>, _> = answer.await;
+    let answer = answer.await;
     link.send_value(&answer.as_ref().map(drop)).await?;
-    link.send(answer.iter().flatten().next().map_or(&[], |file| file.bytes())).await
+    link.send(answer.iter().flatten().next().map_or(&[], |payload| &payload[..])).await
 }
 
 /// Answers [`Request::Verdict`]. Until there is one it says so, again and again, to show that this host is still there.

@@ -18,6 +18,7 @@ use crate::hangs::Hangs;
 use crate::keepers::Keepers;
 use crate::memory::Memory;
 use crate::outcome::{HostResult, Outcome};
+use crate::scrub::Scrub;
 use crate::{Error, Publication, Settings, Tenancy};
 
 /// Something for the user to see.
@@ -90,6 +91,7 @@ pub(crate) struct Context {
     pub all_runs: Option<SharedStore>,
     pub store_health: StoreHealth,
     pub hangs: Hangs,
+    pub scrub: Scrub,
     /// A lone host has none.
     pub network: Option<Arc<Network>>,
     pub pending_links: Arc<PendingLinks>,

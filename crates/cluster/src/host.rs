@@ -19,7 +19,7 @@ use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
     saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution, open_store};
+use crate::{disk_probe, disk_queue, distribution, open_store, scrub};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);
@@ -103,10 +103,12 @@ impl Host {
         let context = &supervisor.context;
         let disk = context.spawn(disk_queue::serve(context.clone(), folder.path().into(), disk_actions));
         let probe = context.spawn(disk_probe::watch(context.clone(), folder.path().into()));
+        let scrubber = context.spawn(scrub::run(context.clone()));
         let ending = supervisor.supervise(&inbox).inspect_err(|error| tracing::error!("{error}"));
 
         let Supervisor { epoch, disk_queue, peers, .. } = supervisor;
         probe.abort();
+        scrubber.abort();
         drop((epoch, disk_queue));
         peers.into_iter().for_each(Peers::close);
         _ = runtime.block_on(tokio::time::timeout(timeouts::TRANSFER, disk));
@@ -147,6 +149,7 @@ impl Host {
             all_runs,
             store_health: Default::default(),
             hangs: Default::default(),
+            scrub: Default::default(),
             network: listener.as_ref().map(|listener| listener.network.clone()),
             pending_links: Arc::default(),
             unreachable_holders: Default::default(),

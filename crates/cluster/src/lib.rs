@@ -28,6 +28,7 @@ mod publication_writer;
 mod replication;
 mod results;
 mod rows;
+mod scrub;
 mod settings;
 mod shared_store;
 mod slow_start;

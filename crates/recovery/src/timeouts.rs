@@ -45,6 +45,10 @@ pub const DISK_HANG: Duration = millis(5_000);
 pub const DISK_TASK_FACTOR: u32 = 12;
 /// The time between two probes of a host's disk.
 pub const DISK_PROBE: Duration = millis(1_000);
+/// The pause between two passes in which a host reads its files again, to find damage.
+pub const SCRUB: Duration = millis(10_000);
+/// How long a host's first epoch waits for the beginning of the first pass.
+pub const SCRUB_HEAD_START: Duration = millis(20_000);
 /// The least and the most time before a request that the shared store has failed is made again.
 pub const STORE_BACKOFF: [Duration; 2] = [millis(100), millis(2_000)];
 /// How long a host waits for a shared store that fails, if it has worked before. Otherwise it is [`GIVE_UP`].

@@ -1,5 +1,7 @@
 //! The wrapping of every stored file: a format tag, then a checksum, then the contents.
 
+use std::io::{self, Read};
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,15 @@ pub(crate) fn check(file: &[u8]) -> Result<(), Damaged> {
     let (header, contents) = file.split_at_checked(HEADER).ok_or(Damaged)?;
     let intact = header.strip_prefix(TAG) == Some(blake3::hash(contents).as_bytes());
     intact.then_some(()).ok_or(Damaged)
+}
+
+/// Whether a file is intact, and its contents begin with this `name`.
+pub(crate) fn check_stream(mut file: impl Read, name: &impl Serialize) -> io::Result<bool> {
+    let name = postcard::to_stdvec(name).expect("a name is plain data");
+    let mut start = vec![0; HEADER + name.len()];
+    file.read_exact(&mut start)?;
+    let checksum = blake3::Hasher::new().update(&start[HEADER..]).update_reader(file)?.finalize();
+    Ok(start == [&TAG[..], checksum.as_bytes(), &name].concat())
 }
 
 /// Reads the contents, or the beginning of them, of a file that has been [`check`]ed.

@@ -13,6 +13,7 @@
 //! stale: a listing says all there is to know.
 
 mod checksum;
+mod entry;
 mod error;
 mod file;
 mod folder;
@@ -22,6 +23,7 @@ mod shared;
 mod store;
 
 pub use checksum::Damaged;
+pub use entry::Entry;
 pub use error::Error;
 pub use file::{DataFile, FileId};
 pub use folder::{entries_of, make_folder, unless_absent};

@@ -4,7 +4,7 @@ use object_store::path::Path;
 use warpsim_catalog::{CheckpointFileId, CheckpointId, EpochId, PieceId};
 use warpsim_model::Time;
 
-use crate::FileId;
+use crate::{Entry, FileId};
 
 pub const CHECKPOINTS: &str = "checkpoints";
 pub const COMMITS: &str = "commits";
@@ -39,6 +39,13 @@ pub fn of_file(id: FileId) -> Path {
     match id {
         FileId::Checkpoint(id) => of_checkpoint_file(id),
         FileId::Piece(id) => of_piece(id),
+    }
+}
+
+pub fn of_entry(entry: Entry) -> Path {
+    match entry {
+        Entry::File(id) => of_file(id),
+        Entry::Record(checkpoint) => of_commit(checkpoint),
     }
 }
 

@@ -20,7 +20,7 @@ use warpsim_model::Time;
 
 use crate::error::{explain, is_refusal};
 use crate::folder::{entries_of, make_folder_with};
-use crate::{Damaged, DataFile, Error, FileId, checksum, name};
+use crate::{Damaged, DataFile, Entry, Error, FileId, checksum, name};
 
 /// The pauses between the tries to read from a folder. S3's client tries again by itself.
 const PAUSES: [Duration; 4] = [
@@ -45,6 +45,15 @@ pub struct Store {
     expected_pieces: Arc<Mutex<BTreeSet<PieceId>>>,
     /// The files that are left out of listings, until they are written again.
     passed_over: Arc<Mutex<BTreeSet<FileId>>>,
+    records: Arc<Mutex<Records>>,
+}
+
+#[derive(Default)]
+struct Records {
+    /// The latest that this process has synced.
+    synced: Option<CheckpointId>,
+    /// The damaged ones that are to go once that is another, and as late.
+    discarded: BTreeSet<CheckpointId>,
 }
 
 impl Store {
@@ -56,6 +65,7 @@ impl Store {
             synced_marks: Arc::default(),
             expected_pieces: Arc::default(),
             passed_over: Arc::default(),
+            records: Arc::default(),
         }
     }
 
@@ -173,7 +183,33 @@ impl Store {
 
     /// Writes a commit record, and returns once it is synced.
     pub async fn record(&self, commit: &Commit) -> Result<(), Error> {
-        self.write(&name::of_commit(commit.checkpoint), checksum::wrap(commit)).await
+        self.write(&name::of_commit(commit.checkpoint), checksum::wrap(commit)).await?;
+        {
+            let mut records = lock(&self.records);
+            records.discarded.remove(&commit.checkpoint);
+            records.synced = records.synced.max(Some(commit.checkpoint));
+        }
+        self.remove_discarded_records().await;
+        Ok(())
+    }
+
+    /// Gives up a damaged record of which there is no sound copy. Its name may be all that is left of the last commit,
+    /// so it stays until a record that is as late has been synced here.
+    pub async fn discard_record(&self, checkpoint: CheckpointId) {
+        lock(&self.records).discarded.insert(checkpoint);
+        self.remove_discarded_records().await;
+    }
+
+    async fn remove_discarded_records(&self) {
+        let superseded = {
+            let Records { synced, discarded } = &mut *lock(&self.records);
+            let is_superseded =
+                |old: &CheckpointId| synced.is_some_and(|new| new != *old && new.time >= old.time);
+            Vec::from_iter(discarded.extract_if(.., is_superseded))
+        };
+        for record in superseded {
+            _ = self.objects.delete(&name::of_commit(record)).await;
+        }
     }
 
     /// Notes that this disk's host has worked in the run, and returns once that is synced.
@@ -227,13 +263,13 @@ impl Store {
     }
 
     /// How users know a file.
-    pub fn name_of(&self, id: FileId) -> String {
-        format!("{}/{}", self.place, name::of_file(id))
+    pub fn name_of(&self, entry: impl Into<Entry>) -> String {
+        format!("{}/{}", self.place, name::of_entry(entry.into()))
     }
 
     /// How many bytes a file has, or zero if that can't be found out.
-    pub async fn size_of(&self, id: FileId) -> u64 {
-        self.objects.head(&name::of_file(id)).await.map_or(0, |file| file.size)
+    pub async fn size_of(&self, entry: impl Into<Entry>) -> u64 {
+        self.objects.head(&name::of_entry(entry.into())).await.map_or(0, |file| file.size)
     }
 
     /// Reads a commit record.

@@ -1,6 +1,7 @@
 //! The launcher's record of the commits that it announces. Each is synced before its line is printed, so the record is a
 //! floor that outlives every host's disk. It is written by a thread of its own, since that disk may hang.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
@@ -11,7 +12,7 @@ use warpsim_cluster::{Folder, last_recorded, saved_name};
 use warpsim_model::Time;
 use warpsim_recovery::timeouts;
 use warpsim_runtime::Job;
-use warpsim_store::Store;
+use warpsim_store::{Error, Store};
 
 use crate::failure::{Failure, While};
 use crate::{directory, display, records};
@@ -20,6 +21,25 @@ use crate::{directory, display, records};
 const RETRY: Duration = Duration::from_millis(500);
 /// The record only grows, so listing it may take one part in so many of the launcher's time.
 const LOOK_SHARE: u32 = 10;
+/// The pause after each record that is read again.
+const SCRUB_PAUSE: Duration = Duration::from_millis(16);
+
+/// Reads the records again and again. Only the latest is needed, so a later one takes the place of any that is damaged.
+async fn discard_damaged(store: &Store) {
+    let mut named = BTreeSet::new();
+    loop {
+        for checkpoint in store.checkpoints().await.into_iter().flatten() {
+            if let Err(error @ Error::Damaged(_)) = store.commit(checkpoint).await
+                && named.insert(checkpoint)
+            {
+                display::warn(&format!("{error}; a later record takes its place"));
+                store.discard_record(checkpoint).await;
+            }
+            thread::sleep(SCRUB_PAUSE);
+        }
+        thread::sleep(timeouts::SCRUB);
+    }
+}
 
 pub(super) struct Recorder {
     folder: PathBuf,
@@ -49,7 +69,8 @@ impl Recorder {
             }
         }
         let ((commits, to_record), (answer, answers)) = (mpsc::channel::<Commit>(), mpsc::channel());
-        let runtime = records::runtime()?;
+        let (runtime, scrubber, scrubbed) = (records::runtime()?, records::runtime()?, store.clone());
+        thread::spawn(move || scrubber.block_on(discard_damaged(&scrubbed)));
         thread::spawn(move || {
             let mut next = to_record.recv().ok();
             while let Some(commit) = next {

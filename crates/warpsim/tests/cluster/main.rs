@@ -23,6 +23,7 @@ mod partitions;
 mod passing_faults;
 mod preemption;
 mod promises;
+mod rot;
 mod rows;
 mod sick_hosts;
 mod site;

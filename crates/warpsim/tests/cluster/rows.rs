@@ -119,13 +119,11 @@ fn assert_damage_is_mended(files_in: fn(&Path) -> Vec<PathBuf>) {
 }
 
 #[test]
-#[should_panic(expected = "it is still damaged")]
 fn a_damaged_piece_is_copied_again() {
     assert_damage_is_mended(pieces_in);
 }
 
 #[test]
-#[should_panic(expected = "it is still damaged")]
 fn a_damaged_record_of_an_earlier_commit_is_replaced() {
     assert_damage_is_mended(records_in);
 }

@@ -1,0 +1,184 @@
+//! Reads this host's files again and again, and replaces those that have been damaged with other hosts' copies.
+//!
+//! A piece is not otherwise read until the tables are merged, so its copies could rot one by one, unnoticed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use warpsim_catalog::{CheckpointId, Commit};
+use warpsim_recovery::{Failure, HostId, Plan, timeouts};
+use warpsim_store::{DataFile, Entry, Error, FileId};
+
+use crate::bulk::{self, Request};
+use crate::context::{Context, offload};
+use crate::{hangs, replication};
+
+/// How much is read at most, once the head start is over.
+const BYTES_A_SECOND: f64 = (8 << 20) as f64;
+/// A smaller file counts as this large, since it takes a seek.
+const LEAST_BYTES: u64 = 128 << 10;
+/// So much is read without a pause when a host starts, since nothing has watched its disk while it was down.
+const HEAD_START: u64 = 64 << 20;
+
+/// What the scrubber and the epochs tell each other.
+#[derive(Default)]
+pub(crate) struct Scrub {
+    /// The latest plan that this host has had a part in.
+    plan: watch::Sender<Option<Arc<Plan>>>,
+    is_past_head_start: watch::Sender<bool>,
+}
+
+impl Scrub {
+    pub fn note_plan(&self, plan: Arc<Plan>) {
+        self.plan.send_replace(Some(plan));
+    }
+
+    /// Holds a host's first commit back until the pieces and records of the head start are sound.
+    pub async fn await_head_start(&self) {
+        _ = timeout(timeouts::SCRUB_HEAD_START, self.is_past_head_start.subscribe().wait_for(|&is| is)).await;
+        self.end_head_start();
+    }
+
+    fn end_head_start(&self) {
+        self.is_past_head_start.send_replace(true);
+    }
+}
+
+struct Scrubber<'a> {
+    context: &'a Context,
+    /// The host that had the last copy that was wanted. It may well have the next.
+    donor: Option<HostId>,
+    /// The files that no host had a sound copy of.
+    given_up: BTreeSet<Entry>,
+}
+
+enum SoundCopy {
+    File(DataFile),
+    Record(Commit),
+}
+
+/// Works for as long as the host does.
+pub(crate) async fn run(context: Arc<Context>) {
+    let Context { disk, scrub, .. } = &*context;
+    let (mut scrubber, mut read) =
+        (Scrubber { context: &context, donor: None, given_up: BTreeSet::new() }, 0);
+    loop {
+        // A disk that can't be listed is found out by the next view change.
+        let entries = hangs::limit(&context, "list its files", 0, disk.entries()).await;
+        for entry in entries.into_iter().flatten().flatten() {
+            if read >= HEAD_START || matches!(entry, Entry::File(FileId::Checkpoint(_))) {
+                scrub.end_head_start();
+            }
+            let bytes = scrubber.check(entry).await.max(LEAST_BYTES);
+            read += bytes;
+            if *scrub.is_past_head_start.borrow() {
+                sleep(Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)).await;
+            }
+        }
+        scrub.end_head_start();
+        sleep(timeouts::SCRUB).await;
+    }
+}
+
+impl Scrubber<'_> {
+    /// Reads a file, and mends it if need be. Returns its size.
+    async fn check(&mut self, entry: Entry) -> u64 {
+        let (context, disk) = (self.context, &self.context.disk);
+        if self.given_up.contains(&entry) {
+            return 0;
+        }
+        let task = format!("read {}", disk.name_of(entry));
+        let size = hangs::limit(context, &task, 0, disk.size_of(entry)).await.unwrap_or(0);
+        let read = async {
+            match entry {
+                _ if disk.is_intact(entry).await => Ok(()),
+                Entry::File(id) => disk.get(id).await.map(drop),
+                Entry::Record(checkpoint) => disk.commit(checkpoint).await.map(drop),
+            }
+        };
+        match hangs::limit(context, &task, size, read).await {
+            Ok(Err(error @ (Error::Damaged(_) | Error::Unreadable(..)))) => self.mend(entry, error).await,
+            Err(hung) => self.mend(entry, Error::Unreadable(disk.name_of(entry), hung.into())).await,
+            // It is sound, or has been pruned, or is not to blame.
+            Ok(_) => {}
+        }
+        size
+    }
+
+    async fn mend(&mut self, entry: Entry, error: Error) {
+        let (context, disk) = (self.context, &self.context.disk);
+        let copy = self.find_copy(entry).await;
+        if !context.keeps_folder().await {
+            return;
+        }
+        let written = match &copy {
+            Ok(Some(SoundCopy::File(file))) => {
+                replication::write(context, disk, file, disk.put(file)).await.is_ok()
+            }
+            Ok(Some(SoundCopy::Record(commit))) => {
+                let task = format!("write {}", disk.name_of(entry));
+                matches!(hangs::limit(context, &task, 0, disk.record(commit)).await, Ok(Ok(())))
+            }
+            Ok(None) | Err(_) => false,
+        };
+        match (entry, &error, copy) {
+            _ if written => context.notice(format!("{error}; it has been replaced with another host's copy")),
+            // It is removed, and the next checkpoint misses it if it is a piece.
+            (Entry::File(id), Error::Damaged(_), _) => _ = replication::get(context, disk, id).await,
+            (Entry::Record(checkpoint), Error::Damaged(_), Ok(None)) => {
+                context
+                    .notice(format!("{error}; no host has a sound copy, so a later record takes its place"));
+                self.given_up.insert(entry);
+                disk.discard_record(checkpoint).await;
+            }
+            // It may be intact, and the only copy.
+            (_, _, Ok(None)) => _ = self.given_up.insert(entry),
+            _ => {}
+        }
+    }
+
+    /// Asks the other members for a sound copy. It fails if none has sent one, and some could not be asked.
+    async fn find_copy(&mut self, entry: Entry) -> Result<Option<SoundCopy>, Failure> {
+        let (context, mut plans) = (self.context, self.context.scrub.plan.subscribe());
+        let plan = plans.wait_for(Option::is_some).await.ok().and_then(|plan| plan.clone());
+        let members = plan.iter().flat_map(|plan| &plan.members).map(|member| member.host);
+        let mut others = Vec::from_iter(members.filter(|&host| host != context.me));
+        others.sort_by_key(|&host| Some(host) != self.donor);
+        let mut outcome = Ok(None);
+        for host in others {
+            let copy = match entry {
+                Entry::File(id) => ask_for_file(context, host, id).await,
+                Entry::Record(checkpoint) => ask_for_record(context, host, checkpoint).await,
+            };
+            match copy {
+                Ok(Some(copy)) => {
+                    self.donor = Some(host);
+                    return Ok(Some(copy));
+                }
+                Ok(None) | Err(Failure::Transient(_)) => {}
+                Err(failure) => outcome = Err(failure),
+            }
+        }
+        outcome
+    }
+}
+
+async fn ask_for_file(context: &Context, host: HostId, id: FileId) -> Result<Option<SoundCopy>, Failure> {
+    let bytes = bulk::ask(context, host, Request::Get(id, None), &[]).await?;
+    Ok(offload(move || DataFile::check(id, bytes.into())).await.ok().map(SoundCopy::File))
+}
+
+async fn ask_for_record(
+    context: &Context,
+    host: HostId,
+    id: CheckpointId,
+) -> Result<Option<SoundCopy>, Failure> {
+    let bytes = bulk::ask(context, host, Request::GetRecord(id), &[]).await?;
+    Ok(postcard::from_bytes(&bytes)
+        .ok()
+        .filter(|commit: &Commit| commit.checkpoint == id)
+        .map(SoundCopy::Record))
+}

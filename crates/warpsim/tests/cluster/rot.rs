@@ -1,0 +1,64 @@
+//! Files that are damaged where they lie, and that a run has no need to read.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::files::{checkpoint_files_in, flip_a_bit, pieces_in, records_in};
+use crate::launcher::launch_on_own_disks;
+use crate::site::{Site, WARPSIM};
+use crate::wiring::Wiring;
+
+fn is_verified(out: &Path) -> bool {
+    Command::new(WARPSIM).arg("verify").arg(out).output().unwrap().status.success()
+}
+
+#[test]
+fn files_that_rot_under_a_running_host_are_replaced() {
+    let mut site = Site::new(Wiring::loopback(3));
+    site.overrides.push(r#"output.records=["messages"]"#);
+    site.flags = "--keep-checkpoints".into();
+    site.start_all();
+    site.await_commit();
+    // Every host has every file of a commit.
+    let on_all = |site: &Site, files_in: fn(&Path) -> Vec<PathBuf>| {
+        let is_on = |file: &PathBuf, host| {
+            files_in(&site.disk(host)).iter().any(|other| other.file_name() == file.file_name())
+        };
+        let files = files_in(&site.disk(1)).into_iter();
+        files.filter(|file| is_on(file, 0) && is_on(file, 2) && !file.to_string_lossy().contains('#')).min()
+    };
+    let files = [pieces_in, records_in, checkpoint_files_in]
+        .map(|files_in| site.wait_until("all hosts have a file", |site| on_all(site, files_in)));
+    let sound = files.each_ref().map(|file| fs::read(file).ok());
+    files.iter().for_each(flip_a_bit);
+    site.wait_until("they are sound again", |_| {
+        (files.each_ref().map(|file| fs::read(file).ok()) == sound).then_some(())
+    });
+    site.finish();
+    assert!(site.stderr().contains("is damaged") && !site.has_recomputed());
+}
+
+#[test]
+fn later_records_take_the_place_of_those_with_no_sound_copy() {
+    let mut site = Site::new(Wiring::loopback(1));
+    site.checkpoint_every = "1h";
+    for until in ["10us", "20us", "30us"] {
+        records_in(&site.disk(0)).iter().for_each(flip_a_bit);
+        site.run(&["--workers", "2", "--until", until]);
+        assert_eq!(site.await_exit(0), Some(0));
+        assert!(is_verified(&site.disk(0)));
+    }
+}
+
+#[test]
+fn so_they_do_at_a_launcher() {
+    let mut site = Site::new(Wiring::loopback(2));
+    launch_on_own_disks(&mut site);
+    (0..2).for_each(|_| site.await_commit());
+    let record = records_in(&site.disk(0).join("launcher")).into_iter().min().unwrap();
+    flip_a_bit(&record);
+    site.wait_until("it is gone", |_| (!record.exists()).then_some(()));
+    site.finish();
+    assert!(is_verified(&site.disk(0)));
+}
