@@ -15,11 +15,12 @@ use crate::etcd::Etcd;
 use crate::memory::Memory;
 use crate::peers::{Listener, Peers};
 use crate::results::Collector;
+use crate::shared_store::open_store;
 use crate::{
     Completion, Error, Folder, Outcome, Place, Publication, Publisher, Settings, Source, Status, StatusEvent,
     saved_name,
 };
-use crate::{disk_probe, disk_queue, distribution, open_store, scrub};
+use crate::{disk_probe, disk_queue, distribution, scrub};
 
 /// The longest time between two inputs.
 const TICK: Duration = Duration::from_millis(20);

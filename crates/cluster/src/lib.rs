@@ -47,7 +47,7 @@ pub use parent_death::die_with_parent;
 pub use publication::{Publication, draft_of, drafted_name, write_atomically, write_once};
 pub use publication_writer::{PublicationWriter, TableChunks};
 pub use settings::{Place, Settings};
-pub use shared_store::open_store;
+pub use shared_store::existing_store;
 pub use slow_start::say_if_slow;
 pub use tenancy::Tenancy;
 

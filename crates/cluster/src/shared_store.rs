@@ -20,8 +20,14 @@ use crate::{Settings, build_hash, hangs};
 const COPIES_AT_ONCE: usize = 8;
 
 /// What all runs of a job by this build have in the store at `url`.
-pub fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
+pub(crate) fn open_store(url: &str, job: &Job) -> Result<SharedStore, crate::Error> {
     SharedStore::open(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?).map_err(unusable)
+}
+
+/// The same for a reader, which makes nothing there.
+pub fn existing_store(url: &str, job: &Job) -> Result<Option<SharedStore>, crate::Error> {
+    SharedStore::existing(url, &job.fingerprint(), build_hash().map_err(crate::Error::other)?)
+        .map_err(unusable)
 }
 
 fn unusable(error: Error) -> crate::Error {

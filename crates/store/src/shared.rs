@@ -21,8 +21,25 @@ pub struct SharedStore(Store);
 impl SharedStore {
     /// It is in `s3://BUCKET/PATH`, `file:///PATH` or a plain path. S3 is set up by the usual `AWS_*` variables.
     pub fn open(url: &str, job: &str, build: &str) -> Result<Self, Error> {
+        Self::open_with(url, job, build, |folder| Store::folder_with(folder, &[]))
+    }
+
+    /// The same, to read from. A folder that no such run has used is not made.
+    pub fn existing(url: &str, job: &str, build: &str) -> Result<Option<Self>, Error> {
+        match Self::open_with(url, job, build, Store::existing) {
+            Err(Error::Missing(_)) => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+
+    fn open_with(
+        url: &str,
+        job: &str,
+        build: &str,
+        open_folder: fn(&Path) -> Result<Store, Error>,
+    ) -> Result<Self, Error> {
         match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => Store::folder_with(&Path::new(path).join(job).join(build), &[]).map(Self),
+            ("file", path) => open_folder(&Path::new(path).join(job).join(build)).map(Self),
             #[cfg(not(feature = "s3"))]
             ("s3", _) => {
                 Err(Error::Other(url.into(), "this program was built without warpsim's `s3` feature".into()))

@@ -75,9 +75,15 @@ impl Store {
     }
 
     pub(crate) fn folder_with(folder: &std::path::Path, parts: &[&str]) -> Result<Self, Error> {
-        let place = folder.display().to_string();
         // A writer syncs only the folders that it makes, and another may have died half way through that.
-        make_folder_with(folder, parts).map_err(|error| explain(place.clone(), error.into()))?;
+        make_folder_with(folder, parts)
+            .map_err(|error| explain(folder.display().to_string(), error.into()))?;
+        Self::existing(folder)
+    }
+
+    /// A folder that is there, to read from. Nothing is made in it.
+    pub fn existing(folder: &std::path::Path) -> Result<Self, Error> {
+        let place = folder.display().to_string();
         match LocalFileSystem::new_with_prefix(folder) {
             Ok(files) => Ok(Self::new(files.with_fsync(true), Some(folder.into()), place)),
             Err(error) => Err(explain(place, error.into())),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tokio::runtime::{Builder, Runtime};
 use warpsim_catalog::{CheckpointFileId, CheckpointId, Commit, EpochId, PieceRange};
-use warpsim_cluster::{Folder, open_store, saved_name};
+use warpsim_cluster::{Folder, existing_store, saved_name};
 use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
@@ -58,7 +58,7 @@ fn may_be_elsewhere(out: &Path) -> bool {
 }
 
 async fn audit_store(folder: &Path, commits: &mut Commits) -> Result<(), Error> {
-    let store = Store::folder(folder)?;
+    let store = Store::existing(folder)?;
     for checkpoint in store.checkpoints().await? {
         commits.entry(checkpoint.time).or_default().push(store.commit(checkpoint).await?.totals);
     }
@@ -91,7 +91,7 @@ impl Stores {
             Some(store) => vec![store],
             None => {
                 let folders = stores(out, job)?;
-                Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::folder(folder)))
+                Result::<_, Error>::from_iter(folders.iter().map(|folder| Store::existing(folder)))
                     .while_(OPENING)?
             }
         };
@@ -102,9 +102,9 @@ impl Stores {
     /// this user's and the folder's owner's count, since anyone else's could be forged.
     pub fn for_reading(out: &Path, job: &Job, shared: Option<&str>) -> Result<Self, Failure> {
         let mut all = Self::of_run(out, job, None)?;
-        if let Some(url) = shared {
+        if let Some(store) = shared.map_or(Ok(None), |url| existing_store(url, job))? {
             let owner = out.metadata().while_(OPENING)?.uid();
-            let runs = all.runtime.block_on(open_store(url, job)?.runs()).while_("opening the store")?;
+            let runs = all.runtime.block_on(store.runs()).while_("opening the store")?;
             all.stores.extend(runs.into_iter().filter(|run| run.is_own() || run.belongs_to(owner)));
         }
         Ok(all)

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::files::{checkpoint_files_in, flip_a_bit, pieces_in, records_in};
-use crate::launcher::launch_on_own_disks;
+use crate::launcher::launched;
 use crate::site::{Site, WARPSIM};
 use crate::wiring::Wiring;
 
@@ -53,9 +53,7 @@ fn later_records_take_the_place_of_those_with_no_sound_copy() {
 
 #[test]
 fn so_they_do_at_a_launcher() {
-    let mut site = Site::new(Wiring::loopback(2));
-    launch_on_own_disks(&mut site);
-    (0..2).for_each(|_| site.await_commit());
+    let mut site = launched(2);
     let record = records_in(&site.disk(0).join("launcher")).into_iter().min().unwrap();
     flip_a_bit(&record);
     site.wait_until("it is gone", |_| (!record.exists()).then_some(()));

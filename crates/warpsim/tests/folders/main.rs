@@ -4,6 +4,7 @@ mod bad_paths;
 mod desk;
 mod other_runs;
 mod other_users;
+mod readers;
 mod sequential;
 mod stale_files;
 mod users_files;
