@@ -7,6 +7,7 @@
 //! .lock            locked while a host uses the folder
 //! log              what the host has done, and why
 //! uses-store       there if checkpoints go to a shared store
+//! peers            the hosts that may keep checkpoints in another DIR, one a line
 //! probe            synced every second, to see that the disk answers
 //! etcd.json        which etcd the run has, and which hosts files it has had
 //! etcd*            the data and log of this host's member
@@ -21,16 +22,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tracing_appender::non_blocking::NonBlockingBuilder;
+use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
 use warpsim_store::{Store, entries_of, own};
 use warpsim_transport::Hosts;
 
 use crate::tenancy::LOCK;
-use crate::{Completion, Error, Tenancy, saved_name, write_atomically};
+use crate::{Completion, Error, Place, Tenancy, last_recorded, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
+const PEERS: &str = "peers";
 const LOG: &str = "log";
 const COMPLETION: &str = "completion";
 pub(crate) const ETCD_DATA: &str = "etcd";
@@ -160,10 +163,31 @@ impl Folder {
         Self::all(out).iter().flatten().any(|(_, host)| host.join(USES_STORE).exists())
     }
 
-    /// Whether the only folder here is that of a host without peers, which must have every file itself.
-    pub fn is_of_a_lone_host(out: &Path) -> bool {
-        let has_no_name = |host: &Path| own::read(&host.join(MACHINE)).is_ok_and(|name| name.is_empty());
-        matches!(Self::all(out).as_deref(), Ok([(_, host)]) if has_no_name(host))
+    /// Notes which hosts the run has, so that `verify` knows whether their folders are all here. It lists none if they are
+    /// sure to be, since one command has started them all on this machine.
+    pub(crate) fn note_peers(&self, place: &Place) {
+        let hosts = place.cluster.iter().flat_map(|(hosts, _)| &hosts.0);
+        let mut lines = Vec::from_iter(hosts.map(|host| format!("{}\n", host.name)));
+        if place.launcher_floor.is_some() && lines.iter().all(|line| *line == lines[0]) {
+            lines.clear();
+        }
+        if write_atomically(&self.path, PEERS, lines.concat().as_bytes()).is_err() {
+            _ = fs::remove_file(self.path.join(PEERS));
+        }
+    }
+
+    /// Whether some hosts here have recorded a commit as late as this, and all their peers have their folders here too.
+    pub fn has_all_hosts_of(out: &Path, job: &Job, commit: Time) -> bool {
+        let (folders, job) = (Self::all(out).unwrap_or_default(), saved_name(job));
+        let peers_of = |folder: &Path| own::read_to_string(&folder.join(PEERS)).ok();
+        let witnesses =
+            folders.iter().filter(|(_, it)| last_recorded(it, &job).is_ok_and(|last| last >= commit));
+        let lists = BTreeSet::from_iter(witnesses.map(|(_, folder)| peers_of(folder)));
+        let are_here = |list: &Option<String>| {
+            let has_same_list = |(host, _)| peers_of(&Self::of(out, HostId(host))) == *list;
+            list.as_ref().is_some_and(|list| (0..).zip(list.lines()).all(has_same_list))
+        };
+        !lists.is_empty() && lists.iter().all(are_here)
     }
 
     /// Makes an empty subfolder that only its owner can enter.

@@ -93,6 +93,7 @@ impl Host {
             });
         let _log = folder.start_log();
         folder.note_store(self.settings.store.is_some());
+        folder.note_peers(&self.place);
         // Two threads carry frames; all that blocks is sent elsewhere.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(Error::other)?;

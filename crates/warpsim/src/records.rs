@@ -38,19 +38,21 @@ pub(crate) fn has_lost_checkpoints(out: &Path, job: &Job) -> Result<bool, Failur
     Ok(!may_be_elsewhere(out) && last.is_some() && files.is_empty())
 }
 
-/// Whether a host that has neither peers nor a store lacks any file that it needs to resume from its last commit.
+/// Whether any file of the last commit is gone, although the run has no store and all its hosts have their folders here.
 pub(crate) fn lacks_last_checkpoint(out: &Path, job: &Job) -> Result<bool, Failure> {
-    if !Folder::is_of_a_lone_host(out) || may_be_elsewhere(out) {
-        return Ok(false);
-    }
     // A run that is going on may commit meanwhile, so the last commit is read first.
     let stores = Stores::of_run(out, job, None)?;
     let Some(last) = stores.last_commit().while_(OPENING)? else { return Ok(false) };
+    if Folder::any_has_store(out) || !Folder::has_all_hosts_of(out, job, last.time) {
+        return Ok(false);
+    }
     let whole = stores.whole_checkpoints().while_(OPENING)?;
     let pieces = stores.in_any(Store::pieces).while_(OPENING)?;
     let has_rows =
         |commit: &Commit| commit.rows.iter().flat_map(|rows| rows.ids()).all(|id| pieces.contains(&id));
-    Ok(!whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit)))
+    let is_whole = whole.iter().any(|(commit, _)| commit.time() >= last.time && has_rows(commit));
+    // If it has, it may have pruned that one too.
+    Ok(!is_whole && stores.last_commit().while_(OPENING)?.is_some_and(|now| now.time == last.time))
 }
 
 fn may_be_elsewhere(out: &Path) -> bool {

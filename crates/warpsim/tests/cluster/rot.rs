@@ -60,3 +60,24 @@ fn so_they_do_at_a_launcher() {
     site.finish();
     assert!(is_verified(&site.disk(0)));
 }
+
+#[test]
+fn verify_objects_to_lost_files_where_all_hosts_have_their_folders() {
+    let mut site = Site::new(Wiring::loopback(5));
+    site.start_all();
+    site.cut_power();
+    // No disk has all files.
+    assert!((0..5).all(|host| is_verified(&site.disk(host))));
+    for host in 1..5 {
+        let folder = format!("hosts/{host}");
+        fs::rename(site.disk(host).join(&folder), site.disk(0).join(&folder)).unwrap();
+    }
+    assert!(is_verified(&site.disk(0)));
+    let is_first =
+        |file: &&PathBuf| file.file_name().unwrap().to_string_lossy().split('-').nth(2) == Some("0");
+    checkpoint_files_in(&site.disk(0))
+        .iter()
+        .filter(is_first)
+        .for_each(|file| fs::remove_file(file).unwrap());
+    assert!(!is_verified(&site.disk(0)));
+}

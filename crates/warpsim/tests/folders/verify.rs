@@ -60,3 +60,15 @@ fn a_lone_hosts_last_checkpoint_must_be_whole() {
         desk.call("verify out").ends_with(1, "lacks files");
     }
 }
+
+#[test]
+fn so_must_that_of_several_hosts_in_one_folder() {
+    // A checkpoint file is named TIME-EPOCH-RANK-RANKS-FIRST-END, and a piece EPOCH-RANK-INDEX.
+    for lost in ["*/*/checkpoints/*-*-0-*-*-*", "*/*/rows/*-0-0", "0/*/checkpoints/*-*-0-*-*-* out/hosts/1"] {
+        let desk = Desk::new();
+        desk.run("--hosts 2 --workers 2 --out out --until 20us --set output.records=['messages']");
+        desk.call("verify out").ends_with(0, "");
+        desk.shell(&format!("rm -r out/hosts/{lost}"));
+        desk.call("verify out").ends_with(1, "lacks files");
+    }
+}
