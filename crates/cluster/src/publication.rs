@@ -8,7 +8,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_store::{entries_of, own, unless_absent};
+use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
 
 /// A run is over once either of these is in its folder, so they are written last.
 const FINAL_FILES: [&str; 2] = ["result.json", "diagnostic.json"];
@@ -122,7 +122,7 @@ fn write_and_place(
     let write = || {
         let mut file = File::create_new(&draft)?;
         fill(&mut file)?;
-        file.sync_all()?;
+        sync_and_close(file)?;
         place(&draft, &folder.join(name))?;
         File::open(folder)?.sync_all()
     };

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use warpsim_store::own;
+use warpsim_store::{own, sync_and_close};
 
 use crate::publication::{TABLES, TableName};
 use crate::{Publication, draft_of, write_atomically};
@@ -96,7 +96,7 @@ impl PublicationWriter {
     fn open_next_table(&mut self) -> io::Result<()> {
         let Some(draft) = &self.draft else { return Ok(()) };
         while self.open.as_ref().is_none_or(|&(_, missing)| missing == 0) {
-            self.open.take().map_or(Ok(()), |(file, _)| file.sync_all())?;
+            self.open.take().map_or(Ok(()), |(file, _)| sync_and_close(file))?;
             let Some((name, size)) = self.publication.tables.get(self.started) else { break };
             self.open = Some((own::create(&draft.join(name.as_str()))?, *size));
             self.started += 1;

@@ -1,7 +1,8 @@
-//! Making a folder that outlives a power cut, and reading one without taking an error for an absence.
+//! Making a folder or a file that outlives a power cut, and reading a folder without taking an error for an absence.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 
 /// Makes a folder if need be, and syncs the whole way to it. A synced file is worth nothing if its
@@ -34,6 +35,17 @@ fn excuse(error: io::Error) -> io::Result<()> {
         InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported => Ok(()),
         _ => Err(error),
     }
+}
+
+/// Finishes writing a file. Dropping it would ignore an error at `close`, where NFS may report a failed write.
+pub fn sync_and_close(file: File) -> io::Result<()> {
+    file.sync_all()?;
+    close(file.into())
+}
+
+/// Closes a file, and returns any error.
+pub fn close(file: OwnedFd) -> io::Result<()> {
+    Ok(nix::unistd::close(file)?)
 }
 
 /// What a call has found, or nothing if the file is not there. Any other error says nothing of what is there.

@@ -26,6 +26,6 @@ pub use checksum::Damaged;
 pub use entry::Entry;
 pub use error::Error;
 pub use file::{DataFile, FileId};
-pub use folder::{entries_of, make_folder, unless_absent};
+pub use folder::{close, entries_of, make_folder, sync_and_close, unless_absent};
 pub use shared::SharedStore;
 pub use store::Store;

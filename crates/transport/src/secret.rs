@@ -89,8 +89,9 @@ impl Secret {
             // Linking a whole file into place lets hosts that start together agree on one winner.
             let draft = file.with_extension(format!("{:x}", random()));
             let mut out = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-            let linked =
-                writeln!(out, "{}", fresh.0).and(out.sync_all()).and_then(|()| fs::hard_link(&draft, file));
+            let written = writeln!(out, "{}", fresh.0).and(out.sync_all());
+            let closed = nix::unistd::close(out).map_err(io::Error::from);
+            let linked = written.and(closed).and_then(|()| fs::hard_link(&draft, file));
             fs::remove_file(draft)?;
             linked.or_else(|error| if file.exists() { Ok(()) } else { Err(error) })?;
         }

@@ -1,6 +1,7 @@
 //! What a run shows as it goes: a progress bar, or JSON lines.
 
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -42,6 +43,8 @@ pub(crate) fn note_written(outcome: io::Result<()>) {
 
 /// Fails if any of standard output was lost.
 pub(crate) fn check_output() -> Result<(), Failure> {
+    // NFS reports a failed write when any descriptor of the file is closed.
+    note_written(io::stdout().as_fd().try_clone_to_owned().map_or(Ok(()), warpsim_store::close));
     LOST_OUTPUT.get().map_or(Ok(()), Err).while_("writing to standard output")
 }
 

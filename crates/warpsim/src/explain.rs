@@ -1,13 +1,14 @@
 //! `warpsim explain`: replays a finished run, and says why it was slow or why it halted.
 
 use std::any::Any;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
 
 use clap::Args;
 use miette::miette;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use warpsim_cluster::write_atomically;
 use warpsim_engine::Diagnostic;
 use warpsim_engine::retrace::{OnProgress, PastEvent};
 use warpsim_model::Time;
@@ -60,7 +61,8 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
     let progress = &mut |time, events| {
         bar.progress(Progress { time, committed: events, processed: events, rolled_back: 0 })
     };
-    let (explanation, text) = match (read(out, "diagnostic.json")?, read(out, "result.json")?) {
+    let Answer { explanation, text, trace } = match (read(out, "diagnostic.json")?, read(out, "result.json")?)
+    {
         (Some(bug), _) => explain_bug(&bug, &*simulation, progress)?,
         (None, Some(result)) => explain_delay(&result, (&job, &*simulation), arguments, progress)?,
         (None, None) => {
@@ -69,9 +71,18 @@ pub(crate) fn command(arguments: &Arguments, models: &[ModelKind]) -> Result<(),
         }
     };
     drop(bar);
-    save(out, EXPLANATION, &explanation);
-    display::print(if arguments.json { directory::pretty(&explanation) } else { text }.trim_end());
-    Ok(())
+    let saved = trace.map_or(Ok(()), |trace| save(out, TRACE, &trace));
+    let explanation = directory::pretty(&explanation);
+    let saved = saved.and(save(out, EXPLANATION, &explanation));
+    display::print(if arguments.json { explanation } else { text }.trim_end());
+    saved
+}
+
+struct Answer {
+    explanation: Value,
+    text: String,
+    /// What to show in Perfetto, as JSON.
+    trace: Option<String>,
 }
 
 #[cfg(not(feature = "network"))]
@@ -80,7 +91,7 @@ fn explain_delay(
     _: (&Job, &dyn Simulation),
     _: &Arguments,
     _: OnProgress,
-) -> Result<(Value, String), Failure> {
+) -> Result<Answer, Failure> {
     Err(not_a_network())
 }
 
@@ -90,7 +101,7 @@ fn explain_delay(
     (job, simulation): (&Job, &dyn Simulation),
     arguments: &Arguments,
     progress: OnProgress,
-) -> Result<(Value, String), Failure> {
+) -> Result<Answer, Failure> {
     let network: &Network = (simulation as &dyn Any).downcast_ref().ok_or_else(not_a_network)?;
     let checkpoint = arguments.since.map(|since| {
         traced_replay::latest_checkpoint(&arguments.folder, arguments.store.as_deref(), job, since)
@@ -98,16 +109,16 @@ fn explain_delay(
     let findings =
         traced_replay::find_causes(network, result, checkpoint.transpose()?, arguments.slowest, progress);
     let findings = findings.ok_or_else(diverged)?;
-    save(&arguments.folder, TRACE, &findings.trace());
+    let trace = Some(directory::pretty(&findings.trace()));
     let preface = if result["network"]["deadlocked"] == true { DEADLOCKED } else { "" };
-    Ok((json!(findings), format!("{preface}{findings}")))
+    Ok(Answer { explanation: json!(findings), text: format!("{preface}{findings}"), trace })
 }
 
 fn explain_bug(
     bug: &Diagnostic,
     simulation: &dyn Simulation,
     progress: OnProgress,
-) -> Result<(Value, String), Failure> {
+) -> Result<Answer, Failure> {
     let events = simulation.events_before(bug, progress).ok_or_else(diverged)?;
     let Diagnostic { lp, time_ps, reason, event, .. } = bug;
     let mut text = format!("At {}, {lp} reached an impossible state: {reason}\n\n", Time(*time_ps));
@@ -120,7 +131,7 @@ fn explain_bug(
         let copies = if *copies > 1 { format!(", which sent {copies} alike at once") } else { String::new() };
         text += &format!("{mark} {time:>12}  {lp}: {event}, from {sender}{copies}\n");
     }
-    Ok((json!({ "diagnostic": bug, "events": events }), text))
+    Ok(Answer { explanation: json!({ "diagnostic": bug, "events": events }), text, trace: None })
 }
 
 fn not_a_network() -> Failure {
@@ -140,9 +151,16 @@ fn read<T: DeserializeOwned>(out: &Path, name: &str) -> Result<Option<T>, Failur
     contents.transpose().while_(format_args!("reading {}", file.display()))
 }
 
-/// The answer is still worth printing if the folder is someone else's.
-fn save(out: &Path, name: &str, contents: &impl Serialize) {
-    if let Err(failure) = directory::write(out, name, directory::pretty(contents)) {
-        display::warn(&format!("warning: {failure}"));
+/// In a folder that is someone else's, or can only be read, the printed answer is all that can be expected.
+fn save(out: &Path, name: &str, contents: &str) -> Result<(), Failure> {
+    let written = write_atomically(out, name, contents.as_bytes());
+    let is_refused =
+        written.as_ref().is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem));
+    match written.while_(format_args!("writing {}", out.join(name).display())) {
+        Err(failure) if is_refused => {
+            display::warn(&format!("warning: {failure}"));
+            Ok(())
+        }
+        saved => saved,
     }
 }

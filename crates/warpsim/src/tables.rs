@@ -99,7 +99,7 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             size.rows
         )));
     }
-    Ok(file.sync_all()?)
+    Ok(warpsim_store::sync_and_close(file)?)
 }
 
 fn physical(kind: ColumnKind) -> Physical {

@@ -2,6 +2,7 @@
 
 mod bad_paths;
 mod desk;
+mod failing_writes;
 mod other_runs;
 mod other_users;
 mod readers;

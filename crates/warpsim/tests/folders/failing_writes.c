@@ -1,0 +1,68 @@
+// Makes one call fail, of those that FAILING_CALL names (write, sync, close or rename) on files under FAILING_PATH.
+// The file FAILING_COUNT grows by a byte with each such call, and the one that makes it FAILING_TURN bytes long fails.
+// A write stores half of its bytes, and the next one to that file fails. A sync or a close loses half of the file.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define NEXT(call) ((__typeof__(&call))dlsym(RTLD_NEXT, #call))
+
+static int is_turn(const char *call) {
+    if (strcmp(call, getenv("FAILING_CALL"))) return 0;
+    int count = open(getenv("FAILING_COUNT"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+    syscall(SYS_write, count, ".", 1);
+    int is_due = lseek(count, 0, SEEK_CUR) == atoi(getenv("FAILING_TURN"));
+    syscall(SYS_close, count);
+    return is_due;
+}
+
+static int fails(const char *call, int file) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, getenv("FAILING_PATH"))) return 0;
+    return (fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY && is_turn(call);
+}
+
+static int lose_half(int file) {
+    struct stat found;
+    if (fstat(file, &found) || ftruncate(file, found.st_size / 2)) abort();
+    errno = EIO;
+    return -1;
+}
+
+ssize_t write(int file, const void *bytes, size_t count) {
+    static __thread int cut_short = -1;
+    if (file == cut_short) {
+        cut_short = -1;
+        errno = EIO;
+        return -1;
+    }
+    if (count > 1 && fails("write", file)) {
+        cut_short = file;
+        count /= 2;
+    }
+    return NEXT(write)(file, bytes, count);
+}
+
+int fsync(int file) {
+    return fails("sync", file) ? lose_half(file) : 0;
+}
+
+int close(int file) {
+    int outcome = fails("close", file) ? lose_half(file) : 0;
+    return NEXT(close)(file) | outcome;
+}
+
+int rename(const char *from, const char *to) {
+    if (!is_turn("rename")) return NEXT(rename)(from, to);
+    errno = EIO;
+    return -1;
+}

@@ -1,0 +1,94 @@
+//! Each write, sync, close and rename of a command fails in turn. If the command ends well all the same, so do its files.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crate::desk::{Desk, Finished, WARPSIM};
+
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folders/failing_writes.c");
+const RECORDS: &str = "--set output.records=['messages']";
+
+fn desk() -> Desk {
+    let desk = Desk::new();
+    desk.shell(&format!("cc -shared -fPIC '{SOURCE}' -o failing-writes.so -ldl"));
+    desk
+}
+
+/// Fails a `call` on the files whose paths contain `part`. Returns nothing if there were too few for this `turn` to come.
+fn call_with_fault(
+    desk: &Desk,
+    arguments: &str,
+    (call, part): (&str, &str),
+    turn: usize,
+) -> Option<Finished> {
+    let mut command = Command::new(WARPSIM);
+    command.env("LD_PRELOAD", desk.path("failing-writes.so")).env("FAILING_CALL", call);
+    command.env("FAILING_PATH", part).env("FAILING_COUNT", desk.path("count"));
+    command.env("FAILING_TURN", turn.to_string());
+    desk.write("count", "");
+    let finished = desk.spawn(command, arguments).finish();
+    (desk.read("count").len() >= turn).then_some(finished)
+}
+
+/// The files in `out` that a user reads. Those that differ from run to run need only be whole.
+fn outputs(desk: &Desk) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = desk.files("out");
+    files.retain(|path, _| {
+        !path.iter().any(|step| step == "hosts" || step.to_string_lossy().starts_with('.'))
+    });
+    for (_, bytes) in files.iter_mut().filter(|(path, _)| path.ends_with("run.json")) {
+        *bytes = vec![serde_json::from_slice::<serde_json::Value>(bytes).is_ok().into()];
+    }
+    files
+}
+
+/// The command begins each time with a copy of the folder `before`.
+fn assert_no_failure_is_hidden(desk: &Desk, arguments: &str, check: impl Fn()) {
+    let reset = || desk.shell("mkdir -p before; rm -rf out; cp -a before out");
+    reset();
+    desk.call(arguments).ends_with(0, "");
+    let sound = outputs(desk);
+    for call in ["write", "sync", "close", "rename"] {
+        for turn in 1.. {
+            reset();
+            let Some(finished) = call_with_fault(desk, arguments, (call, "/out/"), turn) else { break };
+            if finished.status != Some(0) {
+                finished.ends_with(1, "");
+                // Nothing that it has left may be taken for whole.
+                desk.call(arguments).ends_with(0, "");
+            }
+            assert!(outputs(desk) == sound, "{call} {turn} has spoilt the files of `{arguments}`");
+            check();
+        }
+    }
+}
+
+#[test]
+fn no_failed_write_spoils_a_result_or_its_tables() {
+    assert_no_failure_is_hidden(&desk(), &format!("run design.toml --sequential --out out {RECORDS}"), || {});
+}
+
+#[test]
+fn nor_a_commit() {
+    let (desk, run) = (desk(), format!("run design.toml --workers 1 --out out --until 20us {RECORDS}"));
+    assert_no_failure_is_hidden(&desk, &run, || drop(desk.call("verify out").ends_with(0, "")));
+}
+
+#[test]
+fn nor_an_explanation() {
+    let desk = desk();
+    desk.run("--sequential --out before");
+    assert_no_failure_is_hidden(&desk, "explain out", || {});
+}
+
+#[test]
+fn nor_the_examples() {
+    assert_no_failure_is_hidden(&desk(), "examples --out out", || {});
+}
+
+#[test]
+fn output_that_is_lost_when_its_file_is_closed_is_a_failure() {
+    let finished = call_with_fault(&desk(), "schema", ("close", ".stdout"), 1);
+    finished.expect("it closes its output").ends_with(1, "standard output");
+}
