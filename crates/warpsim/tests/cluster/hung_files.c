@@ -28,6 +28,11 @@ ssize_t read(int file, void *bytes, size_t count) {
     return NEXT(read)(file, bytes, count);
 }
 
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    hang("read", file);
+    return NEXT(pread64)(file, bytes, count, offset);
+}
+
 ssize_t write(int file, const void *bytes, size_t count) {
     hang("write", file);
     return NEXT(write)(file, bytes, count);

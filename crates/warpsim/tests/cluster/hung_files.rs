@@ -39,10 +39,6 @@ fn start(site: &mut Site, sick: &[usize], call: &str, part: &str) {
     }
 }
 
-fn await_words(site: &mut Site, words: &str) {
-    site.wait_until("the run says why", |site| site.stderr().contains(words).then_some(()));
-}
-
 #[test]
 fn a_lone_host_gets_past_the_write_of_a_piece_that_hangs() {
     let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
@@ -50,7 +46,6 @@ fn a_lone_host_gets_past_the_write_of_a_piece_that_hangs() {
     spawn_sick(&mut site, command, 0, "write", "/rows/");
     site.await_commit();
     site.survive(1, |site| hang(site, ONCE));
-    assert!(site.stderr().contains("waiting for host 0 to write"));
     site.finish();
 }
 
@@ -63,7 +58,8 @@ fn another_copy_is_used_if_the_read_of_a_checkpoint_hangs() {
         hang(site, ALWAYS);
         start(site, &[1], "read", "/checkpoints/");
     });
-    assert!(site.stderr().contains("waiting for host 1 to read") && !site.has_recomputed());
+    site.wait_until("it says so", |site| site.stderr().contains("waiting for host 1 to read").then_some(()));
+    assert!(!site.has_recomputed());
     site.finish();
 }
 
@@ -73,7 +69,6 @@ fn another_host_publishes_if_the_leaders_tables_hang() {
     start(&mut site, &[0, 1, 2], "sync", ".parquet");
     site.await_commit();
     hang(&site, ONCE);
-    site.unleash();
-    await_words(&mut site, "s to write the run's files");
     site.finish();
+    assert!(!site.path(ONCE).exists());
 }

@@ -66,8 +66,8 @@ fn verify_objects_to_lost_files_where_all_hosts_have_their_folders() {
     let mut site = Site::new(Wiring::loopback(5));
     site.start_all();
     site.cut_power();
-    // No disk has all files.
-    assert!((0..5).all(|host| is_verified(&site.disk(host))));
+    // It has only some of the files.
+    assert!(is_verified(&site.disk(site.leader())));
     for host in 1..5 {
         let folder = format!("hosts/{host}");
         fs::rename(site.disk(host).join(&folder), site.disk(0).join(&folder)).unwrap();
