@@ -13,7 +13,7 @@ def pieces(strike, host):
 
 @fault(modes=())
 async def flip_bit_in_rows(strike):
-    """In every piece on one disk. The damage may be found only when the tables are merged."""
+    """In every piece on one disk."""
     strike.cluster.kill(lambda _: True)
     strike.hides.append(strike.host)
     for path in [path for path in pieces(strike, strike.host) if path.stat().st_size]:

@@ -1,9 +1,12 @@
 # `explain --store` made a folder that was not there
 
-**How it showed.** In an independent check, a mistyped `--store` left an empty folder of that name.
+**How it showed.** In an independent check, a mistyped `--store` left an empty folder of that name. Likewise `verify`, `report`, `explain` and a what-if made any of a run's
+folders of checkpoints that were missing, as empty ones are after some kinds of copying.
 
-**Cause.** Readers open a shared store as writers do, and that makes it.
+**Cause.** Readers opened a store as writers do, and that makes it.
 
-**Fix.** None has been tried, so **it is open**.
+**Fix.** They use `Store::existing` and `SharedStore::existing`, which make nothing. A store that is not there holds no checkpoint, as before.
 
-**Test.** `faults/known/explain-makes-a-store.py` is expected to fail.
+**Test.** `folders/readers.rs`.
+
+**Cost.** None.

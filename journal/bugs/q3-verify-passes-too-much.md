@@ -11,9 +11,12 @@ temporary folder, and `report`'s, are private.
 
 **Test.** `folders/verify.rs`.
 
-**Cost.** A host that uses `--store` leaves an empty file, `uses-store`. A checkpoint of which only some files are gone still
-passes, since one host's folder rightly holds only a part.
+**Cost.** A host that uses `--store` leaves an empty file, `uses-store`. Each host also lists the run's hosts in a file, `peers`. A checkpoint of which
+only some files are gone still passes if some hosts' folders are not there, since the rest rightly hold only a part.
 
 **Checked independently.** It passed a lone host's folder that had lost its last checkpoint or its rows, and now objects:
-`a_lone_hosts_last_checkpoint_must_be_whole`. With several hosts, it still notices only the loss of all files (`faults/known/verify-misses-lost-files.py`, expected to fail).
+`a_lone_hosts_last_checkpoint_must_be_whole`.
 A second check, on live runs, what-ifs and folders that had had a store or more hosts, found no false objection.
+
+With several hosts it noticed only the loss of all files. Now the last commit must be whole wherever all hosts have their folders: `so_must_that_of_several_hosts_in_one_folder`,
+and `rot::verify_objects_to_lost_files_where_all_hosts_have_their_folders` in the cluster suite.

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use warpsim_cluster::{Error, drafted_name, write_atomically, write_once};
 use warpsim_store::own;
 
+use crate::display::warn_if_file_is_slow;
 use crate::failure::{Failure, While};
 
 pub(crate) const JOB: &str = "job.json";
@@ -151,6 +152,7 @@ pub(crate) fn of_launcher(out: &Path) -> PathBuf {
 
 /// Writes a file that appears whole or not at all.
 pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
     write_atomically(out, name, contents.as_ref())
         .while_(format_args!("writing {}", out.join(name).display()))
 }

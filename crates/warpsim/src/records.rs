@@ -11,9 +11,10 @@ use warpsim_engine::Totals;
 use warpsim_model::Time;
 use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
-use warpsim_store::{DataFile, Error, FileId, Store};
+use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
 use crate::directory;
+use crate::display::warn_if_file_is_slow;
 use crate::failure::{Failure, While};
 
 const OPENING: &str = "opening the checkpoints";
@@ -128,11 +129,12 @@ impl Stores {
     }
 
     pub fn put(&self, file: &DataFile) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.put(file)))
+        self.stores.iter().try_for_each(|store| self.wait(store, file.id().into(), store.put(file)))
     }
 
     pub fn record(&self, commit: &Commit) -> Result<(), Error> {
-        self.stores.iter().try_for_each(|store| self.runtime.block_on(store.record(commit)))
+        let entry = Entry::Record(commit.checkpoint);
+        self.stores.iter().try_for_each(|store| self.wait(store, entry, store.record(commit)))
     }
 
     pub fn keep(&self, epoch: EpochId) -> Result<(), Error> {
@@ -186,17 +188,26 @@ impl Stores {
     }
 
     pub fn get(&self, id: FileId) -> Result<DataFile, Error> {
-        self.first_copy(async |store| store.get(id).await)
+        self.first_copy(id.into(), async |store| store.get(id).await)
     }
 
     pub fn commit(&self, checkpoint: CheckpointId) -> Result<Commit, Error> {
-        self.first_copy(async |store| store.commit(checkpoint).await)
+        self.first_copy(Entry::Record(checkpoint), async |store| store.commit(checkpoint).await)
     }
 
-    fn first_copy<T>(&self, read: impl AsyncFn(&Store) -> Result<T, Error>) -> Result<T, Error> {
+    fn wait<T>(&self, store: &Store, entry: Entry, call: impl Future<Output = T>) -> T {
+        let _slow = warn_if_file_is_slow(store.name_of(entry));
+        self.runtime.block_on(call)
+    }
+
+    fn first_copy<T>(
+        &self,
+        entry: Entry,
+        read: impl AsyncFn(&Store) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let mut why_not = Error::Missing("the checkpoints' folder".into());
         for store in &self.stores {
-            match self.runtime.block_on(read(store)) {
+            match self.wait(store, entry, read(store)) {
                 Ok(copy) => return Ok(copy),
                 // That one store lacks it must not hide what went wrong in another.
                 Err(error) if matches!(why_not, Error::Missing(_)) => why_not = error,

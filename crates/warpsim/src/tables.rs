@@ -21,6 +21,7 @@ use warpsim_rows::{SortedTable, Sorter};
 use warpsim_runtime::Conclusion;
 
 use crate::directory::TABLES;
+use crate::display::warn_if_file_is_slow;
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
 
@@ -69,7 +70,9 @@ fn write_table(folder: &Path, id: TableId, rows: SortedTable, conclusion: &Concl
             properties = properties.set_column_encoding(column.name.into(), Encoding::DELTA_BINARY_PACKED);
         }
     }
-    let file = warpsim_store::own::create(&folder.join(table.name).with_extension("parquet"))?;
+    let path = folder.join(table.name).with_extension("parquet");
+    let _slow = warn_if_file_is_slow(format!("the table `{name}` to be written"));
+    let file = warpsim_store::own::create(&path)?;
     let mut writer =
         SerializedFileWriter::new(BufWriter::new(&file), schema.into(), properties.build().into())?;
     let (descriptions, properties) = (writer.schema_descr().columns().to_vec(), writer.properties().clone());

@@ -18,22 +18,22 @@ fn recording_site(hosts: usize) -> Site {
     site
 }
 
-/// Starts a command whose `call` hangs for the paths that contain `part`, when [`hang`] says so.
-fn spawn_sick(site: &mut Site, mut command: Command, host: usize, call: &str, part: &str) {
+/// Has a command's `call` hang for the paths that contain `part`, when [`hang`] says so.
+fn sick(site: &Site, mut command: Command, call: &str, part: &str) -> Command {
     command.env("LD_PRELOAD", site.path("hung-files.so")).env("HANGING_CALL", call).env("HANGING_PATH", part);
     command.env("HANGING_ONCE", site.path(ONCE)).env("HANGING_ALWAYS", site.path(ALWAYS));
-    site.spawn(command, site.disk(host));
+    command
 }
 
 fn hang(site: &Site, how: &str) {
     fs::write(site.path(how), "").unwrap();
 }
 
-/// Starts all hosts, with the same fault on each of the `sick` ones.
-fn start(site: &mut Site, sick: &[usize], call: &str, part: &str) {
+/// Starts all hosts, with the same fault on each of the `faulty` ones.
+fn start(site: &mut Site, faulty: &[usize], call: &str, part: &str) {
     for host in 0..site.wiring.hosts() {
-        match sick.contains(&host) {
-            true => spawn_sick(site, site.host_command(host), host, call, part),
+        match faulty.contains(&host) {
+            true => site.spawn(sick(site, site.host_command(host), call, part), site.disk(host)),
             false => site.start(host),
         }
     }
@@ -43,7 +43,7 @@ fn start(site: &mut Site, sick: &[usize], call: &str, part: &str) {
 fn a_lone_host_gets_past_the_write_of_a_piece_that_hangs() {
     let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
     command.args(["run", SCENARIO, "--workers", "2"]);
-    spawn_sick(&mut site, command, 0, "write", "/rows/");
+    site.spawn(sick(&site, command, "write", "/rows/"), site.disk(0));
     site.await_commit();
     site.survive(1, |site| hang(site, ONCE));
     site.finish();
@@ -71,4 +71,20 @@ fn another_host_publishes_if_the_leaders_tables_hang() {
     hang(&site, ONCE);
     site.finish();
     assert!(!site.path(ONCE).exists());
+}
+
+#[test]
+fn a_sequential_run_says_which_file_it_waits_for() {
+    let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
+    command.args(["run", SCENARIO, "--sequential", "--until", "20us", "--out"]).arg(site.disk(0));
+    hang(&site, ALWAYS);
+    let errors = fs::File::create(site.path("stderr")).unwrap();
+    let mut child = sick(&site, command, "sync", "/checkpoints/")
+        .env("HOME", site.path("").components().as_path())
+        .stderr(errors)
+        .spawn()
+        .unwrap();
+    site.wait_until("it says so", |site| site.stderr().contains("/checkpoints/").then_some(()));
+    child.kill().unwrap();
+    child.wait().unwrap();
 }
