@@ -4,6 +4,7 @@
 //! pass while this host is paused, or while its whole disk or the shared store is silent: nothing is wrong with the file then.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use tokio::sync::Notify;
 use warpsim_recovery::{Failure, timeouts};
@@ -23,13 +24,16 @@ pub(crate) struct Hangs {
 
 /// Says which call was given up. Its thread can't be stopped, so it may yet take effect.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(crate) struct Hung(String);
+#[error("{why}")]
+pub(crate) struct Hung {
+    waited: Duration,
+    why: String,
+}
 
 impl Hung {
     /// The failure to end this host's epoch with.
     pub fn blame(self, context: &Context) -> Failure {
-        Failure::Hung(context.me, self.0)
+        Failure::Hung(context.me, self.waited, self.why)
     }
 }
 
@@ -61,10 +65,9 @@ pub(crate) async fn limit<T>(
             }
         }
         hangs.doublings.fetch_max(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
-        Hung(format!(
-            "{me} has taken over {} s to {task}, on a disk that answers all else",
-            allowed.as_secs()
-        ))
+        let why =
+            format!("{me} has taken over {} s to {task}, on a disk that answers all else", allowed.as_secs());
+        Hung { waited: allowed, why }
     };
     tokio::select! {
         biased;

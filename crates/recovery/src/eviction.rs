@@ -135,6 +135,12 @@ impl Evictions {
         offences.max_by_key(|(count, _)| *count).map(|(_, host)| host)
     }
 
+    /// Quarantines a host that has just been blamed for a file that hung. It stays out for as long as the run has `waited`
+    /// for it, so that work goes on for half of the time even if all its files hang.
+    pub fn quarantine_after_hang(&mut self, host: HostId, waited: Duration) {
+        self.0.entry(host).and_modify(|record| record.punish(Penalty::Quarantined, waited, 0));
+    }
+
     /// Quarantines a host that has just been blamed, if two epochs `in_a_row` have failed or this is its third offence
     /// of late. Each try with it may cost seconds, so it gets the longest term.
     ///

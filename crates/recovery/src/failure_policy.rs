@@ -1,5 +1,7 @@
 //! How a leader handles a failure: whether to try again, whether without speculation, and which hosts may be to blame.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use warpsim_model::Time;
 
@@ -38,8 +40,8 @@ pub enum Failure {
     },
     /// One that every epoch would meet.
     Fatal(String),
-    /// A call on one of this host's files has not returned, though its disk answers.
-    Hung(HostId, String),
+    /// A call on one of this host's files has not returned in so long, though its disk answers.
+    Hung(HostId, Duration, String),
 }
 
 /// The failures since the last checkpoint. Heartbeats carry it, since a leader that is to blame is replaced.
@@ -106,7 +108,7 @@ impl FailurePolicy {
                 Ok((format!("its link to {peer} was closed"), unless_by_chance(&[host, peer])))
             }
             Failure::Crashed(why) => Ok((why, vec![host])),
-            Failure::Hung(culprit, why) => Ok((why, vec![culprit])),
+            Failure::Hung(culprit, _, why) => Ok((why, vec![culprit])),
             Failure::Unreachable(peer) => Ok((format!("it can't reach {peer}"), vec![host, peer])),
             Failure::Unshared(peer) => {
                 let whose = if peer == host { "the other hosts".into() } else { peer.to_string() };

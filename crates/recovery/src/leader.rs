@@ -309,8 +309,7 @@ impl Leader {
 
     fn recover(&mut self, host: HostId, failure: Failure, cx: &mut Context) -> Result<(), Ending> {
         let Phase::Epoch(epoch) = &self.phase else { return Ok(()) };
-        // A hang has cost so long already that its host gets no second try.
-        let is_hang = matches!(failure, Failure::Hung(..));
+        let hang = if let Failure::Hung(_, waited, _) = failure { Some(waited) } else { None };
         let (why, suspects) = self.policy.examine(&epoch.plan, host, failure).map_err(Ending::Failed)?;
         // Nobody is blamed if this host is alone, or if a suspect has fallen silent, since that already explains the
         // failure.
@@ -322,8 +321,11 @@ impl Leader {
                     host != worst && self.evictions.penalty(host) != Some(Penalty::Quarantined)
                 });
                 let do_commits_need_it = !cx.config.can_commit(rest);
-                let in_a_row = if is_hang { u32::MAX } else { self.policy.failure_counts.blamed };
-                self.evictions.consider_quarantine(worst, in_a_row, do_commits_need_it);
+                let in_a_row = self.policy.failure_counts.blamed;
+                match hang {
+                    Some(waited) => self.evictions.quarantine_after_hang(worst, waited),
+                    None => self.evictions.consider_quarantine(worst, in_a_row, do_commits_need_it),
+                }
             }
         }
         cx.out.notice(format!("recovering, because of {host}: {why}"));
