@@ -219,5 +219,7 @@ Each says how a bug of `d49f008` showed, what caused it, how it was fixed, which
 - [A damaged record of an earlier commit was never replaced](bugs/damaged-old-records-stay.md)
 - [Damaged pieces of rows were not copied again](bugs/damaged-pieces-are-found-late.md)
 - [`explain --store` made a folder that was not there](bugs/explain-makes-a-store.md)
+- [A call on one file could hang for ever](bugs/one-file-hangs.md)
+- [Errors at `close` were ignored, and `explain` hid failed writes](bugs/errors-at-close.md)
 - [A host that had just restarted joined the epoch of its last incarnation](bugs/restarted-host-joins-its-old-epoch.md)
 - [A worker outlived its host](bugs/worker-outlives-its-host.md)

@@ -2,23 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, mpsc};
 
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use warpsim_catalog::EpochId;
-use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, timeouts};
+use warpsim_recovery::{Announcement, Config, Failure, HostId, Input, Plan, timeouts};
 use warpsim_runtime::{Progress, Simulation, WorkerStats};
 use warpsim_store::{SharedStore, Store};
 use warpsim_transport::{Network, PendingLinks};
 
-use crate::hangs::Hangs;
 use crate::keepers::Keepers;
 use crate::memory::Memory;
 use crate::outcome::{HostResult, Outcome};
-use crate::scrub::Scrub;
 use crate::{Error, Publication, Settings, Tenancy};
 
 /// Something for the user to see.
@@ -75,6 +74,22 @@ pub(crate) struct StoreHealth {
     pub has_ever_worked: AtomicBool,
     /// Set by any request that fails, and cleared by the disk's probe.
     pub is_failing: AtomicBool,
+}
+
+/// What the deadline for one file goes by.
+#[derive(Default)]
+pub(crate) struct Hangs {
+    pub probe_answers: Notify,
+    /// Each call that is given up doubles the deadline of later ones, since the disk may be merely slow.
+    pub doublings: AtomicU32,
+}
+
+/// What the epochs, and the task that reads this host's files again, tell each other.
+#[derive(Default)]
+pub(crate) struct Scrub {
+    /// The latest plan that this host has had a part in.
+    pub plan: watch::Sender<Option<Arc<Plan>>>,
+    pub is_past_head_start: watch::Sender<bool>,
 }
 
 pub(crate) struct Context {

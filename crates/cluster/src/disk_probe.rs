@@ -40,7 +40,7 @@ pub(crate) async fn watch(context: Arc<Context>, folder: PathBuf) {
             context.tell(Input::DiskSilent(silence));
         }
         context.tell(Input::DiskSilent(Duration::ZERO));
-        context.hangs.note_answer();
+        context.hangs.probe_answers.notify_waiters();
     }
 }
 

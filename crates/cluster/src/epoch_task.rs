@@ -20,7 +20,7 @@ use warpsim_transport::{FrameSender, LinkFailure, Mesh};
 
 use crate::context::{Context, Event, offload};
 use crate::rows::{self, Entry};
-use crate::{Status, hangs, replication, results};
+use crate::{Status, hangs, replication, results, scrub};
 
 /// How often the workers are checked for being stopped or stuck.
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,7 +42,7 @@ impl EpochTask {
     pub fn start(context: Arc<Context>, plan: Arc<Plan>, link_timeout: Duration) -> Self {
         let members = Vec::from_iter(plan.members.iter().map(|member| member.host.0));
         tracing::info!(epoch = plan.epoch.0, from = %plan.start(), ?members, "starting an epoch");
-        context.scrub.note_plan(plan.clone());
+        context.scrub.plan.send_replace(Some(plan.clone()));
         let (wanted, rank) =
             (Arc::new(Notify::new()), plan.working().position(|member| member.host == context.me));
         let (checkpoint_wanted, epoch) = (wanted.clone(), plan.epoch);
@@ -50,7 +50,7 @@ impl EpochTask {
             Work { context, plan: plan.clone(), link_timeout, subtasks: JoinSet::new(), workers: None };
         let task = work.context.clone().spawn(async move {
             let Some(rank) = rank else {
-                work.context.scrub.await_head_start().await;
+                scrub::await_head_start(&work.context).await;
                 return work.context.tell(Input::Started(epoch, own_pids(Vec::new())));
             };
             let Err(failure) = work.run(rank, &wanted).await;
@@ -196,7 +196,7 @@ impl Work {
                 // A disk that can't be written to is dealt with at the first checkpoint.
                 _ = hangs::limit(&context, "note that it has joined", 0, context.disk.note_joining()).await;
             }
-            context.scrub.await_head_start().await;
+            scrub::await_head_start(&context).await;
             context.tell(Input::Started(epoch, own_pids(workers)));
             report.send_replace(true);
             Ok(())

@@ -3,10 +3,9 @@
 //! It is counted in answers to the [disk's probe](crate::disk_probe), which come a second apart at least. So it does not
 //! pass while this host is paused, or while its whole disk or the shared store is silent: nothing is wrong with the file then.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::Notify;
 use warpsim_recovery::{Failure, timeouts};
 use warpsim_store::{DataFile, Error, FileId, Store};
 
@@ -14,13 +13,6 @@ use crate::context::Context;
 
 /// How often the deadline is doubled at most.
 const MOST_DOUBLINGS: u32 = 3;
-
-#[derive(Default)]
-pub(crate) struct Hangs {
-    answers: Notify,
-    /// Each call that is given up doubles the deadline of later ones, since the disk may be merely slow.
-    doublings: AtomicU32,
-}
 
 /// Says which call was given up. Its thread can't be stopped, so it may yet take effect.
 #[derive(Debug, thiserror::Error)]
@@ -37,17 +29,6 @@ impl Hung {
     }
 }
 
-impl Hangs {
-    pub fn note_answer(&self) {
-        self.answers.notify_waiters();
-    }
-
-    /// Whether any call has been given up.
-    pub fn are_known(&self) -> bool {
-        self.doublings.load(Relaxed) > 0
-    }
-}
-
 /// Waits for a `call` that has so many bytes to move. It fails once that is overdue.
 pub(crate) async fn limit<T>(
     context: &Context,
@@ -59,7 +40,7 @@ pub(crate) async fn limit<T>(
     let allowed = timeouts::for_file(bytes) * (1 << doublings);
     let overdue = async {
         for waited in (1..).map(|count| timeouts::DISK_PROBE * count).take_while(|&it| it <= allowed) {
-            hangs.answers.notified().await;
+            hangs.probe_answers.notified().await;
             if waited == timeouts::WAIT_NOTICE {
                 context.notice(format!("waiting for {me} to {task}"));
             }

@@ -1,6 +1,7 @@
 //! Putting checkpoint files and pieces on the disks that are to hold them, and getting them back from any.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -104,7 +105,7 @@ pub(crate) async fn fetch(
     lps: Option<Vec<Range<u32>>>,
 ) -> Result<DataFile, Failure> {
     let mut file = Err(Failure::Transient("a file is on no disk".into()));
-    let (is_here, is_suspect) = (holders.contains(&context.me), context.hangs.are_known());
+    let (is_here, is_suspect) = (holders.contains(&context.me), context.hangs.doublings.load(Relaxed) > 0);
     if is_here && !is_suspect {
         file = get(context, &context.disk, id).await;
     }

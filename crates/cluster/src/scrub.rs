@@ -6,10 +6,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use warpsim_catalog::{CheckpointId, Commit};
-use warpsim_recovery::{Failure, HostId, Plan, timeouts};
+use warpsim_recovery::{Failure, HostId, timeouts};
 use warpsim_store::{DataFile, Entry, Error, FileId};
 
 use crate::bulk::{self, Request};
@@ -22,30 +21,6 @@ const BYTES_A_SECOND: f64 = (8 << 20) as f64;
 const LEAST_BYTES: u64 = 128 << 10;
 /// So much is read without a pause when a host starts, since nothing has watched its disk while it was down.
 const HEAD_START: u64 = 64 << 20;
-
-/// What the scrubber and the epochs tell each other.
-#[derive(Default)]
-pub(crate) struct Scrub {
-    /// The latest plan that this host has had a part in.
-    plan: watch::Sender<Option<Arc<Plan>>>,
-    is_past_head_start: watch::Sender<bool>,
-}
-
-impl Scrub {
-    pub fn note_plan(&self, plan: Arc<Plan>) {
-        self.plan.send_replace(Some(plan));
-    }
-
-    /// Holds a host's first commit back until the pieces and records of the head start are sound.
-    pub async fn await_head_start(&self) {
-        _ = timeout(timeouts::SCRUB_HEAD_START, self.is_past_head_start.subscribe().wait_for(|&is| is)).await;
-        self.end_head_start();
-    }
-
-    fn end_head_start(&self) {
-        self.is_past_head_start.send_replace(true);
-    }
-}
 
 struct Scrubber<'a> {
     context: &'a Context,
@@ -60,6 +35,13 @@ enum SoundCopy {
     Record(Commit),
 }
 
+/// Holds a host's first commit back until the pieces and records of the head start are sound.
+pub(crate) async fn await_head_start(context: &Context) {
+    let is_past = &context.scrub.is_past_head_start;
+    _ = timeout(timeouts::SCRUB_HEAD_START, is_past.subscribe().wait_for(|&is| is)).await;
+    is_past.send_replace(true);
+}
+
 /// Works for as long as the host does.
 pub(crate) async fn run(context: Arc<Context>) {
     let Context { disk, scrub, .. } = &*context;
@@ -70,7 +52,7 @@ pub(crate) async fn run(context: Arc<Context>) {
         let entries = hangs::limit(&context, "list its files", 0, disk.entries()).await;
         for entry in entries.into_iter().flatten().flatten() {
             if read >= HEAD_START || matches!(entry, Entry::File(FileId::Checkpoint(_))) {
-                scrub.end_head_start();
+                scrub.is_past_head_start.send_replace(true);
             }
             let bytes = scrubber.check(entry).await.max(LEAST_BYTES);
             read += bytes;
@@ -78,7 +60,7 @@ pub(crate) async fn run(context: Arc<Context>) {
                 sleep(Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)).await;
             }
         }
-        scrub.end_head_start();
+        scrub.is_past_head_start.send_replace(true);
         sleep(timeouts::SCRUB).await;
     }
 }

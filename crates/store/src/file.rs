@@ -8,7 +8,7 @@ use std::thread;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use warpsim_catalog::{CheckpointFileId, Owners, PieceId};
+use warpsim_catalog::{CheckpointFileId, CheckpointId, Owners, PieceId};
 
 use crate::checksum::{self, Damaged};
 
@@ -22,6 +22,21 @@ pub enum FileId {
     Checkpoint(CheckpointFileId),
     /// Rows of tables.
     Piece(PieceId),
+}
+
+/// Any file of a store that has a checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Entry {
+    /// A piece or a checkpoint file.
+    File(FileId),
+    /// A commit record.
+    Record(CheckpointId),
+}
+
+impl From<FileId> for Entry {
+    fn from(id: FileId) -> Self {
+        Self::File(id)
+    }
 }
 
 /// A file that is known to be intact. It is the same on every disk and on the wire.

@@ -13,19 +13,18 @@
 //! stale: a listing says all there is to know.
 
 mod checksum;
-mod entry;
 mod error;
 mod file;
 mod folder;
 mod name;
 pub mod own;
+mod reread;
 mod shared;
 mod store;
 
 pub use checksum::Damaged;
-pub use entry::Entry;
 pub use error::Error;
-pub use file::{DataFile, FileId};
+pub use file::{DataFile, Entry, FileId};
 pub use folder::{close, entries_of, make_folder, sync_and_close, unless_absent};
 pub use shared::SharedStore;
 pub use store::Store;

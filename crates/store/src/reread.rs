@@ -4,24 +4,8 @@ use std::io;
 use std::path::Path;
 
 use rustix::fs::{Advice, fadvise};
-use warpsim_catalog::CheckpointId;
 
-use crate::{Error, FileId, Store, checksum, name, own};
-
-/// Any file of a store that has a checksum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Entry {
-    /// A piece or a checkpoint file.
-    File(FileId),
-    /// A commit record.
-    Record(CheckpointId),
-}
-
-impl From<FileId> for Entry {
-    fn from(id: FileId) -> Self {
-        Self::File(id)
-    }
-}
+use crate::{Entry, Error, FileId, Store, checksum, name, own};
 
 impl Store {
     /// All that is here: the pieces, the records and then the checkpoint files, which are soon replaced anyway.
