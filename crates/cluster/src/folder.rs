@@ -29,7 +29,7 @@ use warpsim_store::{Store, entries_of, own};
 use warpsim_transport::Hosts;
 
 use crate::tenancy::LOCK;
-use crate::{Completion, Error, Place, Tenancy, last_recorded, saved_name, write_atomically};
+use crate::{Completion, Error, Place, Tenancy, saved_name, write_atomically};
 
 const MACHINE: &str = "machine";
 const USES_STORE: &str = "uses-store";
@@ -180,8 +180,9 @@ impl Folder {
     pub fn has_all_hosts_of(out: &Path, job: &Job, commit: Time) -> bool {
         let (folders, job) = (Self::all(out).unwrap_or_default(), saved_name(job));
         let peers_of = |folder: &Path| own::read_to_string(&folder.join(PEERS)).ok();
-        let witnesses =
-            folders.iter().filter(|(_, it)| last_recorded(it, &job).is_ok_and(|last| last >= commit));
+        let witnesses = folders
+            .iter()
+            .filter(|(_, it)| Store::last_recorded(&it.join(&job)).is_ok_and(|last| last >= commit));
         let lists = BTreeSet::from_iter(witnesses.map(|(_, folder)| peers_of(folder)));
         let are_here = |list: &Option<String>| {
             let has_same_list = |(host, _)| peers_of(&Self::of(out, HostId(host))) == *list;

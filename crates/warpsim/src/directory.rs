@@ -1,6 +1,7 @@
 //! The folder of a run or a sweep, and the names of the files that they leave in it. `claim` says whose it is.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -11,7 +12,6 @@ use serde::de::DeserializeOwned;
 use warpsim_cluster::{Error, drafted_name, write_atomically, write_once};
 use warpsim_store::own;
 
-use crate::display::warn_if_file_is_slow;
 use crate::failure::{Failure, While};
 
 pub(crate) const JOB: &str = "job.json";
@@ -155,6 +155,12 @@ pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Resul
     let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
     write_atomically(out, name, contents.as_ref())
         .while_(format_args!("writing {}", out.join(name).display()))
+}
+
+/// Says that a file is being waited for, unless the guard is dropped within seconds. A process that works alone can't go
+/// on without it.
+pub(crate) fn warn_if_file_is_slow(file: String) -> impl Sized {
+    warpsim_cluster::say_if_slow(file, |text| _ = writeln!(io::stderr(), "{text}"))
 }
 
 /// A temporary folder that no other user can look into.

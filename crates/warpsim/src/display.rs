@@ -58,11 +58,6 @@ pub(crate) fn warn_if_disk_is_slow(folder: &Path) -> impl Sized + use<> {
     warpsim_cluster::say_if_slow(format!("the disk of {}", folder.display()), |text| warn(&text))
 }
 
-/// Likewise for one file. A process that works alone can't go on without it, and so can only say what it waits for.
-pub(crate) fn warn_if_file_is_slow(file: String) -> impl Sized {
-    warpsim_cluster::say_if_slow(file, |text| warn(&text))
-}
-
 /// Tells the user of a failure, and returns the exit status.
 pub(crate) fn report(failure: Failure) -> u8 {
     let (status, message) = failure.into_exit();

@@ -13,8 +13,7 @@ use warpsim_recovery::HostId;
 use warpsim_runtime::Job;
 use warpsim_store::{DataFile, Entry, Error, FileId, Store};
 
-use crate::directory;
-use crate::display::warn_if_file_is_slow;
+use crate::directory::{self, warn_if_file_is_slow};
 use crate::failure::{Failure, While};
 
 const OPENING: &str = "opening the checkpoints";

@@ -20,8 +20,7 @@ use warpsim_model::{Cell, TableId};
 use warpsim_rows::{SortedTable, Sorter};
 use warpsim_runtime::Conclusion;
 
-use crate::directory::TABLES;
-use crate::display::warn_if_file_is_slow;
+use crate::directory::{TABLES, warn_if_file_is_slow};
 
 const ROWS_IN_A_GROUP: usize = 1 << 17;
 
