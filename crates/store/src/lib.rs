@@ -18,12 +18,13 @@ mod file;
 mod folder;
 mod name;
 pub mod own;
+mod reread;
 mod shared;
 mod store;
 
 pub use checksum::Damaged;
 pub use error::Error;
-pub use file::{DataFile, FileId};
-pub use folder::{entries_of, make_folder, unless_absent};
+pub use file::{DataFile, Entry, FileId};
+pub use folder::{close, entries_of, make_folder, sync_and_close, unless_absent};
 pub use shared::SharedStore;
 pub use store::Store;

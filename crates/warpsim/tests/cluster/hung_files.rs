@@ -1,0 +1,90 @@
+//! Calls on one file that never return, on a disk that answers all else.
+
+use std::fs;
+use std::process::Command;
+
+use crate::site::{SCENARIO, Site, WARPSIM};
+use crate::wiring::{Wiring, shell};
+
+const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hung_files.c");
+/// The files that make the calls hang.
+const ONCE: &str = "hang-once";
+const ALWAYS: &str = "hang-always";
+
+fn recording_site(hosts: usize) -> Site {
+    let mut site = Site::new(Wiring::loopback(hosts));
+    site.overrides.push(r#"output.records=["messages"]"#);
+    shell(&format!("cc -shared -fPIC {SOURCE:?} -o {:?} -ldl", site.path("hung-files.so")));
+    site
+}
+
+/// Has a command's `call` hang for the paths that contain `part`, when [`hang`] says so.
+fn sick(site: &Site, mut command: Command, call: &str, part: &str) -> Command {
+    command.env("LD_PRELOAD", site.path("hung-files.so")).env("HANGING_CALL", call).env("HANGING_PATH", part);
+    command.env("HANGING_ONCE", site.path(ONCE)).env("HANGING_ALWAYS", site.path(ALWAYS));
+    command
+}
+
+fn hang(site: &Site, how: &str) {
+    fs::write(site.path(how), "").unwrap();
+}
+
+/// Starts all hosts, with the same fault on each of the `faulty` ones.
+fn start(site: &mut Site, faulty: &[usize], call: &str, part: &str) {
+    for host in 0..site.wiring.hosts() {
+        match faulty.contains(&host) {
+            true => site.spawn(sick(site, site.host_command(host), call, part), site.disk(host)),
+            false => site.start(host),
+        }
+    }
+}
+
+#[test]
+fn a_lone_host_gets_past_the_write_of_a_piece_that_hangs() {
+    let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
+    command.args(["run", SCENARIO, "--workers", "2"]);
+    site.spawn(sick(&site, command, "write", "/rows/"), site.disk(0));
+    site.await_commit();
+    site.survive(1, |site| hang(site, ONCE));
+    site.finish();
+}
+
+#[test]
+fn another_copy_is_used_if_the_read_of_a_checkpoint_hangs() {
+    let mut site = recording_site(3);
+    site.start_all();
+    site.survive(3, |site| {
+        site.cut_power();
+        hang(site, ALWAYS);
+        start(site, &[1], "read", "/checkpoints/");
+    });
+    site.wait_until("it says so", |site| site.stderr().contains("waiting for host 1 to read").then_some(()));
+    assert!(!site.has_recomputed());
+    site.finish();
+}
+
+#[test]
+fn another_host_publishes_if_the_leaders_tables_hang() {
+    let mut site = recording_site(3);
+    start(&mut site, &[0, 1, 2], "sync", ".parquet");
+    site.await_commit();
+    hang(&site, ONCE);
+    site.finish();
+    assert!(!site.path(ONCE).exists());
+}
+
+#[test]
+fn a_sequential_run_says_which_file_it_waits_for() {
+    let (mut site, mut command) = (recording_site(1), Command::new(WARPSIM));
+    command.args(["run", SCENARIO, "--sequential", "--until", "20us", "--out"]).arg(site.disk(0));
+    hang(&site, ALWAYS);
+    let errors = fs::File::create(site.path("stderr")).unwrap();
+    let mut child = sick(&site, command, "sync", "/checkpoints/")
+        .env("HOME", site.path("").components().as_path())
+        .stderr(errors)
+        .spawn()
+        .unwrap();
+    site.wait_until("it says so", |site| site.stderr().contains("/checkpoints/").then_some(()));
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
