@@ -8,7 +8,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use warpsim_store::{entries_of, own, unless_absent};
+use warpsim_store::{entries_of, own, sync_and_close, unless_absent};
 
 use crate::receipts;
 
@@ -126,7 +126,7 @@ fn write_and_place(
     let write = || {
         let mut file = File::create_new(&draft)?;
         fill(&mut file)?;
-        file.sync_all()?;
+        sync_and_close(file)?;
         place(&draft, &folder.join(name))?;
         File::open(folder)?.sync_all()
     };

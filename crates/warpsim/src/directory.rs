@@ -1,6 +1,7 @@
 //! The folder of a run or a sweep, and the names of the files that they leave in it. `claim` says whose it is.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use serde::de::DeserializeOwned;
 use warpsim_cluster::{
     Error, LOCK, RECEIPTS, REPORT, drafted_name, require_outputs, write_atomically, write_once, write_output,
 };
-use warpsim_store::{Lock, own};
+use warpsim_store::{Lock, held, own};
 
 use crate::failure::{Failure, While};
 
@@ -177,13 +178,21 @@ pub(crate) fn secret(out: &Path) -> PathBuf {
 
 /// Writes a file that appears whole or not at all.
 pub(crate) fn write(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
     write_atomically(out, name, contents.as_ref())
         .while_(format_args!("writing {}", out.join(name).display()))
 }
 
 /// Likewise for an output, which never replaces a file of the user's.
 pub(crate) fn publish(out: &Path, name: &str, contents: impl AsRef<[u8]>) -> Result<(), Failure> {
+    let _slow = warn_if_file_is_slow(out.join(name).display().to_string());
     blame_users_file(out, write_output(out, name, contents.as_ref()), &format!("writing {name} in"))
+}
+
+/// Says that a file is being waited for, unless the guard is dropped within seconds. A process that works alone can't go
+/// on without it.
+pub(crate) fn warn_if_file_is_slow(file: String) -> impl Sized {
+    warpsim_cluster::say_if_slow(file, |text| _ = writeln!(io::stderr(), "{}", held::named(&text)))
 }
 
 /// A temporary folder that no other user can look into.

@@ -41,9 +41,7 @@ fn neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs() {
     }
 }
 
-/// This is still open. The notice carries the commit's whole record, which has a range of rows for each host and epoch.
 #[test]
-#[should_panic(expected = "the notice has grown")]
 fn nor_does_the_notice_that_ends_a_run_at_until() {
     let setup =
         Setup { has_site_etcd: true, checkpoint_every: Some(SECOND / 5), end: Time::MAX, ..Setup::of(7) };
@@ -61,4 +59,23 @@ fn nor_does_the_notice_that_ends_a_run_at_until() {
     world.run_for(60 * SECOND);
     assert!(world.promises.has_stopped);
     assert!(world.largest_message < 10_000, "the notice has grown to {} bytes", world.largest_message);
+}
+
+#[test]
+fn nor_do_they_with_the_runs_own_etcd_while_hosts_keep_falling_silent() {
+    let mut world =
+        World::new(1, Setup { checkpoint_every: Some(SECOND / 5), end: Time::MAX, ..Setup::of(7) });
+    world.has_tables = true;
+    world.boot_all();
+    while world.promises.plans.len() < 300 {
+        assert!(world.commits_within(100 * SECOND), "after {} epochs", world.promises.plans.len());
+        let (host, plan) = (world.pick_host(), world.last_plan());
+        match world.random.below(10) {
+            0 => world.cut_power(),
+            1..5 => world.pause(host, 2 * SECOND),
+            _ => world.kill_worker(plan.leader),
+        }
+        world.boot_all();
+    }
+    assert!(world.largest_message < 10_000, "{}", world.largest_message);
 }

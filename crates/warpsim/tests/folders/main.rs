@@ -2,9 +2,11 @@
 
 mod bad_paths;
 mod desk;
+mod failing_writes;
 mod held_ports;
 mod other_runs;
 mod other_users;
+mod readers;
 mod removal;
 mod sequential;
 mod stale_files;

@@ -107,7 +107,7 @@ fn so_is_one_under_a_name_that_another_command_writes() {
     desk.call(&sweep).ends_with(0, "");
     for (command, name, status) in [
         ("report run", "run/report.html", 2),
-        ("explain run", "run/explanation.json", 0),
+        ("explain run", "run/explanation.json", 2),
         (&sweep, "sweep/results.csv", 2),
     ] {
         (0..2).for_each(|_| assert!(!desk.call(command).ends_with(0, "").stderr.contains("in the way")));
