@@ -13,5 +13,4 @@
     promises    checks a record against the sequential reference
     campaign    many trials side by side
     sweeps      stops and resumes `warpsim sweep`, and checks its table
-    known       scripts that show open bugs, for scripts/known-issues
 """

@@ -5,7 +5,7 @@
 
 **Cause.** They returned early, and nothing minded.
 
-**Fix.** A test, a fault plan or a script of `faults/known` that lacks root says that it was skipped, and fails if `CI` is set. The
+**Fix.** A test or a fault plan that lacks root says that it was skipped, and fails if `CI` is set. The
 comparison with another build is marked as ignored, and fails if it is asked for without one. `scripts/faults short` also has a what-if and a sweep now.
 
 **Test.** None of its own. They were run as a user without root, with `CI` set and without.
