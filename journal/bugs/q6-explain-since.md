@@ -12,4 +12,4 @@ partial replay as the whole run's.
 
 **Cost.** One more flag.
 
-**Checked independently.** The answer from a store equalled the local one.
+**Checked independently.** The answer from a store equalled the local one. The page is given the time of the checkpoint that was used, and loses it after a whole replay.

@@ -10,3 +10,5 @@ and then that epoch's plan.
 **Test.** `long_runs::neither_messages_nor_the_value_in_etcd_grow_with_the_number_of_epochs` in the recovery simulation failed without it.
 
 **Cost.** None.
+
+**Checked independently.** The test fails without the fix. By reading, late statuses of the old incarnation only cost a view change.
