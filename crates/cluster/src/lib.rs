@@ -46,9 +46,11 @@ pub use host::{Host, StopHandle};
 pub use memory::last_recorded;
 pub use outcome::{Outcome, Publisher, RunStatistics};
 pub use parent_death::die_with_parent;
-pub use publication::{Publication, REPORT, draft_of, drafted_name, write_atomically, write_once};
+pub use publication::{
+    Publication, REPORT, draft_of, drafted_name, write_atomically, write_once, write_output,
+};
 pub use publication_writer::{PublicationWriter, TableChunks};
-pub use receipts::{RECEIPTS, require_outputs, withdraw_output, write_output};
+pub use receipts::{RECEIPTS, require_outputs, withdraw_output};
 pub use removal::{note_removal, refuse_removed_run};
 pub use settings::{Place, Settings};
 pub use shared_store::existing_store;

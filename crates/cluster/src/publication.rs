@@ -1,7 +1,7 @@
 //! The files of a run that is over, on their way from one machine's folder to another's.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Cursor, Write};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -114,6 +114,13 @@ pub fn write_once(
             renamed => renamed.or_else(|_| fs::rename(draft, file)),
         }
     })
+}
+
+/// Writes an output that appears whole or not at all, unless a user's file has its name.
+pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    receipts::issue(out, [(name.into(), Cursor::new(contents))])?;
+    receipts::require_outputs(out, &[name])?;
+    write_atomically(out, name, contents)
 }
 
 fn write_and_place(

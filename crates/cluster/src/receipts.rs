@@ -5,12 +5,10 @@
 //! share the folder may be publishing at once.
 
 use std::fs::{self, File};
-use std::io::{self, Cursor, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use warpsim_store::{entries_of, own, unless_absent};
-
-use crate::write_atomically;
 
 /// The folder that holds them.
 pub const RECEIPTS: &str = ".written";
@@ -67,13 +65,6 @@ pub fn require_outputs(out: &Path, names: &[&str]) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Writes an output that appears whole or not at all, unless a user's file has its name.
-pub fn write_output(out: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    issue(out, [(name.into(), Cursor::new(contents))])?;
-    require_outputs(out, &[name])?;
-    write_atomically(out, name, contents)
 }
 
 /// Removes an output or a folder of tables, but for what is the user's.
